@@ -1,0 +1,87 @@
+//! Messages of the multiplexed binary connection between a client and a replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, HeaderSummary, ReplicaStatus, Request, RequestOutcome, Signature, Timestamp};
+
+/// Chosen by the client to match an answer to a request on one connection.
+pub type RequestTag = u64;
+
+/// A message from a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// Submits a request. Submitting it again, to any replica of its group, is safe.
+    Submit {
+        /// Identifies the answer.
+        tag: RequestTag,
+        /// The request.
+        request: Request,
+    },
+    /// Asks for the uncertified status of the replica.
+    GetStatus,
+}
+
+/// A message to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// Certified outcomes from one block.
+    Replies(CertifiedReplies),
+    /// The replica will not answer the request. This proves nothing about whether it runs.
+    Declined {
+        /// The tag of the request.
+        tag: RequestTag,
+        /// The cause.
+        reason: DeclineReason,
+    },
+    /// The answer to [`ClientMessage::GetStatus`].
+    Status(Box<ReplicaStatus>),
+}
+
+/// Why one replica declines a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DeclineReason {
+    /// The replica has no capacity.
+    #[error("unavailable: the replica is overloaded; retry in {retry_after_ms} ms")]
+    Overloaded {
+        /// The delay before the client should send the request again.
+        retry_after_ms: u32,
+    },
+    /// The replica is starting, catching up or has no quorum. Another replica may serve the request.
+    #[error("unavailable: the replica is catching up or its group has no quorum")]
+    Unavailable,
+    /// The expiry is too far after the replica's clock.
+    #[error("the expiry exceeds the maximum request lifetime at the replica's time {} ms; check the clock", .time.0)]
+    ExpiryTooLate {
+        /// The clock of the replica.
+        time: Timestamp,
+    },
+    /// The request is wrongly signed, misaddressed or oversized.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// The outcome of one request and its index in the reply tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The tag of the request.
+    pub tag: RequestTag,
+    /// The index of its leaf.
+    pub leaf_index: u32,
+    /// The outcome.
+    pub outcome: RequestOutcome,
+}
+
+/// Replies under one certificate, with one Merkle proof for all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedReplies {
+    /// The header without its reply root, which the client computes from the replies and the proof.
+    pub header: HeaderSummary,
+    /// The signature of the group over the header.
+    pub signature: Signature,
+    /// The number of leaves of the reply tree.
+    pub leaf_count: u32,
+    /// The replies, in strictly increasing order of `leaf_index`.
+    pub replies: Vec<Reply>,
+    /// The tree nodes that the replies do not determine.
+    pub proof: Vec<Digest>,
+}

@@ -1,0 +1,99 @@
+//! The binary encoding of all wire and disk formats: postcard, with trailing bytes refused.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes end early or hold an invalid value.
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// Bytes follow the encoded value.
+    #[error("malformed encoding: {0} trailing bytes")]
+    TrailingBytes(usize),
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("wire types have a known length");
+}
+
+/// Returns the encoding of `value`, in an allocation of exactly that size.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::with_capacity(compute_encoded_size(value));
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+/// Returns the length of the encoding of `value` in bytes.
+pub fn compute_encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("wire types have a known length")
+}
+
+/// Decodes one value that spans all of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
+/// Defines a fixed-size byte string that is raw in binary formats and hexadecimal in text.
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{}({})", stringify!($name), hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    hex::deserialize(deserializer).map(Self)
+                } else {
+                    serde::Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+pub(crate) use define_byte_array;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_refuses_trailing_and_truncated_bytes() {
+        assert_eq!(decode::<u64>(&encode(&300u64)), Ok(300));
+        assert_eq!(decode::<u64>(&[1, 2]), Err(DecodeError::TrailingBytes(1)));
+        assert!(matches!(decode::<u64>(&[0x80]), Err(DecodeError::Malformed(_))));
+    }
+}

@@ -1,0 +1,32 @@
+//! Identifiers, wire formats, limits and the registry, shared by replicas and clients.
+
+pub mod codec;
+
+mod client_protocol;
+mod digest;
+mod header;
+mod identifier;
+mod key;
+mod limits;
+mod name;
+mod outcome;
+mod registry;
+mod request;
+mod state;
+mod status;
+mod time;
+
+pub use bytes::Bytes;
+pub use client_protocol::*;
+pub use digest::*;
+pub use header::*;
+pub use identifier::*;
+pub use key::*;
+pub use limits::*;
+pub use name::*;
+pub use outcome::*;
+pub use registry::*;
+pub use request::*;
+pub use state::*;
+pub use status::*;
+pub use time::*;

@@ -1,0 +1,126 @@
+//! Validated names of services and methods.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{Digest, Domain};
+
+/// The maximum length of a service name.
+pub const MAX_SERVICE_NAME_BYTES: usize = 128;
+/// The maximum length of a method name.
+pub const MAX_METHOD_NAME_BYTES: usize = 64;
+
+/// The unit in which the registry assigns service names to groups.
+pub type Slot = u16;
+
+/// Text that is not a valid name.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    /// The text is not a service name.
+    #[error(
+        "invalid service name {0:?}: expected NAMESPACE/PATH in at most {MAX_SERVICE_NAME_BYTES} bytes, \
+         with non-empty segments of a-z, 0-9, '-', '_' and '.'"
+    )]
+    Service(SmolStr),
+    /// The text is not a method name.
+    #[error("invalid method name {0:?}: expected 1 to {MAX_METHOD_NAME_BYTES} characters of A-Z, a-z, 0-9 and '_'")]
+    Method(SmolStr),
+}
+
+/// Returns whether `text` is a valid namespace or path segment.
+pub fn is_name_segment(text: &str) -> bool {
+    !matches!(text, "" | "." | "..")
+        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
+}
+
+fn is_service_name(text: &str) -> bool {
+    text.len() <= MAX_SERVICE_NAME_BYTES && text.contains('/') && text.split('/').all(is_name_segment)
+}
+
+fn is_method_name(text: &str) -> bool {
+    (1..=MAX_METHOD_NAME_BYTES).contains(&text.len())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+}
+
+macro_rules! define_name {
+    ($(#[$attribute:meta])* $name:ident, $is_valid:path, $error:path) => {
+        $(#[$attribute])*
+        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(try_from = "SmolStr")]
+        pub struct $name(SmolStr);
+
+        impl $name {
+            /// Returns the name as text.
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl TryFrom<SmolStr> for $name {
+            type Error = NameError;
+
+            fn try_from(text: SmolStr) -> Result<Self, NameError> {
+                if $is_valid(&text) { Ok(Self(text)) } else { Err($error(text.chars().take(140).collect())) }
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = NameError;
+
+            fn from_str(text: &str) -> Result<Self, NameError> {
+                SmolStr::new(text).try_into()
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&self.0)
+            }
+        }
+    };
+}
+
+define_name!(
+    /// The name of a service, `namespace/path`.
+    ServiceName,
+    is_service_name,
+    NameError::Service
+);
+
+define_name!(
+    /// The name of a method of a service.
+    MethodName,
+    is_method_name,
+    NameError::Method
+);
+
+impl ServiceName {
+    /// Returns the first segment, which determines who may deploy the service.
+    pub fn get_namespace(&self) -> &str {
+        self.0.split_once('/').expect("a service name contains a slash").0
+    }
+
+    /// Returns the first two bytes of the name's digest, big-endian.
+    pub fn compute_slot(&self) -> Slot {
+        let digest = Digest::hash_parts(Domain::ServiceName, &[self.0.as_bytes()]);
+        Slot::from_be_bytes([digest.0[0], digest.0[1]])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn service_names_are_validated_in_text_and_on_the_wire() {
+        assert_eq!("beryl/room/7".parse::<ServiceName>().unwrap().get_namespace(), "beryl");
+        for text in ["", "beryl", "beryl/", "/room", "Beryl/room", "a//b", "a/..", "a/b c", &"a/b".repeat(50)] {
+            assert!(text.parse::<ServiceName>().is_err(), "{text}");
+            assert!(codec::decode::<ServiceName>(&codec::encode(text)).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The uncertified status that a replica reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Height, MemberIndex, ReplicaId, Timestamp, View};
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaPhase {
+    /// It waits for its peers to report their state.
+    Starting,
+    /// It fetches state files.
+    Syncing,
+    /// It fetches or executes certified blocks.
+    CatchingUp,
+    /// It has lost its safety record and does not vote until its rejoin is certified.
+    Recovering,
+    /// It is up to date, but too few peers are connected or blocks are not being certified.
+    NoQuorum,
+    /// It votes and answers requests.
+    Serving,
+}
+
+/// The progress of a state sync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncProgress {
+    /// The height of the checkpoint that is being fetched.
+    pub checkpoint_height: Height,
+    /// The size of that checkpoint.
+    pub total_bytes: u64,
+    /// The part of it that is not yet on the local disk.
+    pub missing_bytes: u64,
+}
+
+/// Counters since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaCounters {
+    /// Stream messages from other groups that certified blocks inducted.
+    pub inducted_message_count: u64,
+    /// Calls that certified blocks refused at the sender.
+    pub refused_call_count: u64,
+    /// Transactions in certified blocks, queries included.
+    pub transaction_count: u64,
+    /// Requests that this replica declined.
+    pub declined_request_count: u64,
+    /// Bytes of state files that were fetched from peers.
+    pub synced_bytes: u64,
+}
+
+/// A snapshot of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The replica.
+    pub replica: ReplicaId,
+    /// What it is doing.
+    pub phase: ReplicaPhase,
+    /// Its current view.
+    pub view: View,
+    /// The leader of that view.
+    pub leader: MemberIndex,
+    /// The highest certified block that it has executed.
+    pub height: Height,
+    /// The time of that block.
+    pub block_time: Timestamp,
+    /// The height of its newest durable, certified checkpoint.
+    pub checkpoint_height: Height,
+    /// The number of connected members of its group, itself included.
+    pub connected_member_count: u8,
+    /// The size of its state files.
+    pub state_bytes: u64,
+    /// The progress of the state sync, if one is running.
+    pub sync: Option<SyncProgress>,
+    /// Its counters.
+    pub counters: ReplicaCounters,
+    /// The CPU time of its process.
+    pub cpu_time_us: u64,
+    /// The peak resident memory of its process.
+    pub max_rss_bytes: u64,
+}
