@@ -9,6 +9,7 @@ pub type RequestTag = u64;
 
 /// A message from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all messages are the large variant")]
 pub enum ClientMessage {
     /// Submits a request. Submitting it again, to any replica of its group, is safe.
     Submit {
