@@ -1,0 +1,117 @@
+//! What a transaction needs from its environment.
+
+use ssc_types::{
+    Bytes, CallOutcome, Caller, Direction, FailureReason, MethodName, Refusal, ScanVisitor, ServiceName, StateError,
+    Timestamp,
+};
+
+/// Identifies an open call, sleep or wait for credit within one invocation. It must be less than 2^31.
+pub type Handle = u32;
+
+/// Why a [`Host`] method ends the transaction.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HostError {
+    /// The guest is at fault. The transaction ends as [`End::Failed`](crate::End::Failed) with these values.
+    #[error("{1}")]
+    Trap(FailureReason, String),
+    /// A local failure, which becomes [`RuntimeError::State`](crate::RuntimeError::State).
+    #[error(transparent)]
+    State(#[from] StateError),
+}
+
+/// A call that a guest asks for. The argument has at most [`ssc_types::MAX_PAYLOAD_BYTES`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutgoingCall<'a> {
+    /// The callee.
+    pub service: ServiceName,
+    /// The method of the callee.
+    pub method: MethodName,
+    /// The CBOR argument.
+    pub argument: &'a [u8],
+    /// Whether the response is discarded. The guest then gets 0 instead of the handle.
+    pub is_one_way: bool,
+    /// The block time after which the callee's group must not start the call.
+    pub start_deadline: Option<Timestamp>,
+}
+
+/// The result of a handle that is ready.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HandleResult {
+    /// The response to a call.
+    Outcome(CallOutcome),
+    /// A wait for credit timed out.
+    Refused(Refusal),
+    /// A sleep is over, or credit is available.
+    Ready,
+}
+
+/// The environment of one transaction. Every method must be deterministic.
+///
+/// Before it calls a method, the runtime charges fuel, validates names and sizes, and fails a query that writes,
+/// calls or waits. Handles, buffered writes, quotas and credits belong to the implementation.
+pub trait Host {
+    /// Returns the CBOR argument. After a suspension it may be empty.
+    fn get_argument(&self) -> &[u8];
+
+    /// Returns who started the invocation.
+    fn get_caller(&self) -> &Caller;
+
+    /// Returns the name of the running service.
+    fn get_service_name(&self) -> &ServiceName;
+
+    /// Returns the block time.
+    fn get_time(&self) -> Timestamp;
+
+    /// Returns the value of `key` in the storage of the service, including the writes of this transaction.
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError>;
+
+    /// Sets the value of `key`.
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError>;
+
+    /// Removes the value of `key`, if it has one.
+    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError>;
+
+    /// Visits the entries with `start <= key < end`, with the keys that the guest used, until `visit` breaks.
+    /// If `end` is given, it is greater than `start`.
+    fn scan_values(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), HostError>;
+
+    /// Accepts or refuses a call, which is sent if the transaction commits.
+    fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError>;
+
+    /// Returns the number of calls to `service` that would be accepted now.
+    fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError>;
+
+    /// Starts a wait until a call to `service` with `argument_bytes` would be accepted.
+    fn wait_for_credit(
+        &mut self,
+        service: ServiceName,
+        argument_bytes: u32,
+        timeout_ms: u64,
+    ) -> Result<Result<Handle, Refusal>, HostError>;
+
+    /// Starts a wait of `duration_ms` in block time.
+    fn start_sleep(&mut self, duration_ms: u64) -> Result<Result<Handle, Refusal>, HostError>;
+
+    /// Schedules a call of the service to its own `method` after `delay_ms` in block time.
+    fn set_timer(
+        &mut self,
+        method: MethodName,
+        argument: &[u8],
+        delay_ms: u64,
+    ) -> Result<Result<(), Refusal>, HostError>;
+
+    /// Returns the result of `handle` and releases the handle, or returns `None` if it is not ready.
+    fn take_result(&mut self, handle: Handle) -> Result<Option<HandleResult>, HostError>;
+
+    /// Releases `handle`. Its call still runs, and the response is discarded.
+    fn drop_handle(&mut self, handle: Handle) -> Result<(), HostError>;
+
+    /// Records a log line of at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
+    fn write_log(&mut self, message: &str);
+}
