@@ -2,8 +2,10 @@
 
 mod merkle;
 mod signing;
+mod threshold;
 mod verification;
 
 pub use merkle::*;
 pub use signing::*;
+pub use threshold::*;
 pub use verification::*;
