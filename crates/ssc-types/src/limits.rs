@@ -27,6 +27,46 @@ pub struct Limits {
     pub flush_bytes: u64,
     /// The size of the log since the last flush at which the state tree flushes regardless of `flush_bytes`.
     pub flush_log_bytes: u64,
+    /// The fuel after which a block starts no further transaction. Queries have a second budget of this size.
+    pub max_block_fuel: u64,
+    /// The fuel of one transaction of an update.
+    pub max_transaction_fuel: u64,
+    /// The fuel of one query.
+    pub max_query_fuel: u64,
+    /// The size of the outcomes after which a block answers no further read. Updates may use half of it.
+    pub max_block_reply_bytes: u64,
+    /// The size of the accepted requests that have not started. One service may use half of it.
+    pub max_queued_request_bytes: u64,
+    /// The maximum length of a chain of calls.
+    pub max_call_depth: u64,
+    /// How often one invocation may suspend.
+    pub max_await_count: u64,
+    /// The open calls, waits and untaken results of one invocation, and the one-way calls of one transaction.
+    pub max_handle_count: u64,
+    /// The maximum duration of `sleep` and of `wait_for_credit`.
+    pub max_wait_ms: u64,
+    /// The maximum delay of a timer.
+    pub max_timer_delay_ms: u64,
+    /// The timers and sleeps that one service may have pending.
+    pub max_service_timer_count: u64,
+    /// The pending `wait_for_credit` calls of a group. One callee may use half of them.
+    pub max_credit_waiter_count: u64,
+    /// The open calls to one service, divided equally among the source groups.
+    pub callee_credit_count: u64,
+    /// The size of the open calls to one service, divided equally among the source groups.
+    pub callee_credit_bytes: u64,
+    /// The open calls to one group, divided equally among the source groups.
+    pub group_credit_count: u64,
+    /// The size of the open calls to one group, divided equally among the source groups.
+    pub group_credit_bytes: u64,
+    /// How long a group may leave a message unacknowledged before calls to it are refused.
+    pub acknowledgement_timeout_ms: u64,
+    /// The size of the unacknowledged responses to a group at which none of its calls is started.
+    pub max_unacknowledged_response_bytes: u64,
+    /// The storage quota of one service.
+    pub service_storage_bytes: u64,
+    /// The total size of the storage and the modules of a group.
+    pub group_storage_bytes: u64,
 }
 
 impl Default for Limits {
@@ -37,6 +77,95 @@ impl Default for Limits {
             max_block_bytes: 4 << 20,
             flush_bytes: 16 << 20,
             flush_log_bytes: 32 << 20,
+            max_block_fuel: 40_000_000,
+            max_transaction_fuel: 50_000_000,
+            max_query_fuel: 25_000_000,
+            max_block_reply_bytes: 5 << 20,
+            max_queued_request_bytes: 16 << 20,
+            max_call_depth: 32,
+            max_await_count: 65_536,
+            max_handle_count: 16_384,
+            max_wait_ms: 3_600_000,
+            max_timer_delay_ms: 366 * 86_400_000,
+            max_service_timer_count: 65_536,
+            max_credit_waiter_count: 16_384,
+            callee_credit_count: 65_536,
+            callee_credit_bytes: 128 << 20,
+            group_credit_count: 262_144,
+            group_credit_bytes: 1 << 30,
+            acknowledgement_timeout_ms: 3_000,
+            max_unacknowledged_response_bytes: 8 << 20,
+            service_storage_bytes: 64 << 30,
+            group_storage_bytes: 1 << 40,
         }
+    }
+}
+
+/// A limit outside its valid range.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("limits.{name} is {value}; expected {minimum} to {maximum}")]
+pub struct LimitError {
+    /// The field of [`Limits`].
+    pub name: &'static str,
+    /// Its value.
+    pub value: u64,
+    /// The lowest valid value.
+    pub minimum: u64,
+    /// The highest valid value.
+    pub maximum: u64,
+}
+
+impl Limits {
+    /// Checks that each limit allows progress and cannot overflow the arithmetic of execution.
+    pub fn validate(&self) -> Result<(), LimitError> {
+        macro_rules! check_ranges {
+            ($($field:ident: $minimum:expr, $maximum:expr;)*) => {$(
+                let (value, minimum, maximum) = (self.$field, $minimum, $maximum);
+                if !(minimum..=maximum).contains(&value) {
+                    return Err(LimitError { name: stringify!($field), value, minimum, maximum });
+                }
+            )*};
+        }
+        check_ranges! {
+            max_request_lifetime_ms: 1, 1 << 40;
+            outcome_retention_ms: 1, 1 << 40;
+            max_block_bytes: 1, 1 << 30;
+            flush_bytes: 1, 1 << 40;
+            flush_log_bytes: 1, 1 << 40;
+            max_block_fuel: 1, 1 << 40;
+            max_transaction_fuel: 10_000, 1 << 40;
+            max_query_fuel: 10_000, 1 << 40;
+            max_block_reply_bytes: 1, 5 << 20;
+            max_queued_request_bytes: 1, 1 << 40;
+            max_call_depth: 1, 1 << 16;
+            max_await_count: 1, 1 << 24;
+            max_handle_count: 1, 1 << 16;
+            max_wait_ms: 1, 1 << 40;
+            max_timer_delay_ms: 1, 1 << 40;
+            max_service_timer_count: 1, 1 << 32;
+            max_credit_waiter_count: 1, 1 << 20;
+            callee_credit_count: 1, 1 << 32;
+            callee_credit_bytes: 1, 1 << 40;
+            group_credit_count: 1, 1 << 32;
+            group_credit_bytes: 1, 1 << 40;
+            acknowledgement_timeout_ms: 1, 1 << 40;
+            max_unacknowledged_response_bytes: 1, 1 << 40;
+            service_storage_bytes: 1, 1 << 56;
+            group_storage_bytes: 1, 1 << 56;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validation_names_the_limit_and_its_range() {
+        assert_eq!(Limits::default().validate(), Ok(()));
+        let error = Limits { max_call_depth: 0, ..Limits::default() }.validate().unwrap_err();
+        assert_eq!(error.to_string(), "limits.max_call_depth is 0; expected 1 to 65536");
+        assert!(Limits { max_block_fuel: u64::MAX, ..Limits::default() }.validate().is_err());
     }
 }

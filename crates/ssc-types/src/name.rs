@@ -105,8 +105,13 @@ impl ServiceName {
 
     /// Returns the first two bytes of the name's digest, big-endian.
     pub fn compute_slot(&self) -> Slot {
+        (self.compute_hash() >> (u64::BITS - Slot::BITS)) as Slot
+    }
+
+    /// Returns the first eight bytes of the name's digest, big-endian.
+    pub fn compute_hash(&self) -> u64 {
         let digest = Digest::hash_parts(Domain::ServiceName, &[self.0.as_bytes()]);
-        Slot::from_be_bytes([digest.0[0], digest.0[1]])
+        u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }
 

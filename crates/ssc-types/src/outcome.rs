@@ -126,6 +126,9 @@ pub enum UnknownReason {
     /// The block had no capacity for the request, which may be sent again.
     #[error("the group is overloaded")]
     Overloaded,
+    /// The lookup itself has expired.
+    #[error("the lookup has expired; send it with a later expiry")]
+    LookupExpired,
 }
 
 impl RequestOutcome {

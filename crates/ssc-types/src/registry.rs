@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, GroupId, Limits, MemberIndex, PublicKey, ReplicaId, Scope, ServiceName, Slot, is_name_segment,
+    ClusterId, Epoch, GroupId, LimitError, Limits, MemberIndex, PublicKey, ReplicaId, Scope, ServiceName, Slot,
+    is_name_segment,
 };
 
 /// The supported group sizes, n = 3f + 1.
@@ -84,6 +85,9 @@ pub enum RegistryError {
     /// A namespace is not a valid name segment.
     #[error("invalid namespace {0:?}: expected characters of a-z, 0-9, '-', '_' and '.'")]
     Namespace(String),
+    /// A limit is outside its valid range.
+    #[error(transparent)]
+    Limit(#[from] LimitError),
 }
 
 impl Registry {
@@ -95,6 +99,7 @@ impl Registry {
         if let Some(namespace) = self.namespaces.keys().find(|namespace| !is_name_segment(namespace)) {
             return Err(RegistryError::Namespace(namespace.clone()));
         }
+        self.limits.validate()?;
         let mut previous_slot = None;
         for (id, group) in self.iter_groups() {
             if !GROUP_SIZES.contains(&group.members.len()) {
@@ -119,7 +124,11 @@ impl Registry {
 
     /// Returns the group that hosts `service`.
     pub fn route_service(&self, service: &ServiceName) -> GroupId {
-        let slot = service.compute_slot();
+        self.route_slot(service.compute_slot())
+    }
+
+    /// Returns the group that hosts the services of `slot`.
+    pub fn route_slot(&self, slot: Slot) -> GroupId {
         GroupId(self.groups.partition_point(|group| group.first_slot <= slot) as u16 - 1)
     }
 
