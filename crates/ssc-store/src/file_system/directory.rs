@@ -1,0 +1,89 @@
+//! Wrappers of [`FileSystem`] and [`File`] whose errors name the operation and the file.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use super::{File, FileSystem};
+use crate::error::{IoContext, StoreError};
+
+#[derive(Clone)]
+pub(crate) struct Directory(pub Arc<dyn FileSystem>);
+
+impl Directory {
+    pub fn create_file(&self, name: &str) -> Result<NamedFile, StoreError> {
+        Ok(NamedFile { file: self.0.create_file(name).add_context("create", name)?, name: name.into() })
+    }
+
+    /// Returns `None` if the file does not exist.
+    pub fn open_file(&self, name: &str) -> Result<Option<NamedFile>, StoreError> {
+        match self.0.open_file(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(NamedFile { file: result.add_context("open", name)?, name: name.into() })),
+        }
+    }
+
+    pub fn list_files(&self) -> Result<Vec<String>, StoreError> {
+        self.0.list_files().add_context("list", "the files")
+    }
+
+    pub fn rename_file(&self, from: &str, to: &str) -> Result<(), StoreError> {
+        self.0.rename_file(from, to).add_context("rename", from)
+    }
+
+    /// Succeeds if the file does not exist.
+    pub fn remove_file(&self, name: &str) -> Result<(), StoreError> {
+        match self.0.remove_file(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.add_context("remove", name),
+        }
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.0.sync_directory().add_context("sync", "the file names")
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct NamedFile {
+    file: Arc<dyn File>,
+    name: Arc<str>,
+}
+
+impl NamedFile {
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn get_length(&self) -> Result<u64, StoreError> {
+        self.file.get_length().add_context("get the length of", &self.name)
+    }
+
+    /// Returns `None` if the file ends before `offset + length`.
+    pub fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StoreError> {
+        let mut buffer = vec![0; length];
+        match self.file.read_at(offset, &mut buffer) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            result => result.map(|()| Some(buffer)).add_context("read", &self.name),
+        }
+    }
+
+    pub fn read_all(&self) -> Result<Vec<u8>, StoreError> {
+        let mut buffer = vec![0; self.get_length()? as usize];
+        self.file.read_at(0, &mut buffer).add_context("read", &self.name)?;
+        Ok(buffer)
+    }
+
+    pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), StoreError> {
+        self.file.write_at(offset, data).add_context("write", &self.name)
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.file.sync().add_context("sync", &self.name)
+    }
+
+    /// Renames the file in `directory`, and keeps it open.
+    pub fn rename_to(self, directory: &Directory, name: &str) -> Result<Self, StoreError> {
+        directory.rename_file(&self.name, name)?;
+        Ok(Self { file: self.file, name: name.into() })
+    }
+}

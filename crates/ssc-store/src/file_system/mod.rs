@@ -1,0 +1,51 @@
+//! The flat data directory of a replica.
+//!
+//! The store assumes only this much about a power loss: data is durable after [`File::sync`], names are durable
+//! after [`FileSystem::sync_directory`], a rename is atomic, and a write never damages bytes outside its range.
+
+mod directory;
+mod memory;
+mod os;
+
+use std::io;
+use std::sync::Arc;
+
+pub(crate) use directory::{Directory, NamedFile};
+pub use memory::{MemoryFileSystem, MemorySnapshot};
+pub use os::OsFileSystem;
+
+/// A directory without subdirectories.
+pub trait FileSystem: Send + Sync {
+    /// Creates an empty file, which replaces any file of that name.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Returns the names of all files, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Atomically renames `from`, replacing any file named `to`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a name. Open handles of the file stay valid.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `data` at `offset`, extending the file if needed.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes the data and the length durable.
+    fn sync(&self) -> io::Result<()>;
+}

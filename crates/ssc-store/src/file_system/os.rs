@@ -1,0 +1,107 @@
+//! The file system of the operating system.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{File, FileSystem};
+
+/// A real directory, locked against other processes for as long as this value exists.
+#[derive(Debug)]
+pub struct OsFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+}
+
+impl OsFileSystem {
+    /// Creates the directory `path` if needed, and locks it.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let add_path = |error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot open data directory {}: {error}", path.display()))
+        };
+        create_directory_durably(&path).map_err(add_path)?;
+        let directory = fs::File::open(&path).map_err(add_path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory }),
+            Err(TryLockError::WouldBlock) => {
+                Err(add_path(io::Error::new(ErrorKind::WouldBlock, "another process has locked it")))
+            }
+            Err(TryLockError::Error(error)) => Err(add_path(error)),
+        }
+    }
+}
+
+fn create_directory_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(self.path.join(name))?))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write_all_at(data, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_is_locked_until_dropped() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("data/0.1");
+        let first = OsFileSystem::open(&path).unwrap();
+        assert_eq!(OsFileSystem::open(&path).unwrap_err().kind(), ErrorKind::WouldBlock);
+        drop(first);
+        OsFileSystem::open(&path).unwrap();
+    }
+}

@@ -1,0 +1,133 @@
+//! Finds the end of the log at start, and tells a torn tail from damage.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::format::{
+    RECORD_ALIGNMENT, RecordHeader, RecordKind, SEGMENT_HEADER_BYTES, compute_record_size, decode_record,
+    decode_segment_header,
+};
+use super::segment::{SPARE_PREFIX, Segment, format_segment_name, parse_segment_name, prepare_segment, write_zeros};
+use super::{LogPosition, LogRecovery, LogSettings};
+use crate::StoreError;
+use crate::file_system::Directory;
+
+/// Exists from the discovery of damage until the next synced append, so that a crash cannot hide the damage.
+pub(super) const DAMAGE_MARKER_NAME: &str = "log-damaged";
+
+pub(super) struct RecoveredLog {
+    pub segments: VecDeque<Segment>,
+    pub end: LogPosition,
+    pub recovery: LogRecovery,
+}
+
+/// The intact prefix of the log.
+struct Prefix {
+    segments: VecDeque<Segment>,
+    end: LogPosition,
+    /// The highest position that a record of the prefix names as synced.
+    proven_synced_end: LogPosition,
+    has_records: bool,
+}
+
+pub(super) fn recover_log(
+    directory: &Directory,
+    settings: &LogSettings,
+    visit: &mut dyn FnMut(LogPosition, Bytes),
+) -> Result<RecoveredLog, StoreError> {
+    let names = directory.list_files()?;
+    let sequences: Vec<u64> = names.iter().filter_map(|name| parse_segment_name(name)).collect();
+    let mut prefix = read_prefix(directory, sequences.first().copied().unwrap_or(0), visit)?;
+    let end = prefix.end;
+    let has_last_segment = prefix.segments.back().is_some_and(|segment| segment.sequence == end.segment);
+
+    let mut is_damaged = names.iter().any(|name| name == DAMAGE_MARKER_NAME);
+    is_damaged |= !has_last_segment && !sequences.is_empty();
+    for &sequence in sequences.iter().filter(|sequence| **sequence >= end.segment) {
+        is_damaged = is_damaged || proves_sync_beyond(directory, sequence, end)?;
+    }
+    if is_damaged {
+        directory.create_file(DAMAGE_MARKER_NAME)?;
+        directory.sync()?;
+    }
+
+    for name in &names {
+        let is_after_end = parse_segment_name(name).is_some_and(|sequence| sequence > end.segment);
+        if is_after_end || name.starts_with(SPARE_PREFIX) {
+            directory.remove_file(name)?;
+        }
+    }
+    directory.sync()?;
+    for segment in prefix.segments.iter().filter(|segment| segment.sequence >= prefix.proven_synced_end.segment) {
+        rewrite_tail(segment, prefix.proven_synced_end, end)?;
+    }
+    if !has_last_segment {
+        let salt = settings.derive_salt(end.segment);
+        prefix.segments.push_back(prepare_segment(directory, end.segment, salt, settings.min_segment_bytes, None)?);
+    }
+    let recovery = match (is_damaged, prefix.has_records) {
+        (true, _) => LogRecovery::Damaged,
+        (false, true) => LogRecovery::Intact,
+        (false, false) => LogRecovery::Missing,
+    };
+    Ok(RecoveredLog { segments: prefix.segments, end, recovery })
+}
+
+/// Returns a segment and its contents, or `None` if it is missing or its header is damaged.
+fn load_segment(directory: &Directory, sequence: u64) -> Result<Option<(Segment, Vec<u8>)>, StoreError> {
+    let Some(file) = directory.open_file(&format_segment_name(sequence))? else { return Ok(None) };
+    let data = file.read_all()?;
+    let salt = decode_segment_header(file.get_name(), sequence, &data)?;
+    Ok(salt.map(|salt| (Segment { sequence, salt, capacity: data.len() as u64, file }, data)))
+}
+
+fn read_prefix(
+    directory: &Directory,
+    first_sequence: u64,
+    visit: &mut dyn FnMut(LogPosition, Bytes),
+) -> Result<Prefix, StoreError> {
+    let start = LogPosition::at_segment_start(first_sequence);
+    let mut prefix = Prefix { segments: VecDeque::new(), end: start, proven_synced_end: start, has_records: false };
+    'segments: while let Some((segment, data)) = load_segment(directory, prefix.end.segment)? {
+        let salt = segment.salt;
+        prefix.segments.push_back(segment);
+        while let Some((header, payload)) = decode_record(&data[prefix.end.offset as usize..], prefix.end, salt) {
+            prefix.proven_synced_end = prefix.proven_synced_end.max(header.synced_end);
+            if header.kind == RecordKind::SegmentEnd {
+                prefix.end = LogPosition::at_segment_start(prefix.end.segment + 1);
+                continue 'segments;
+            }
+            visit(prefix.end, Bytes::copy_from_slice(payload));
+            prefix.has_records = true;
+            prefix.end.offset += compute_record_size(header.length) as u64;
+        }
+        break;
+    }
+    Ok(prefix)
+}
+
+/// Returns whether a record in segment `sequence` shows that the log was once durable beyond `end`.
+fn proves_sync_beyond(directory: &Directory, sequence: u64, end: LogPosition) -> Result<bool, StoreError> {
+    let Some((segment, data)) = load_segment(directory, sequence)? else { return Ok(false) };
+    let start = if sequence == end.segment { end.offset as usize } else { SEGMENT_HEADER_BYTES };
+    Ok((start..data.len()).step_by(RECORD_ALIGNMENT).any(|offset| {
+        let position = LogPosition { segment: sequence, offset: offset as u64 };
+        RecordHeader::decode(&data[offset..], position, segment.salt).is_some_and(|header| header.synced_end > end)
+    }))
+}
+
+/// Makes the records of `segment` from `start` to `end` durable, and erases everything after `end`.
+///
+/// The records are written again because the page cache may hold pages that a failed sync marked as clean.
+/// The erasure keeps a record that was cut off from reappearing behind later appends.
+fn rewrite_tail(segment: &Segment, start: LogPosition, end: LogPosition) -> Result<(), StoreError> {
+    let data = segment.file.read_all()?;
+    let start_offset = if segment.sequence == start.segment { start.offset as usize } else { SEGMENT_HEADER_BYTES };
+    let end_offset = if segment.sequence == end.segment { end.offset as usize } else { data.len() };
+    if start_offset < end_offset {
+        segment.file.write_at(start_offset as u64, &data[start_offset..end_offset])?;
+    }
+    write_zeros(&segment.file, end_offset as u64, data.len() as u64)?;
+    segment.file.sync()
+}
