@@ -1,0 +1,141 @@
+//! The recovery time and the commit gap of each injected fault.
+
+use serde::Serialize;
+use ssc_types::GroupId;
+
+use super::tally::ObjectiveCounts;
+use crate::history::{Detail, FaultRecord, History, Operation};
+use crate::workload::{FaultKind, FaultScope};
+
+/// The step by which the 5 s window slides, and so the resolution of the recovery time.
+const STEP_US: u64 = 100_000;
+const WINDOW_STEP_COUNT: usize = 50;
+
+/// The effect of one fault, up to the start of the next one.
+#[derive(Clone, Debug, Serialize)]
+#[expect(missing_docs, reason = "the fields are the documented JSON format")]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    pub scope: FaultScope,
+    pub replicas: Vec<String>,
+    pub at_s: f64,
+    pub repair_s: f64,
+    pub is_quorum_lost: bool,
+    pub recovery_s: Option<f64>,
+    pub commit_gap_ms: f64,
+    pub commit_resume_ms: Option<f64>,
+    pub serving_after_repair_s: Option<f64>,
+    pub is_objective_met_elsewhere: bool,
+}
+
+pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
+    let (run, faults) = (&history.header.run, &history.header.faults);
+    let run_end_us = run.phase_durations_us.iter().sum();
+    let build_report = |fault: &FaultRecord| {
+        let is_quorum_lost = !fault.find_groups_without_quorum(&run.group_sizes).is_empty();
+        let origin_us = if is_quorum_lost { fault.repair_us } else { fault.start_us };
+        // Faults that start within one step count as simultaneous.
+        let later_starts_us = faults.iter().map(|other| other.start_us).filter(|start| *start > origin_us + STEP_US);
+        let end_us = later_starts_us.fold(run_end_us, u64::min).max(origin_us);
+        let mut is_affected = vec![false; run.group_sizes.len()];
+        fault.replicas.iter().for_each(|replica| is_affected[replica.group.to_index()] = true);
+        let replies = collect_replies(history, &is_affected, fault.start_us, end_us);
+        let resume_times_us = replies.iter().map(|group| {
+            let resumed =
+                group.iter().find(|(reply_us, send_us)| *send_us >= fault.injected_us && *reply_us >= origin_us);
+            resumed.map(|(reply_us, _)| reply_us - origin_us)
+        });
+        let resume_us = resume_times_us.collect::<Option<Vec<_>>>().and_then(|times| times.into_iter().max());
+        let gap_us = replies.iter().map(|group| compute_longest_gap_us(group, fault.start_us, end_us)).max();
+        FaultReport {
+            kind: fault.kind,
+            scope: fault.scope,
+            replicas: fault.replicas.iter().map(ToString::to_string).collect(),
+            at_s: fault.start_us as f64 / 1e6,
+            repair_s: fault.repair_us as f64 / 1e6,
+            is_quorum_lost,
+            recovery_s: compute_recovery_us(history, origin_us, end_us).map(|time_us| time_us as f64 / 1e6),
+            commit_gap_ms: gap_us.unwrap_or(0) as f64 / 1e3,
+            commit_resume_ms: resume_us.map(|time_us| time_us as f64 / 1e3),
+            serving_after_repair_s: fault
+                .serving_us
+                .map(|time_us| time_us.saturating_sub(fault.repair_us) as f64 / 1e6),
+            is_objective_met_elsewhere: is_objective_met_elsewhere(history, &is_affected, fault),
+        }
+    };
+    faults.iter().map(build_report).collect()
+}
+
+/// Returns the time from `origin_us` until every later 5 s window before `end_us` meets the objective. If less than 5 s
+/// remain, the remainder is the one window.
+fn compute_recovery_us(history: &History, origin_us: u64, end_us: u64) -> Option<u64> {
+    let classes = &history.header.run.classes;
+    let step_count = (end_us - origin_us).div_ceil(STEP_US) as usize;
+    let mut counts = vec![vec![ObjectiveCounts::default(); step_count]; classes.len()];
+    for operation in history.operations.iter_operations() {
+        if let Some(class) =
+            operation.class.map(usize::from).filter(|_| (origin_us..end_us).contains(&operation.intended_us))
+        {
+            let step = (operation.intended_us - origin_us) / STEP_US;
+            counts[class][step as usize].add_operation(&operation, classes[class].kind);
+        }
+    }
+    let window_size = WINDOW_STEP_COUNT.min(step_count);
+    let is_window_met = |start: &usize| {
+        let mut windows = counts.iter().map(|steps| &steps[*start..*start + window_size]);
+        windows.all(|steps| steps.iter().fold(ObjectiveCounts::default(), ObjectiveCounts::add_counts).is_met())
+    };
+    let first_step = (0..=step_count - window_size).rev().take_while(is_window_met).last()?;
+    (step_count > 0).then_some(first_step as u64 * STEP_US)
+}
+
+/// Returns the sorted reply and send times of the operations that each affected group executed in the period.
+fn collect_replies(history: &History, is_affected: &[bool], start_us: u64, end_us: u64) -> Vec<Vec<(u64, u64)>> {
+    let mut replies = vec![Vec::new(); is_affected.len()];
+    for operation in history.operations.iter_operations() {
+        if let Some(service) = operation.iter_executing_services().next()
+            && let group = history.header.run.service_groups[service as usize].to_index()
+            && is_affected[group]
+            && (start_us..end_us).contains(&operation.get_reply_time_us())
+        {
+            replies[group].push((operation.get_reply_time_us(), operation.get_send_time_us()));
+        }
+    }
+    replies.iter_mut().for_each(|group| group.sort_unstable());
+    replies.into_iter().zip(is_affected).filter_map(|(group, is_affected)| is_affected.then_some(group)).collect()
+}
+
+fn compute_longest_gap_us(replies: &[(u64, u64)], start_us: u64, end_us: u64) -> u64 {
+    let times_us = replies.iter().map(|(reply_us, _)| *reply_us);
+    let previous_times_us = std::iter::once(start_us).chain(times_us.clone());
+    times_us
+        .chain([end_us])
+        .zip(previous_times_us)
+        .map(|(time, previous)| time.saturating_sub(previous))
+        .max()
+        .unwrap_or(0)
+}
+
+/// Returns whether the operations of the fault's period that avoid the affected groups meet the objective.
+fn is_objective_met_elsewhere(history: &History, is_affected: &[bool], fault: &FaultRecord) -> bool {
+    let run = &history.header.run;
+    let is_group_affected = |group: GroupId| is_affected[group.to_index()];
+    let avoids_groups = |operation: &Operation| {
+        let is_service_affected = |service: u32| is_group_affected(run.service_groups[service as usize]);
+        match &operation.detail {
+            Detail::Update(update) => !update.steps.iter().any(|step| is_service_affected(step.service)),
+            Detail::Read(read) => !is_service_affected(read.service),
+            Detail::NoResult(service) | Detail::InvalidReply { service, .. } => !is_service_affected(*service),
+        }
+    };
+    let mut counts = vec![ObjectiveCounts::default(); run.classes.len()];
+    for operation in history.operations.iter_operations() {
+        if let Some(class) = operation.class.map(usize::from)
+            && (fault.start_us..fault.repair_us).contains(&operation.intended_us)
+            && avoids_groups(&operation)
+        {
+            counts[class].add_operation(&operation, run.classes[class].kind);
+        }
+    }
+    counts.iter().all(ObjectiveCounts::is_met)
+}

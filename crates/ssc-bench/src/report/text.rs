@@ -1,0 +1,133 @@
+//! The report as text.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{FaultReport, INFINITE_MS, MAX_SEND_LAG_P99_MS, PhaseReport, Report};
+
+fn format_ms(latency_ms: f64) -> String {
+    if latency_ms >= INFINITE_MS { "inf".into() } else { format!("{latency_ms:.1}") }
+}
+
+fn format_objective(is_met: bool) -> &'static str {
+    if is_met { "met" } else { "MISSED" }
+}
+
+fn format_duration(duration: Option<f64>, unit: &str) -> String {
+    duration.map_or("not observed".into(), |duration| format!("{duration:.1} {unit}"))
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { groups, process_count, service_count, user_count, setup, .. } = self;
+        writeln!(formatter, "{groups} groups, {process_count} replicas, {service_count} services, {user_count} users")?;
+        writeln!(
+            formatter,
+            "cluster start {:.1} s, keys {:.1} s, deploy {:.1} s, preload {:.1} s, drain {:.1} s, audit {:.1} s",
+            setup.cluster_start_s,
+            setup.key_derivation_s,
+            setup.deploy_s,
+            setup.preload_s,
+            setup.drain_s,
+            setup.audit_s
+        )?;
+        for (index, phase) in self.phases.iter().enumerate() {
+            write!(formatter, "\nphase {}: {phase}", index + 1)?;
+        }
+        for fault in &self.faults {
+            write!(formatter, "\n{fault}")?;
+        }
+        writeln!(formatter)?;
+        for violation in &self.violations {
+            writeln!(formatter, "VIOLATION {:?}: {}", violation.kind, violation.message)?;
+        }
+        if let Some(scale) = self.capacity_rate_scale {
+            writeln!(formatter, "highest --rate-scale within the objective: {scale:.3}")?;
+        }
+        if !self.is_check_complete {
+            writeln!(formatter, "partial check: pass the histories of all {} shards to `ssc check`", self.shard_count)?;
+        }
+        if !self.is_valid {
+            writeln!(
+                formatter,
+                "INVALID RUN: the p99 send lag exceeds {MAX_SEND_LAG_P99_MS} ms; give the generator more cores"
+            )?;
+        }
+        write!(
+            formatter,
+            "{} violations, {} unanswered, latency objective {}, peak replica memory {:.0} MiB",
+            self.violation_count,
+            self.unanswered_count,
+            format_objective(self.is_objective_met),
+            self.max_replica_rss_bytes as f64 / f64::from(1 << 20)
+        )
+    }
+}
+
+impl Display for PhaseReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{:.1} s, {:.0} offered/s, {:.0} updates/s, {:.0} reads/s, {:.0} cross-group messages/s",
+            self.duration_s, self.offered_per_s, self.updates_per_s, self.reads_per_s, self.cross_group_messages_per_s
+        )?;
+        writeln!(
+            formatter,
+            "  replicas: {:.2} cores, {:.0} us per operation, {:.0} blocks/s per group, {} view changes",
+            self.replica_cpu_s / self.duration_s,
+            self.replica_cpu_us_per_operation,
+            self.blocks_per_group_per_s,
+            self.view_change_count
+        )?;
+        let generator_cores = self.generator_cpu_s / self.duration_s;
+        writeln!(formatter, "  generator: {generator_cores:.2} cores, p99 send lag {:.2} ms", self.send_lag_p99_ms)?;
+        writeln!(formatter, "  class              offered  completed   refused   p50 ms   p99 ms   max ms  objective")?;
+        for class in &self.operations {
+            write!(
+                formatter,
+                "  {:<15} {:>10} {:>10} {:>9} {:>8} {:>8} {:>8}  {}",
+                class.name.clone().unwrap_or_else(|| class.kind.to_string()),
+                class.offered,
+                class.completed,
+                class.refused,
+                format_ms(class.p50_ms),
+                format_ms(class.p99_ms),
+                format_ms(class.max_ms),
+                format_objective(class.is_objective_met)
+            )?;
+            if class.refused > 0 {
+                write!(formatter, " {:?}", class.refusal_causes)?;
+            }
+            writeln!(formatter)?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for FaultReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let replicas = if self.replicas.len() > 13 {
+            format!("{} replicas", self.replicas.len())
+        } else {
+            self.replicas.join(" ")
+        };
+        writeln!(
+            formatter,
+            "fault: {} {} ({replicas}) from {:.1} s to {:.1} s",
+            self.kind, self.scope, self.at_s, self.repair_s
+        )?;
+        writeln!(
+            formatter,
+            "  from the {}: commits resume {}, recovery {}",
+            if self.is_quorum_lost { "repair" } else { "fault" },
+            format_duration(self.commit_resume_ms, "ms"),
+            format_duration(self.recovery_s, "s")
+        )?;
+        writeln!(
+            formatter,
+            "  longest commit gap {:.0} ms, serving after the repair {}, objective in other groups {}",
+            self.commit_gap_ms,
+            format_duration(self.serving_after_repair_s, "s"),
+            format_objective(self.is_objective_met_elsewhere)
+        )
+    }
+}
