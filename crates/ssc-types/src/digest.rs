@@ -47,6 +47,8 @@ pub enum Domain {
     Outcome = 14,
     /// The content of a timeout or rejoin.
     ConsensusStatement = 15,
+    /// The frontier of a stream's Merkle mountain range.
+    StreamAccumulator = 16,
 }
 
 impl Digest {

@@ -63,6 +63,10 @@ pub struct Limits {
     pub acknowledgement_timeout_ms: u64,
     /// The size of the unacknowledged responses to a group at which none of its calls is started.
     pub max_unacknowledged_response_bytes: u64,
+    /// How long the acknowledgement of stream messages waits for a reverse message to carry it.
+    pub stream_ack_delay_ms: u64,
+    /// The size of inducted stream messages at which they are acknowledged at once.
+    pub stream_ack_bytes: u64,
     /// The storage quota of one service.
     pub service_storage_bytes: u64,
     /// The total size of the storage and the modules of a group.
@@ -95,6 +99,8 @@ impl Default for Limits {
             group_credit_bytes: 1 << 30,
             acknowledgement_timeout_ms: 3_000,
             max_unacknowledged_response_bytes: 8 << 20,
+            stream_ack_delay_ms: 250,
+            stream_ack_bytes: 256 << 10,
             service_storage_bytes: 64 << 30,
             group_storage_bytes: 1 << 40,
         }
@@ -150,6 +156,8 @@ impl Limits {
             group_credit_bytes: 1, 1 << 40;
             acknowledgement_timeout_ms: 1, 1 << 40;
             max_unacknowledged_response_bytes: 1, 1 << 40;
+            stream_ack_delay_ms: 1, 500;
+            stream_ack_bytes: 1, 1 << 40;
             service_storage_bytes: 1, 1 << 56;
             group_storage_bytes: 1, 1 << 56;
         }

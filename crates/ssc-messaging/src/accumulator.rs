@@ -1,0 +1,98 @@
+//! The Merkle mountain range over the messages of a stream.
+//!
+//! The first n messages form one perfect binary tree per set bit of n. The roots of those trees are the *frontier*,
+//! and the hash of the frontier is the *accumulator*. Sender and receiver both keep their frontier, so a receiver
+//! checks messages up to the end of the stream by appending them. For messages that stop short of the end, a *range
+//! proof* supplies the roots of the maximal aligned subtrees that cover the remainder.
+
+use serde::{Deserialize, Serialize};
+use ssc_crypto::hash_merkle_node;
+use ssc_types::{Digest, Domain};
+
+use crate::StreamIndex;
+
+/// The perfect subtree over the messages from `start_index` to `start_index + 2^level`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Subtree {
+    pub start_index: StreamIndex,
+    pub level: u32,
+}
+
+impl Subtree {
+    pub fn get_end_index(self) -> StreamIndex {
+        self.start_index + (1 << self.level)
+    }
+
+    /// Returns whether the subtree is the right child of its parent.
+    pub fn is_right_child(self) -> bool {
+        (self.start_index >> self.level) & 1 == 1
+    }
+}
+
+/// Iterates over the maximal aligned subtrees that cover `start_index..end_index`, from the left.
+///
+/// Each of them is either a right child or a tree of the frontier at `end_index`.
+pub(crate) fn iter_subtrees(mut start_index: StreamIndex, end_index: StreamIndex) -> impl Iterator<Item = Subtree> {
+    std::iter::from_fn(move || {
+        let level = end_index.checked_sub(start_index)?.checked_ilog2()?.min(start_index.trailing_zeros());
+        let subtree = Subtree { start_index, level };
+        start_index = subtree.get_end_index();
+        Some(subtree)
+    })
+}
+
+/// Returns the number of right children in the mountain range over `message_count` messages.
+pub(crate) fn count_right_children(message_count: u64) -> u64 {
+    message_count - u64::from(message_count.count_ones())
+}
+
+/// The roots of the mountain range over the messages below `end_index`, largest tree first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Frontier {
+    end_index: StreamIndex,
+    roots: Vec<Digest>,
+}
+
+impl Frontier {
+    pub fn get_end_index(&self) -> StreamIndex {
+        self.end_index
+    }
+
+    /// Appends `message`, and passes each right child that it completes to `visit_right_child`, lowest first.
+    pub fn push_message(&mut self, message: &[u8], visit_right_child: impl FnMut(&Digest)) {
+        self.push_subtree(0, Digest::hash_parts(Domain::StreamMessage, &[message]), visit_right_child);
+    }
+
+    fn push_subtree(&mut self, level: u32, mut root: Digest, mut visit_right_child: impl FnMut(&Digest)) {
+        for _ in 0..(self.end_index >> level).trailing_ones() {
+            visit_right_child(&root);
+            root = hash_merkle_node(&self.roots.pop().expect("one root per set bit of end_index"), &root);
+        }
+        self.roots.push(root);
+        self.end_index += 1 << level;
+    }
+
+    /// Returns the root of the tree of the frontier that has `2^level` messages.
+    pub fn get_root(&self, level: u32) -> Digest {
+        self.roots[(self.end_index >> level).count_ones() as usize - 1]
+    }
+
+    pub fn compute_accumulator(&self) -> Digest {
+        Digest::hash_value(Domain::StreamAccumulator, self)
+    }
+
+    /// Returns the accumulator at `end_index` that `range_proof` implies, or `None` if its length is wrong.
+    pub fn compute_later_accumulator(&self, end_index: StreamIndex, range_proof: &[Digest]) -> Option<Digest> {
+        if end_index < self.end_index || iter_subtrees(self.end_index, end_index).count() != range_proof.len() {
+            return None;
+        }
+        if range_proof.is_empty() {
+            return Some(self.compute_accumulator());
+        }
+        let mut frontier = self.clone();
+        for (subtree, root) in iter_subtrees(self.end_index, end_index).zip(range_proof) {
+            frontier.push_subtree(subtree.level, *root, |_| {});
+        }
+        Some(frontier.compute_accumulator())
+    }
+}

@@ -1,0 +1,19 @@
+//! Certified streams between groups, and the credits that bound them.
+//!
+//! Each ordered pair of groups has one gap-free stream of opaque messages. [`Streams`] is the replicated half, which
+//! runs inside block execution. A [`Slice`] carries a range of a stream under the certificate of its source.
+
+mod accumulator;
+mod message_list;
+mod segment;
+mod slice;
+mod snapshot;
+mod streams;
+
+pub use message_list::{MAX_MESSAGE_BYTES, MessageIterator, MessageList};
+pub use slice::*;
+pub use snapshot::*;
+pub use streams::*;
+
+/// The index of a message in its stream. The first message has index 0.
+pub type StreamIndex = u64;

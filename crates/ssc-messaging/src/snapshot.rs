@@ -1,0 +1,196 @@
+//! The heads of all streams after one block, from which a replica serves slices once that block is certified.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use ssc_crypto::MerkleTree;
+use ssc_types::{
+    Certificate, Digest, Epoch, GroupId, PublicKey, Registry, Signature, StateError, StateRead, Timestamp,
+};
+
+use crate::accumulator::{Frontier, iter_subtrees};
+use crate::message_list::take_message;
+use crate::segment::{Segment, read_segment};
+use crate::{MAX_SLICE_MESSAGE_BYTES, MessageList, Slice, StreamHead, StreamIndex};
+
+/// The replicated state of the stream to one peer group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OutgoingState {
+    pub frontier: Frontier,
+    /// The published acknowledgement of the reverse stream.
+    pub ack_index: StreamIndex,
+}
+
+impl OutgoingState {
+    pub fn compute_head(&self, destination: GroupId) -> StreamHead {
+        let (end_index, accumulator) = (self.frontier.get_end_index(), self.frontier.compute_accumulator());
+        StreamHead { destination, end_index, ack_index: self.ack_index, accumulator }
+    }
+}
+
+/// The replicated state of the stream from one peer group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IncomingState {
+    /// Covers the inducted messages.
+    pub frontier: Frontier,
+    /// The highest acknowledgement that the peer has sent of the reverse stream.
+    pub ack_index: StreamIndex,
+    /// The total size of the inducted messages.
+    pub inducted_bytes: u64,
+}
+
+/// When the acknowledgement of inducted messages is published at the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PendingAck {
+    pub deadline: Timestamp,
+    /// The size of the messages that it would acknowledge.
+    pub message_bytes: u64,
+}
+
+/// Both streams between this group and one peer group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PairSnapshot {
+    pub outgoing: Arc<OutgoingState>,
+    pub head: StreamHead,
+    pub incoming: Arc<IncomingState>,
+}
+
+/// The state of all streams of a group after one block. It shares unchanged streams with its predecessor.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StreamSnapshot {
+    /// By peer group.
+    pub(crate) pairs: Vec<Arc<PairSnapshot>>,
+    /// One leaf per destination.
+    pub(crate) tree: MerkleTree,
+}
+
+impl StreamSnapshot {
+    /// Returns the stream root of the header.
+    pub fn get_root(&self) -> Digest {
+        self.tree.get_root()
+    }
+
+    /// Returns the head of the stream to `destination`.
+    pub fn get_head(&self, destination: GroupId) -> &StreamHead {
+        &self.pairs[destination.to_index()].head
+    }
+
+    /// Returns the number of messages that `destination` has acknowledged.
+    pub fn get_acknowledged_index(&self, destination: GroupId) -> StreamIndex {
+        self.pairs[destination.to_index()].incoming.ack_index
+    }
+
+    /// Returns the number of messages that this group has inducted from `source`.
+    pub fn get_inducted_index(&self, source: GroupId) -> StreamIndex {
+        self.pairs[source.to_index()].incoming.frontier.get_end_index()
+    }
+
+    /// Returns the number of sent messages that their destinations have not acknowledged.
+    pub fn count_unacknowledged_messages(&self) -> u64 {
+        self.pairs.iter().map(|pair| pair.head.end_index - pair.incoming.ack_index).sum()
+    }
+}
+
+/// A snapshot together with the certificate of its block. It builds slices.
+#[derive(Clone, Debug)]
+pub struct CertifiedStreams {
+    source: GroupId,
+    epoch: Epoch,
+    key: PublicKey,
+    signature: Signature,
+    body_digest: Digest,
+    pub(crate) snapshot: Arc<StreamSnapshot>,
+}
+
+impl CertifiedStreams {
+    /// Joins `snapshot` of the group `source` with the `certificate` of the same block.
+    pub fn new(registry: &Registry, source: GroupId, certificate: &Certificate, snapshot: Arc<StreamSnapshot>) -> Self {
+        let Certificate { header, signature } = certificate;
+        assert_eq!(header.stream_root, snapshot.get_root(), "stream root at height {}", header.height);
+        let (key, body_digest) = (registry.groups[source.to_index()].key, header.compute_body_digest());
+        Self { source, epoch: header.epoch, key, signature: *signature, body_digest, snapshot }
+    }
+
+    /// Returns a slice without messages, which proves the head of the stream to `destination`.
+    pub fn build_head_slice(&self, destination: GroupId) -> Slice {
+        let head = *self.snapshot.get_head(destination);
+        Slice {
+            source: self.source,
+            epoch: self.epoch,
+            key: self.key,
+            signature: self.signature,
+            body_digest: self.body_digest,
+            group_count: self.snapshot.pairs.len() as u16,
+            head_proof: self.snapshot.tree.build_proof(&[destination.0.into()]),
+            head,
+            start_index: head.end_index,
+            messages: MessageList::default(),
+            range_proof: Vec::new(),
+        }
+    }
+
+    /// Returns the slice from `start_index` with at most `max_bytes` of messages, or with one larger message, and the
+    /// index after its last message. `state` must be that of the certified block or of a descendant.
+    ///
+    /// Returns `None` if `start_index` is beyond the head, or if that message is acknowledged and deleted.
+    pub fn build_slice(
+        &self,
+        state: &impl StateRead,
+        destination: GroupId,
+        start_index: StreamIndex,
+        max_bytes: usize,
+    ) -> Result<Option<(Slice, StreamIndex)>, StateError> {
+        let mut slice = self.build_head_slice(destination);
+        let end_index = slice.head.end_index;
+        let max_bytes = max_bytes.min(MAX_SLICE_MESSAGE_BYTES);
+        let mut messages = Vec::new();
+        let mut index = start_index;
+        while index < end_index {
+            let copy = |segment: &Segment| copy_messages(segment, index, max_bytes, &mut messages);
+            let Some((next_index, is_full)) = read_segment(state, destination, index, copy)? else { return Ok(None) };
+            index = next_index;
+            if is_full {
+                break;
+            }
+        }
+        let frontier = &self.snapshot.pairs[destination.to_index()].outgoing.frontier;
+        for subtree in iter_subtrees(index, end_index) {
+            let root = if subtree.is_right_child() {
+                let last_index = subtree.get_end_index() - 1;
+                read_segment(state, destination, last_index, |segment| segment.get_right_child(subtree))?
+            } else {
+                Some(frontier.get_root(subtree.level))
+            };
+            let Some(root) = root else { return Ok(None) };
+            slice.range_proof.push(root);
+        }
+        slice.start_index = start_index;
+        slice.messages = MessageList(messages.into());
+        Ok((index <= end_index).then_some((slice, index)))
+    }
+}
+
+/// Appends the messages of `segment` from `index` to `output`. Returns the next index and whether `output` is full.
+fn copy_messages(
+    segment: &Segment,
+    mut index: StreamIndex,
+    max_bytes: usize,
+    output: &mut Vec<u8>,
+) -> (StreamIndex, bool) {
+    let mut remainder = segment.messages;
+    for _ in segment.summary.start_index..index {
+        take_message(&mut remainder);
+    }
+    let source = remainder;
+    let mut copied_bytes = 0;
+    while take_message(&mut remainder).is_some() {
+        let prefix_bytes = source.len() - remainder.len();
+        if output.len() + prefix_bytes > max_bytes && output.len() + copied_bytes > 0 {
+            break;
+        }
+        copied_bytes = prefix_bytes;
+        index += 1;
+    }
+    output.extend_from_slice(&source[..copied_bytes]);
+    (index, index < segment.summary.end_index)
+}
