@@ -1,0 +1,62 @@
+//! Typed arguments and replies.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Bytes, MethodCall};
+
+use crate::ClientError;
+
+/// A value that cannot be converted to or from CBOR.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot {action} CBOR: {cause}")]
+pub struct CborError {
+    action: &'static str,
+    cause: String,
+}
+
+/// Returns the CBOR encoding of `value`.
+pub fn encode_cbor<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, CborError> {
+    let mut buffer = Vec::with_capacity(128);
+    match value.serialize(&mut minicbor_serde::Serializer::new(&mut buffer)) {
+        Ok(_) => Ok(buffer.into()),
+        Err(error) => Err(CborError { action: "encode", cause: error.to_string() }),
+    }
+}
+
+/// Decodes one CBOR value that spans all of `bytes`.
+pub fn decode_cbor<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CborError> {
+    let build_error = |cause| CborError { action: "decode", cause };
+    let mut deserializer = minicbor_serde::Deserializer::new(bytes);
+    let value = T::deserialize(&mut deserializer).map_err(|error| build_error(error.to_string()))?;
+    match bytes.len() - deserializer.decoder().position() {
+        0 => Ok(value),
+        trailing_bytes => Err(build_error(format!("{trailing_bytes} trailing bytes"))),
+    }
+}
+
+/// Returns the call of `method` on `service`. `arguments` is a tuple of the parameters, or a struct with their names.
+pub fn build_call<T: Serialize + ?Sized>(
+    service: &str,
+    method: &str,
+    arguments: &T,
+) -> Result<MethodCall, ClientError> {
+    let convert_error = |error: &dyn std::fmt::Display| ClientError::Invalid(error.to_string());
+    Ok(MethodCall {
+        service: service.parse().map_err(|error| convert_error(&error))?,
+        method: method.parse().map_err(|error| convert_error(&error))?,
+        argument: encode_cbor(arguments).map_err(|error| convert_error(&error))?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tuples_are_arrays_and_trailing_bytes_are_refused() {
+        let call = build_call("dev/a", "add", &(5, "x")).unwrap();
+        assert_eq!(call.argument, &b"\x82\x05\x61x"[..]);
+        assert_eq!(decode_cbor(&call.argument), Ok((5, "x")));
+        assert_eq!(decode_cbor::<u8>(&[1, 2]).unwrap_err().to_string(), "cannot decode CBOR: 1 trailing bytes");
+        assert!(matches!(build_call("a", "add", &()), Err(ClientError::Invalid(_))));
+    }
+}

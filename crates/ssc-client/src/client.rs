@@ -1,0 +1,227 @@
+//! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    Action, Bytes, CallOutcome, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce,
+    Registry, Rejection, RejectionReason, ReplicaId, ReplicaStatus, RequestOutcome, RequestReference, ServiceName,
+    Timestamp,
+};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+use crate::session::{OperationResult, Submission};
+use crate::worker::{Command, WorkerHandle};
+use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
+
+/// The unit in which operations count against [`ClientSettings::max_pending_bytes`].
+const PERMIT_BYTES: usize = 1024;
+
+/// A client of one cluster. Clones share their connections, which open on first use and close with the last clone.
+///
+/// Dropping the future of an operation stops its retries. A request that was sent may still run.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    registry: Arc<Registry>,
+    settings: ClientSettings,
+    workers: Vec<WorkerHandle>,
+    capacity: Semaphore,
+    permit_count: usize,
+}
+
+impl Client {
+    /// Starts the I/O threads. It does not connect yet.
+    pub fn new(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, ClientError> {
+        registry.validate().map_err(|error| ClientError::Internal(format!("invalid registry: {error}")))?;
+        let workers = (0..settings.max_thread_count.clamp(1, registry.groups.len()))
+            .map(|_| WorkerHandle::spawn(registry.clone(), settings.clone()))
+            .collect::<Result<_, _>>()
+            .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
+        let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
+        let capacity = Semaphore::new(permit_count);
+        Ok(Self(Arc::new(Shared { registry, settings, workers, capacity, permit_count })))
+    }
+
+    /// Returns the registry that the client trusts.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.0.registry
+    }
+
+    /// Runs an update method at most once.
+    pub async fn update(&self, key: &SigningKey, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
+        self.submit(self.prepare_update(key, call)).await
+    }
+
+    /// Runs a query method as a certified read. Without `key`, its caller is anonymous.
+    pub async fn query(&self, key: Option<&SigningKey>, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.0.registry.route_service(&call.service);
+        self.complete_request(self.prepare_request(key, group, Action::Query(call)), key).await
+    }
+
+    /// Stores the module `wasm` in `group`, under the digest that [`Self::compute_module_digest`] returns.
+    pub async fn upload_module(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        wasm: Bytes,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        self.submit(self.prepare_request(Some(key), group, Action::UploadModule(wasm))).await
+    }
+
+    /// Returns the digest that names the module `wasm`.
+    pub fn compute_module_digest(wasm: &[u8]) -> Digest {
+        Digest::hash_parts(Domain::Module, &[wasm])
+    }
+
+    /// Creates `service` from `wasm`, or replaces its module and keeps its state. It uploads `wasm` only if needed.
+    pub async fn deploy(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        wasm: Bytes,
+        argument: Bytes,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let module = Self::compute_module_digest(&wasm);
+        let deployment = self.deploy_uploaded_module(key, service.clone(), module, argument.clone()).await?;
+        let CallOutcome::Rejected(Rejection { reason: RejectionReason::NoSuchModule, .. }) = deployment.outcome else {
+            return Ok(deployment);
+        };
+        let upload = self.upload_module(key, deployment.group, wasm).await?;
+        match upload.outcome {
+            CallOutcome::Replied(_) => self.deploy_uploaded_module(key, service, module, argument).await,
+            _ => Ok(upload),
+        }
+    }
+
+    /// Like [`Self::deploy`], for a module that the group of `service` already stores.
+    pub async fn deploy_uploaded_module(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        module: Digest,
+        argument: Bytes,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.0.registry.route_service(&service);
+        self.submit(self.prepare_request(Some(key), group, Action::Deploy { service, module, argument })).await
+    }
+
+    /// Deletes `service` and its state.
+    pub async fn delete(&self, key: &SigningKey, service: ServiceName) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.0.registry.route_service(&service);
+        self.submit(self.prepare_request(Some(key), group, Action::Delete(service))).await
+    }
+
+    /// Returns the certified status of the request that `key` sent to `group`, without running it.
+    pub async fn lookup(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        reference: RequestReference,
+    ) -> Result<CertifiedOutcome<RequestOutcome>, ClientError> {
+        self.run_operation(self.prepare_request(Some(key), group, Action::Lookup(reference)), Some(key)).await
+    }
+
+    /// Returns what `replica` reports about itself. This is not certified.
+    pub async fn get_status(&self, replica: ReplicaId) -> Result<ReplicaStatus, ClientError> {
+        if self.0.registry.get_member(replica).is_none() {
+            return Err(ClientError::Invalid(format!("replica {replica} is not in the registry")));
+        }
+        let (responder, response) = oneshot::channel();
+        self.send_command(replica.group, Command::GetStatus(replica, responder));
+        response.await.map_err(build_worker_error)?
+    }
+
+    /// Signs an update for [`Self::submit`].
+    pub fn prepare_update(&self, key: &SigningKey, call: MethodCall) -> PreparedRequest {
+        self.prepare_request(Some(key), self.0.registry.route_service(&call.service), Action::Update(call))
+    }
+
+    /// Gives `action` a random nonce and an expiry, and signs it with `key`, for [`Self::submit`].
+    pub fn prepare_request(&self, key: Option<&SigningKey>, group: GroupId, action: Action) -> PreparedRequest {
+        prepare_request(&self.0.registry, &self.0.settings, key, group, action)
+    }
+
+    /// Sends `request` until its outcome is certified. Submitting an update again returns its recorded outcome.
+    pub async fn submit(&self, request: PreparedRequest) -> Result<CertifiedOutcome, ClientError> {
+        self.complete_request(request, None).await
+    }
+
+    async fn complete_request(
+        &self,
+        request: PreparedRequest,
+        signer: Option<&SigningKey>,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let reference = request.get_reference();
+        let CertifiedOutcome { outcome, group, height, time } = self.run_operation(request, signer).await?;
+        let cause = match outcome {
+            RequestOutcome::Completed(outcome) => return Ok(CertifiedOutcome { outcome, group, height, time }),
+            RequestOutcome::Expired => return Err(ClientError::Expired { group }),
+            RequestOutcome::Pending => "the request is accepted and has not finished".into(),
+            RequestOutcome::Unknown(reason) => reason.to_string(),
+        };
+        Err(ClientError::Unknown { group, reference, cause })
+    }
+
+    /// With `signer`, each attempt after the first is a new request, because a signed read is answered only once.
+    async fn run_operation(&self, request: PreparedRequest, signer: Option<&SigningKey>) -> OperationResult {
+        validate_request(&self.0.registry, &request).map_err(ClientError::Invalid)?;
+        let (group, reference) = (request.get_group(), request.get_reference());
+        let permit = self.acquire_permit(request.get_payload_bytes()).await.ok_or_else(|| {
+            let cause = format!("the client has reached max_pending_bytes = {}", self.0.settings.max_pending_bytes);
+            ClientError::Unavailable { group, reference, cause }
+        })?;
+        let (responder, response) = oneshot::channel();
+        let signer = signer.cloned().map(Box::new);
+        self.send_command(group, Command::Submit(Submission { request, signer, responder }));
+        let result = response.await.map_err(build_worker_error)?;
+        drop(permit);
+        result
+    }
+
+    async fn acquire_permit(&self, payload_bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let permit_count = (1 + payload_bytes / PERMIT_BYTES).min(self.0.permit_count) as u32;
+        let capacity = &self.0.capacity;
+        if self.0.settings.fail_fast {
+            capacity.try_acquire_many(permit_count).ok()
+        } else {
+            capacity.acquire_many(permit_count).await.ok()
+        }
+    }
+
+    fn send_command(&self, group: GroupId, command: Command) {
+        self.0.workers[group.to_index() % self.0.workers.len()].send_command(command);
+    }
+}
+
+pub(crate) fn prepare_request(
+    registry: &Registry,
+    settings: &ClientSettings,
+    key: Option<&SigningKey>,
+    group: GroupId,
+    action: Action,
+) -> PreparedRequest {
+    let lifetime_ms = settings.request_lifetime.as_millis().min((registry.limits.max_request_lifetime_ms / 2).into());
+    let expiry = Timestamp::from(SystemTime::now()).add_ms(lifetime_ms as u64);
+    PreparedRequest::new(registry.cluster, group, key, action, Nonce(rand::random::<u128>().to_le_bytes()), expiry)
+}
+
+fn validate_request(registry: &Registry, request: &PreparedRequest) -> Result<(), String> {
+    if registry.get_group(request.get_group()).is_none() {
+        return Err(format!("group {} is not in the registry", request.get_group()));
+    }
+    let (subject, limit) = match request.get_request().action {
+        Action::UploadModule(_) => ("module", MAX_MODULE_BYTES),
+        _ => ("argument", MAX_PAYLOAD_BYTES),
+    };
+    match request.get_payload_bytes() {
+        size if size > limit => Err(format!("the {subject} has {size} bytes; the limit is {limit} bytes")),
+        _ => Ok(()),
+    }
+}
+
+fn build_worker_error(_: oneshot::error::RecvError) -> ClientError {
+    ClientError::Internal("its I/O thread has stopped".into())
+}

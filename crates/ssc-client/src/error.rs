@@ -1,0 +1,65 @@
+//! The errors of operations, by what they prove.
+
+use ssc_types::{Failure, GroupId, Rejection, ReplicaId, RequestReference};
+
+use crate::CborError;
+
+/// Why an operation has no certified [`ssc_types::CallOutcome`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The group certified that the request was not executed and never will be. A new request is safe.
+    #[error("group {group} certified that the request expired and was not executed")]
+    Expired {
+        /// The group of the request.
+        group: GroupId,
+    },
+    /// The request may have run, or may still run. Submit the same request again, or look it up.
+    #[error("the outcome of the request to group {group} is unknown: {cause}")]
+    Unknown {
+        /// The group of the request.
+        group: GroupId,
+        /// What [`crate::Client::lookup`] needs.
+        reference: RequestReference,
+        /// Why the client stopped waiting.
+        cause: String,
+    },
+    /// Every replica that was asked declined the request or was unreachable. Declines are not certified, so this proves
+    /// no more than [`Self::Unknown`].
+    #[error("group {group} is unavailable: {cause}")]
+    Unavailable {
+        /// The group of the request.
+        group: GroupId,
+        /// What [`crate::Client::lookup`] needs.
+        reference: RequestReference,
+        /// The last decline or connection error.
+        cause: String,
+    },
+    /// The client itself, or f + 1 replicas, found the request invalid. It was not executed.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// A replica did not report its status.
+    #[error("replica {replica} is unreachable: {cause}")]
+    Unreachable {
+        /// The replica.
+        replica: ReplicaId,
+        /// The connection error.
+        cause: String,
+    },
+    /// The client could not start, or its I/O thread has failed. The outcome of a pending request is unknown.
+    #[error("the client failed: {0}")]
+    Internal(String),
+}
+
+/// Why a certified outcome holds no value of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplyError {
+    /// The method never ran.
+    #[error(transparent)]
+    Rejected(Rejection),
+    /// The method ran and did not return.
+    #[error(transparent)]
+    Failed(Failure),
+    /// The method returned a value of another type.
+    #[error(transparent)]
+    Undecodable(#[from] CborError),
+}

@@ -1,0 +1,147 @@
+//! Cluster files and key files, both TOML.
+
+use std::fmt::Display;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use ssc_crypto::SigningKey;
+use ssc_types::{PublicKey, Registry, RegistryError};
+
+/// A file that cannot be read or written. It is displayed as `PATH:LINE: CAUSE`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}{}: {cause}", .path.display(), .line.map(|line| format!(":{line}")).unwrap_or_default())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// The line, counted from 1, if the cause has one.
+    pub line: Option<usize>,
+    /// The cause.
+    pub cause: String,
+}
+
+impl FileError {
+    /// Returns an error about the whole file at `path`.
+    pub fn new(path: &Path, cause: impl Display) -> Self {
+        Self { path: path.to_owned(), line: None, cause: cause.to_string() }
+    }
+
+    fn locate(path: &Path, text: &str, offset: Option<usize>, cause: impl Display) -> Self {
+        let line = offset.map(|offset| 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count());
+        Self { line, ..Self::new(path, cause) }
+    }
+}
+
+/// Reads and validates a cluster file.
+pub fn load_registry(path: impl AsRef<Path>) -> Result<Registry, FileError> {
+    let path = path.as_ref();
+    let text = read_text(path)?;
+    let registry: Registry = parse_toml(path, &text)?;
+    let find_group = |index: usize| text.match_indices("[[groups]]").nth(index).map(|(offset, _)| offset);
+    if let Err(error) = registry.validate() {
+        let offset = match &error {
+            RegistryError::GroupCount(_) => None,
+            RegistryError::Limit(_) => text.find("[limits]"),
+            RegistryError::GroupSize(group, _) | RegistryError::SlotOrder(group, _) => find_group(group.to_index()),
+            RegistryError::DuplicateKey(id) => {
+                registry.get_member(*id).and_then(|member| text.rfind(&member.key.to_string()))
+            }
+            RegistryError::Namespace(namespace) => text.find(namespace.as_str()),
+        };
+        return Err(FileError::locate(path, &text, offset, error));
+    }
+    if let Some((replica, member)) = registry.iter_replicas().find(|(_, member)| !is_address(&member.address)) {
+        let cause = format!("replica {replica} has address {:?}; expected HOST:PORT", member.address);
+        return Err(FileError::locate(path, &text, text.find(&format!("{:?}", member.address)), cause));
+    }
+    Ok(registry)
+}
+
+/// Durably and atomically creates or replaces a cluster file.
+pub fn save_registry(path: impl AsRef<Path>, registry: &Registry) -> Result<(), FileError> {
+    let path = path.as_ref();
+    let text = toml::to_string(registry).map_err(|error| FileError::new(path, error))?;
+    let temporary_path = path.with_added_extension("tmp");
+    let write_file = || {
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)?;
+        sync_parent_directory(path)
+    };
+    write_file().map_err(|error| FileError::new(path, format_args!("cannot write the file: {error}")))
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    /// Lets people copy the public key from the file.
+    public_key: Option<PublicKey>,
+    #[serde(with = "hex")]
+    secret_key: [u8; 32],
+}
+
+/// Reads the key file of a user.
+pub fn load_signing_key(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
+    let file: KeyFile = load_secret_file(path.as_ref())?;
+    let key = SigningKey::from_seed(file.secret_key);
+    if file.public_key.is_some_and(|public_key| public_key != key.get_public_key()) {
+        return Err(FileError::new(path.as_ref(), "public_key is not the public key of secret_key"));
+    }
+    Ok(key)
+}
+
+/// Creates the key file of a user. It never overwrites a file.
+pub fn save_signing_key(path: impl AsRef<Path>, key: &SigningKey) -> Result<(), FileError> {
+    save_secret_file(path.as_ref(), &KeyFile { public_key: Some(key.get_public_key()), secret_key: key.to_seed() })
+}
+
+/// Reads a TOML file that holds a secret, and logs a warning if other users have access to it.
+pub fn load_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let text = read_text(path)?;
+    let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        tracing::warn!("{}: the file holds a secret and has mode {mode:04o}; expected mode 0600", path.display());
+    }
+    parse_toml(path, &text)
+}
+
+/// Durably creates a TOML file with mode 0600. It never overwrites a file.
+pub fn save_secret_file<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
+    let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
+    let write_file = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        sync_parent_directory(path)
+    };
+    write_file().map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    let bytes = fs::read(path).map_err(|error| FileError::new(path, format_args!("cannot read the file: {error}")))?;
+    String::from_utf8(bytes).map_err(|error| {
+        let (text, offset) = (String::from_utf8_lossy(error.as_bytes()), error.utf8_error().valid_up_to());
+        FileError::locate(path, &text, Some(offset), "the file is not UTF-8; save it in that encoding")
+    })
+}
+
+/// Reports only the message of an error, because the parser's own display quotes the line, which may hold a secret.
+fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    toml::from_str(text)
+        .map_err(|error| FileError::locate(path, text, error.span().map(|span| span.start), error.message()))
+}
+
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok_and(|port| port != 0)
+    })
+}

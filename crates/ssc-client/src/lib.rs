@@ -1,0 +1,35 @@
+//! The verifying client: it routes requests by service name, retries them across the replicas of a group, and returns
+//! only outcomes that the group has certified.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! use ssc_client::{Client, ClientSettings, build_call, load_registry, load_signing_key};
+//!
+//! let client = Client::new(load_registry("cluster/cluster.toml")?.into(), ClientSettings::default())?;
+//! let key = load_signing_key("cluster/developer.key")?;
+//! let total: u64 = client.update(&key, build_call("dev/counter", "add", &(5,))?).await?.decode_reply()?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The client does its I/O on threads of its own, so its futures run on any executor. `docs/client.md` describes the
+//! retry rules and what each error proves.
+
+mod cbor;
+mod client;
+mod error;
+mod files;
+mod request;
+mod session;
+mod settings;
+mod verification;
+mod worker;
+
+pub use cbor::{CborError, build_call, decode_cbor, encode_cbor};
+pub use client::Client;
+pub use error::{ClientError, ReplyError};
+pub use files::*;
+pub use request::{CertifiedOutcome, PreparedRequest};
+pub use settings::ClientSettings;
+pub use ssc_crypto::SigningKey;
+pub use verification::{VerificationError, compute_certified_statement, verify_replies};

@@ -1,0 +1,107 @@
+//! Requests that are ready to send, and their certified outcomes.
+
+use serde::Deserialize;
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, Domain, GroupId, Height, Nonce, Request, RequestId,
+    RequestReference, Timestamp,
+};
+
+use crate::{ReplyError, decode_cbor};
+
+/// A signed request with its ID. However often it is submitted, an update runs at most once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PreparedRequest {
+    group: GroupId,
+    request: Request,
+    id: RequestId,
+    action_digest: Digest,
+}
+
+impl PreparedRequest {
+    /// Creates a request to `group` of `cluster`, signed with `key` unless it is a public query.
+    pub fn new(
+        cluster: ClusterId,
+        group: GroupId,
+        key: Option<&SigningKey>,
+        action: Action,
+        nonce: Nonce,
+        expiry: Timestamp,
+    ) -> Self {
+        let action_digest = Digest::hash_value(Domain::Action, &action);
+        let sender = key.map(SigningKey::get_public_key);
+        let id = RequestReference { nonce, expiry, action_digest }.compute_id(cluster, group, sender.as_ref());
+        let authentication = key
+            .zip(sender)
+            .map(|(key, sender)| Authentication { sender, signature: key.sign(&id.build_statement(cluster, group)) });
+        Self { group, request: Request { nonce, expiry, action, authentication }, id, action_digest }
+    }
+
+    /// Wraps a request that was signed elsewhere or stored earlier.
+    pub fn from_request(cluster: ClusterId, group: GroupId, request: Request) -> Self {
+        let reference = request.compute_reference();
+        let id = reference.compute_id(cluster, group, request.get_sender());
+        Self { group, request, id, action_digest: reference.action_digest }
+    }
+
+    /// Returns the group to which the request is addressed.
+    pub fn get_group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Returns the request as it is transmitted.
+    pub fn get_request(&self) -> &Request {
+        &self.request
+    }
+
+    /// Returns the ID of the request.
+    pub fn get_id(&self) -> RequestId {
+        self.id
+    }
+
+    /// Returns what a lookup of the request needs.
+    pub fn get_reference(&self) -> RequestReference {
+        RequestReference { nonce: self.request.nonce, expiry: self.request.expiry, action_digest: self.action_digest }
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        matches!(self.request.action, Action::Query(_) | Action::Lookup(_))
+    }
+
+    pub(crate) fn get_payload_bytes(&self) -> usize {
+        match &self.request.action {
+            Action::Update(call) | Action::Query(call) => call.argument.len(),
+            Action::UploadModule(payload) | Action::Deploy { argument: payload, .. } => payload.len(),
+            Action::Lookup(_) | Action::Delete(_) => 0,
+        }
+    }
+}
+
+/// An outcome whose certificate and proof the client has verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertifiedOutcome<T = CallOutcome> {
+    /// The outcome.
+    pub outcome: T,
+    /// The group that certified it.
+    pub group: GroupId,
+    /// The block that certified it. After a retry, this may be later than the block that ran the request.
+    pub height: Height,
+    /// The time of that block.
+    pub time: Timestamp,
+}
+
+impl CertifiedOutcome {
+    /// Returns the CBOR value that the method returned.
+    pub fn get_reply(&self) -> Result<&Bytes, ReplyError> {
+        match &self.outcome {
+            CallOutcome::Replied(value) => Ok(value),
+            CallOutcome::Rejected(rejection) => Err(ReplyError::Rejected(rejection.clone())),
+            CallOutcome::Failed(failure) => Err(ReplyError::Failed(failure.clone())),
+        }
+    }
+
+    /// Decodes the value that the method returned.
+    pub fn decode_reply<'a, T: Deserialize<'a>>(&'a self) -> Result<T, ReplyError> {
+        Ok(decode_cbor(self.get_reply()?)?)
+    }
+}

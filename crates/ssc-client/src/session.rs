@@ -1,0 +1,245 @@
+//! The operations in progress in one group.
+//!
+//! An operation ends with a certified outcome from any of its attempts. Everything else that a replica says, and its
+//! silence, only decides where and when the request is sent again (see [`retry`]).
+
+mod member;
+mod pacing;
+mod receive;
+mod retry;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ssc_crypto::SigningKey;
+use ssc_transport::Endpoint;
+use ssc_types::{GroupId, Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestTag, Statement};
+use tokio::sync::oneshot;
+
+use self::member::Member;
+use self::pacing::{LatencyEstimate, RetryBudget};
+use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
+
+/// The number of recent heights whose verified header is remembered.
+const CERTIFICATE_CACHE_SIZE: usize = 256;
+/// How often queued operations look for a replica and a retry token.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A connection on which a status request stays unanswered for this long is closed.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) type OperationResult = Result<CertifiedOutcome<RequestOutcome>, ClientError>;
+pub(crate) type StatusResponder = oneshot::Sender<Result<ReplicaStatus, ClientError>>;
+
+type OperationId = u64;
+/// One bit per member index.
+type MemberSet = u16;
+
+const _: () = assert!(ssc_types::GROUP_SIZES[ssc_types::GROUP_SIZES.len() - 1] <= MemberSet::BITS as usize);
+
+/// What a caller hands to the I/O thread.
+pub(crate) struct Submission {
+    pub(crate) request: PreparedRequest,
+    /// The key of a signed read, which gets a new nonce and signature for each attempt.
+    pub(crate) signer: Option<Box<SigningKey>>,
+    pub(crate) responder: oneshot::Sender<OperationResult>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// In one of the queues of the session.
+    Queued,
+    /// Waiting for the answer to the newest attempt. Older attempts may be open too.
+    Sent { member: usize, tag: RequestTag },
+    /// Waiting for the end of a backoff.
+    BackingOff,
+}
+
+struct Operation {
+    submission: Submission,
+    start_time: Instant,
+    phase: Phase,
+    /// The time of the one entry in `Session::timers` that is not stale.
+    timer: Instant,
+    attempt_count: u32,
+    open_attempt_count: u32,
+    timeout_count: u32,
+    backoff_count: u32,
+    /// The members that were asked. It is cleared when only these can be asked again.
+    tried_members: MemberSet,
+    overloaded_members: MemberSet,
+    invalid_members: MemberSet,
+    expiry_members: MemberSet,
+    /// Whether an attempt ended without a decline, so that the request may be running.
+    has_lost_attempt: bool,
+}
+
+/// The member that receives first attempts. Consecutive requests stay with one member, so that they share a write, a
+/// batch and a reply proof, and then move on to spread the load.
+struct Rotation {
+    member: usize,
+    start_time: Instant,
+    sent_bytes: usize,
+}
+
+pub(crate) struct Session {
+    registry: Arc<Registry>,
+    settings: Arc<ClientSettings>,
+    group: GroupId,
+    members: Vec<Member>,
+    rotation: Rotation,
+    operations: HashMap<OperationId, Box<Operation>>,
+    next_operation: OperationId,
+    /// Completion leaves its entry behind, which is cheaper than removing it.
+    timers: BinaryHeap<Reverse<(Instant, OperationId)>>,
+    /// Operations that wait for a member to make their first attempt.
+    unsent_queue: VecDeque<OperationId>,
+    /// Operations that wait for a member and a retry token.
+    retry_queue: VecDeque<OperationId>,
+    latency: LatencyEstimate,
+    budget: RetryBudget,
+    /// Statements whose signature was verified, indexed by height modulo the length.
+    verified_statements: Vec<Option<Statement>>,
+    /// The last decline or connection error, for error messages.
+    last_failure: String,
+}
+
+impl Session {
+    pub(crate) fn new(registry: Arc<Registry>, settings: Arc<ClientSettings>, group: GroupId, now: Instant) -> Self {
+        let member_count = registry.groups[group.to_index()].members.len();
+        Self {
+            registry,
+            settings,
+            group,
+            members: (0..member_count as u8).map(|member| Member::new(ReplicaId { group, member }, now)).collect(),
+            rotation: Rotation { member: rand::random_range(0..member_count), start_time: now, sent_bytes: 0 },
+            operations: HashMap::default(),
+            next_operation: 0,
+            timers: BinaryHeap::new(),
+            unsent_queue: VecDeque::new(),
+            retry_queue: VecDeque::new(),
+            latency: LatencyEstimate::default(),
+            budget: RetryBudget::new(now),
+            verified_statements: vec![None; CERTIFICATE_CACHE_SIZE],
+            last_failure: "no replica has answered".into(),
+        }
+    }
+
+    pub(crate) fn get_operation_count(&self) -> usize {
+        self.operations.len()
+    }
+
+    pub(crate) fn get_latency(&self) -> Option<Duration> {
+        self.latency.get_mean()
+    }
+
+    pub(crate) fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
+        let id = self.next_operation;
+        self.next_operation += 1;
+        let operation = Operation {
+            submission,
+            start_time: now,
+            phase: Phase::Queued,
+            timer: now,
+            attempt_count: 0,
+            open_attempt_count: 0,
+            timeout_count: 0,
+            backoff_count: 0,
+            tried_members: 0,
+            overloaded_members: 0,
+            invalid_members: 0,
+            expiry_members: 0,
+            has_lost_attempt: false,
+        };
+        self.operations.insert(id, Box::new(operation));
+        self.dial_members(now, endpoint);
+        if !(self.unsent_queue.is_empty() && self.try_first_attempt(now, endpoint, id)) {
+            self.enqueue_operation(now, id);
+        }
+    }
+
+    pub(crate) fn request_status(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        member: usize,
+        responder: StatusResponder,
+    ) {
+        self.members[member].request_status(now, endpoint, responder);
+    }
+
+    /// Runs the due timers, drains the queues, and returns when it must be called again.
+    pub(crate) fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Instant> {
+        for index in 0..self.members.len() {
+            if self.members[index].status_waiters.front().is_some_and(|(_, time)| now >= *time + STATUS_TIMEOUT) {
+                self.disconnect_member(now, endpoint, index, &format!("no status arrived within {STATUS_TIMEOUT:?}"));
+            }
+            self.enforce_attempt_limit(now, endpoint, index);
+        }
+        while let Some(&Reverse((time, id))) = self.timers.peek() {
+            let is_stale = self.operations.get(&id).is_none_or(|operation| operation.timer != time);
+            if !is_stale && time > now {
+                break;
+            }
+            self.timers.pop();
+            if !is_stale {
+                self.handle_timer(now, endpoint, id);
+            }
+        }
+        if !self.operations.is_empty() {
+            self.dial_members(now, endpoint);
+        }
+        self.drain_queues(now, endpoint);
+        self.budget.refill_tokens(now);
+
+        let has_queue = !(self.unsent_queue.is_empty() && self.retry_queue.is_empty());
+        let queue_deadline = has_queue.then(|| now + QUEUE_POLL_INTERVAL);
+        self.timers.peek().map(|Reverse((time, _))| *time).into_iter().chain(queue_deadline).min()
+    }
+
+    fn dial_members(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        for member in &mut self.members {
+            if member.connection.is_none() && now >= member.redial_time {
+                member.start_dial(now, endpoint);
+            }
+        }
+    }
+
+    /// Returns f + 1, the number of members of which at least one is honest.
+    fn get_witness_count(&self) -> u32 {
+        self.registry.groups[self.group.to_index()].get_fault_tolerance() as u32 + 1
+    }
+
+    fn get_operation(&mut self, id: OperationId) -> &mut Operation {
+        self.operations.get_mut(&id).unwrap_or_else(|| panic!("operation {id} is finished"))
+    }
+
+    /// Replaces the timer of operation `id`. It fires after `delay`, or at the timeout of the operation.
+    fn set_timer(&mut self, now: Instant, id: OperationId, delay: Duration) {
+        let timeout = self.settings.timeout;
+        let operation = self.get_operation(id);
+        let time = now + delay.min(timeout.saturating_sub(now - operation.start_time));
+        operation.timer = time;
+        self.timers.push(Reverse((time, id)));
+    }
+
+    fn finish_operation(&mut self, id: OperationId, result: OperationResult) {
+        if let Some(operation) = self.operations.remove(&id) {
+            // The caller may have dropped its future.
+            let _ = operation.submission.responder.send(result);
+        }
+    }
+
+    fn finish_as_unknown(&mut self, id: OperationId, cause: String) {
+        let reference = self.get_operation(id).submission.request.get_reference();
+        self.finish_operation(id, Err(ClientError::Unknown { group: self.group, reference, cause }));
+    }
+
+    fn finish_as_unavailable(&mut self, id: OperationId) {
+        let reference = self.get_operation(id).submission.request.get_reference();
+        let cause = self.last_failure.clone();
+        self.finish_operation(id, Err(ClientError::Unavailable { group: self.group, reference, cause }));
+    }
+}

@@ -1,0 +1,150 @@
+//! The connection to one replica, and what the client has observed about it.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ssc_transport::{ConnectionId, Endpoint, Priority, compute_backoff};
+use ssc_types::{ClientMessage, Nonce, ReplicaId, RequestId, RequestTag, codec};
+
+use super::{OperationId, StatusResponder};
+use crate::ClientError;
+
+const INITIAL_DELAY: Duration = Duration::from_millis(20);
+/// The longest redial delay, and the longest time for which a decline diverts requests from a replica.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+const INITIAL_SUSPICION: Duration = Duration::from_secs(2);
+const MAX_SUSPICION: Duration = Duration::from_secs(60);
+/// A connection with more unsent bytes gets no further requests.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
+
+/// A request that was sent on the current connection and is not answered yet. It outlives its operation, because its
+/// leaf is needed to verify the other replies under the same proof.
+pub(super) struct Attempt {
+    pub(super) operation: OperationId,
+    pub(super) id: RequestId,
+    pub(super) nonce: Nonce,
+    pub(super) send_time: Instant,
+}
+
+pub(super) struct Member {
+    pub(super) id: ReplicaId,
+    pub(super) connection: Option<ConnectionId>,
+    pub(super) is_connected: bool,
+    pub(super) attempts: HashMap<RequestTag, Attempt>,
+    pub(super) next_tag: RequestTag,
+    /// The callers of `get_status` with their start times, in the order of the answers.
+    pub(super) status_waiters: VecDeque<(StatusResponder, Instant)>,
+    /// Whether the last connection failed because of a wrong cluster file, key or version.
+    pub(super) has_mismatch: bool,
+    pub(super) last_reply_time: Option<Instant>,
+    pub(super) redial_time: Instant,
+    /// Connection failures since the last message.
+    pub(super) failure_count: u32,
+    /// Until this time the replica gets no requests, because it declined one.
+    declining_until: Instant,
+    decline_count: u32,
+    /// Until this time other replicas are preferred, because this one was silent or sent an invalid message.
+    suspected_until: Instant,
+    suspicion_count: u32,
+}
+
+impl Member {
+    pub(super) fn new(id: ReplicaId, now: Instant) -> Self {
+        Self {
+            id,
+            connection: None,
+            is_connected: false,
+            attempts: HashMap::default(),
+            next_tag: 0,
+            status_waiters: VecDeque::new(),
+            has_mismatch: false,
+            last_reply_time: None,
+            redial_time: now,
+            failure_count: 0,
+            declining_until: now,
+            decline_count: 0,
+            suspected_until: now,
+            suspicion_count: 0,
+        }
+    }
+
+    pub(super) fn start_dial(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        if now > self.redial_time + MAX_DELAY {
+            // The failures are from before an idle period and say nothing about the present.
+            (self.failure_count, self.has_mismatch) = (0, false);
+        }
+        self.connection = Some(endpoint.dial(self.id));
+    }
+
+    /// Returns whether a dial is in progress and no recent one has failed.
+    pub(super) fn is_connecting(&self) -> bool {
+        self.connection.is_some() && !self.is_connected && self.failure_count == 0
+    }
+
+    pub(super) fn is_declining(&self, now: Instant) -> bool {
+        now < self.declining_until
+    }
+
+    pub(super) fn is_suspected(&self, now: Instant) -> bool {
+        now < self.suspected_until
+    }
+
+    pub(super) fn can_send(&self, now: Instant, endpoint: &Endpoint) -> bool {
+        self.is_connected
+            && !self.is_declining(now)
+            && self.connection.is_some_and(|connection| endpoint.get_queued_bytes(connection) < MAX_BACKLOG_BYTES)
+    }
+
+    pub(super) fn request_status(&mut self, now: Instant, endpoint: &mut Endpoint, responder: StatusResponder) {
+        if self.connection.is_none() {
+            self.start_dial(now, endpoint);
+        }
+        let connection = self.connection.expect("a dial was just started");
+        endpoint.send(connection, codec::encode(&ClientMessage::GetStatus), Priority::High);
+        self.status_waiters.push_back((responder, now));
+    }
+
+    pub(super) fn record_reply(&mut self, now: Instant) {
+        self.last_reply_time = Some(now);
+        self.suspected_until = now;
+        (self.failure_count, self.decline_count, self.suspicion_count) = (0, 0, 0);
+    }
+
+    /// Diverts requests for `retry_after`, or for a backoff that grows until the replica delivers a certified reply.
+    pub(super) fn record_decline(&mut self, now: Instant, retry_after: Duration) {
+        self.failure_count = 0;
+        if !self.is_declining(now) {
+            let requested_delay = retry_after.min(MAX_DELAY).mul_f64(rand::random_range(1.0..1.5));
+            self.declining_until =
+                now + requested_delay.max(compute_backoff(INITIAL_DELAY / 2, MAX_DELAY / 4, self.decline_count));
+            self.decline_count = self.decline_count.saturating_add(1);
+        }
+    }
+
+    pub(super) fn record_suspicion(&mut self, now: Instant) {
+        if !self.is_suspected(now) {
+            self.suspected_until = now + compute_backoff(INITIAL_SUSPICION, MAX_SUSPICION, self.suspicion_count);
+            self.suspicion_count = self.suspicion_count.saturating_add(1);
+        }
+    }
+
+    /// Closes the connection, fails the status requests with `cause`, and returns the unanswered attempts.
+    pub(super) fn disconnect(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        cause: &str,
+    ) -> HashMap<RequestTag, Attempt> {
+        if let Some(connection) = self.connection.take() {
+            endpoint.close(connection);
+        }
+        self.is_connected = false;
+        self.redial_time = now + compute_backoff(INITIAL_DELAY, MAX_DELAY, self.failure_count);
+        self.failure_count = self.failure_count.saturating_add(1);
+        for (responder, _) in self.status_waiters.drain(..) {
+            let _ = responder.send(Err(ClientError::Unreachable { replica: self.id, cause: cause.into() }));
+        }
+        std::mem::take(&mut self.attempts)
+    }
+}

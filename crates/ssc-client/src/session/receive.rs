@@ -1,0 +1,190 @@
+//! Handling of all that arrives from a replica.
+
+use std::time::{Duration, Instant};
+
+use ssc_crypto::verify_signature;
+use ssc_transport::{Endpoint, EventKind};
+use ssc_types::{
+    Bytes, CertifiedReplies, DeclineReason, RequestOutcome, RequestTag, ServerMessage, UnknownReason, codec,
+};
+
+use super::member::Attempt;
+use super::{OperationId, Phase, Session};
+use crate::{CertifiedOutcome, ClientError, VerificationError, compute_certified_statement};
+
+/// A connection is closed if it has this many more unanswered attempts than the session has operations.
+const MAX_ORPHANED_ATTEMPT_COUNT: usize = 8192;
+/// The most characters of a replica's own text that reach an error message.
+const MAX_CAUSE_LENGTH: usize = 300;
+
+impl Session {
+    pub(crate) fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, event: EventKind) {
+        match event {
+            EventKind::Connected => {
+                (self.members[member].is_connected, self.members[member].has_mismatch) = (true, false)
+            }
+            EventKind::Closed(error) => {
+                self.members[member].has_mismatch = error.is_mismatch();
+                self.disconnect_member(now, endpoint, member, &error.to_string());
+            }
+            EventKind::Message(message) => {
+                if let Err(cause) = self.handle_message(now, endpoint, member, &message) {
+                    tracing::warn!("replica {} sent an invalid message: {cause}", self.members[member].id);
+                    self.members[member].record_suspicion(now);
+                    self.disconnect_member(now, endpoint, member, &cause);
+                }
+            }
+            EventKind::Signal(_) => {}
+        }
+    }
+
+    /// Closes the connection to `member` if its unanswered attempts exceed their bound.
+    pub(super) fn enforce_attempt_limit(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize) {
+        let attempt_count = self.members[member].attempts.len();
+        if attempt_count > self.operations.len() + MAX_ORPHANED_ATTEMPT_COUNT {
+            self.disconnect_member(now, endpoint, member, &format!("{attempt_count} requests are unanswered"));
+        }
+    }
+
+    pub(super) fn disconnect_member(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, cause: &str) {
+        let id = self.members[member].id;
+        let address = &self.registry.get_member(id).expect("sessions hold members of the registry").address;
+        self.last_failure = format!("replica {id} at {address}: {cause}");
+        let mut attempts = Vec::from_iter(self.members[member].disconnect(now, endpoint, cause));
+        attempts.sort_unstable_by_key(|(tag, _)| *tag);
+        for (tag, attempt) in attempts {
+            if let Some(is_newest) = self.close_attempt(member, tag, &attempt) {
+                self.get_operation(attempt.operation).has_lost_attempt = true;
+                if is_newest {
+                    self.retry_operation(now, endpoint, attempt.operation, false);
+                }
+            }
+        }
+    }
+
+    /// Returns whether `attempt` is the one for which its operation waits, or `None` if the operation is finished.
+    fn close_attempt(&mut self, member: usize, tag: RequestTag, attempt: &Attempt) -> Option<bool> {
+        let operation = self.operations.get_mut(&attempt.operation)?;
+        operation.open_attempt_count -= 1;
+        Some(operation.phase == Phase::Sent { member, tag })
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        member: usize,
+        message: &Bytes,
+    ) -> Result<(), String> {
+        match codec::decode(message).map_err(|error| error.to_string())? {
+            ServerMessage::Replies(replies) => {
+                self.verify_replies(member, &replies).map_err(|error| error.to_string())?;
+                self.deliver_replies(now, endpoint, member, replies);
+            }
+            ServerMessage::Declined { tag, reason } => {
+                let attempt = self.members[member].attempts.remove(&tag);
+                let attempt = attempt.ok_or_else(|| VerificationError::UnknownTag(tag).to_string())?;
+                self.handle_decline(now, endpoint, member, tag, &attempt, reason);
+            }
+            ServerMessage::Status(status) => {
+                let (responder, _) =
+                    self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
+                self.members[member].failure_count = 0;
+                let _ = responder.send(Ok(*status));
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_replies(&mut self, member: usize, replies: &CertifiedReplies) -> Result<(), VerificationError> {
+        let attempts = &self.members[member].attempts;
+        let find_request = |tag| attempts.get(&tag).map(|attempt| (attempt.id, attempt.nonce));
+        let signed = compute_certified_statement(&self.registry, self.group, replies, find_request)?;
+        let cache_index = replies.header.height as usize % self.verified_statements.len();
+        if self.verified_statements[cache_index] != Some(signed.statement) {
+            if !verify_signature(&signed) {
+                return Err(VerificationError::Signature);
+            }
+            self.verified_statements[cache_index] = Some(signed.statement);
+        }
+        Ok(())
+    }
+
+    fn deliver_replies(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, replies: CertifiedReplies) {
+        self.members[member].record_reply(now);
+        let (height, time) = (replies.header.height, replies.header.time);
+        for reply in replies.replies {
+            // A block may hold several leaves for one request, and a faulty replica may give them the same tag.
+            let Some(attempt) = self.members[member].attempts.remove(&reply.tag) else { continue };
+            let Some(is_newest) = self.close_attempt(member, reply.tag, &attempt) else { continue };
+            let id = attempt.operation;
+            match reply.outcome {
+                RequestOutcome::Unknown(reason) if self.is_transient(id, reason) => {
+                    self.last_failure = reason.to_string();
+                    let is_overloaded = reason == UnknownReason::Overloaded;
+                    if is_overloaded {
+                        self.get_operation(id).overloaded_members = !0;
+                    }
+                    if is_newest {
+                        self.retry_operation(now, endpoint, id, is_overloaded);
+                    }
+                }
+                outcome => {
+                    self.latency.record_sample(now - attempt.send_time);
+                    self.budget.record_completion();
+                    self.finish_operation(id, Ok(CertifiedOutcome { outcome, group: self.group, height, time }));
+                }
+            }
+        }
+    }
+
+    fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {
+        reason == UnknownReason::Overloaded
+            || reason == UnknownReason::Replayed && self.operations[&id].submission.signer.is_some()
+    }
+
+    fn handle_decline(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        member: usize,
+        tag: RequestTag,
+        attempt: &Attempt,
+        reason: DeclineReason,
+    ) {
+        let cause = match &reason {
+            DeclineReason::Invalid(text) => sanitize_text(text),
+            other => other.to_string(),
+        };
+        self.last_failure = format!("replica {}: {cause}", self.members[member].id);
+        match reason {
+            DeclineReason::Overloaded { retry_after_ms } => {
+                self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
+            }
+            DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
+            DeclineReason::Invalid(_) | DeclineReason::ExpiryTooLate { .. } => {}
+        }
+        let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
+        let (id, witness_count) = (attempt.operation, self.get_witness_count());
+        let operation = self.get_operation(id);
+        match reason {
+            DeclineReason::Overloaded { .. } => operation.overloaded_members |= 1 << member,
+            DeclineReason::Invalid(_) => operation.invalid_members |= 1 << member,
+            DeclineReason::ExpiryTooLate { .. } => operation.expiry_members |= 1 << member,
+            DeclineReason::Unavailable => {}
+        }
+        if operation.invalid_members.count_ones() >= witness_count {
+            self.finish_operation(id, Err(ClientError::Invalid(cause)));
+        } else if operation.expiry_members.count_ones() >= witness_count {
+            // A faulty replica could keep the request and submit it once its expiry is near enough.
+            self.finish_as_unknown(id, cause);
+        } else if is_newest {
+            self.retry_operation(now, endpoint, id, matches!(reason, DeclineReason::Overloaded { .. }));
+        }
+    }
+}
+
+/// Makes the text of a replica safe to print.
+fn sanitize_text(text: &str) -> String {
+    text.chars().filter(|character| !character.is_control()).take(MAX_CAUSE_LENGTH).collect()
+}

@@ -1,0 +1,222 @@
+//! Where and when a request is sent.
+//!
+//! | Event | Next attempt |
+//! |---|---|
+//! | Closed connection, `Unavailable`, invalid message | At once to a healthy member that was not asked, else after a backoff |
+//! | Timeout, member silent | At once to a healthy member that was not asked, else with a token |
+//! | Timeout, member delivers other replies | After a second timeout, with a token |
+//! | `Overloaded` | After a backoff, with a token. With `fail_fast`, at once until f + 1 members have declined |
+//!
+//! An attempt after a backoff takes a token of the retry budget. An immediate attempt needs none, because the failure
+//! that caused it also diverts new requests from the member that failed.
+
+use std::time::{Duration, Instant};
+
+use ssc_transport::{Endpoint, Priority, compute_backoff};
+use ssc_types::{ClientMessage, codec};
+
+use super::member::Attempt;
+use super::{MemberSet, OperationId, Phase, Rotation, Session};
+use crate::client::prepare_request;
+
+/// First attempts move to the next member after this time or [`ROTATION_BYTES`].
+const ROTATION_INTERVAL: Duration = Duration::from_millis(20);
+const ROTATION_BYTES: usize = 32 << 10;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+/// The attempt timeout grows by this per byte of the request, for its transmission and replication.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(500);
+/// How often a queued operation checks its timeouts and whether its caller still waits.
+const QUEUED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Returns the first member from the rotation on that is not in `excluded`, accepts requests and is not suspected.
+    fn find_healthy_member(&self, now: Instant, endpoint: &Endpoint, excluded: MemberSet) -> Option<usize> {
+        self.find_member(now, endpoint, |index| excluded & 1 << index == 0 && !self.members[index].is_suspected(now))
+    }
+
+    /// Returns a member that accepts requests, preferring healthy members and then those not in `tried`.
+    fn find_best_member(&self, now: Instant, endpoint: &Endpoint, tried: MemberSet) -> Option<usize> {
+        self.find_healthy_member(now, endpoint, tried)
+            .or_else(|| self.find_member(now, endpoint, |index| tried & 1 << index == 0))
+            .or_else(|| self.find_member(now, endpoint, |_| true))
+    }
+
+    fn find_member(&self, now: Instant, endpoint: &Endpoint, predicate: impl Fn(usize) -> bool) -> Option<usize> {
+        let mut indices = (self.rotation.member..self.members.len()).chain(0..self.rotation.member);
+        indices.find(|&index| predicate(index) && self.members[index].can_send(now, endpoint))
+    }
+
+    /// Sends operation `id` or fails it. Returns false if it must wait for a member.
+    pub(super) fn try_first_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
+        if self.rotation.sent_bytes >= ROTATION_BYTES || now >= self.rotation.start_time + ROTATION_INTERVAL {
+            let member = (self.rotation.member + 1) % self.members.len();
+            self.rotation = Rotation { member, start_time: now, sent_bytes: 0 };
+        }
+        if let Some(member) = self.find_best_member(now, endpoint, 0) {
+            self.rotation.member = member;
+            self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
+            return true;
+        }
+        let is_hopeless = self.members.iter().all(|member| member.has_mismatch)
+            || self.settings.fail_fast && !self.members.iter().any(|member| member.is_connecting());
+        if is_hopeless {
+            self.finish_as_unavailable(id);
+        }
+        is_hopeless
+    }
+
+    /// Sends operation `id` to `member`, and returns the size of the message.
+    fn send_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId, member: usize) -> usize {
+        let operation = self.operations.get_mut(&id).expect("only an operation in progress is sent");
+        let submission = &mut operation.submission;
+        if let Some(signer) = submission.signer.as_deref().filter(|_| operation.attempt_count > 0) {
+            let action = submission.request.get_request().action.clone();
+            submission.request = prepare_request(&self.registry, &self.settings, Some(signer), self.group, action);
+        }
+        let target = &mut self.members[member];
+        let (tag, request) = (target.next_tag, submission.request.get_request().clone());
+        target.next_tag += 1;
+        let attempt = Attempt { operation: id, id: submission.request.get_id(), nonce: request.nonce, send_time: now };
+        target.attempts.insert(tag, attempt);
+        let message = codec::encode(&ClientMessage::Submit { tag, request });
+        let size = message.len();
+        endpoint.send(target.connection.expect("the member is connected"), message, Priority::Bulk);
+
+        operation.phase = Phase::Sent { member, tag };
+        operation.attempt_count += 1;
+        operation.open_attempt_count += 1;
+        operation.tried_members |= 1 << member;
+        self.set_attempt_timer(now, id);
+        size
+    }
+
+    fn set_attempt_timer(&mut self, now: Instant, id: OperationId) {
+        let base_timeout = self.latency.compute_timeout().max(self.settings.min_attempt_timeout);
+        let operation = self.get_operation(id);
+        let timeout = base_timeout + TIMEOUT_PER_BYTE * operation.submission.request.get_payload_bytes() as u32;
+        let backed_off_timeout = timeout.saturating_mul(1 << operation.timeout_count.min(8)).min(MAX_ATTEMPT_TIMEOUT);
+        self.set_timer(now, id, backed_off_timeout.max(timeout));
+    }
+
+    pub(super) fn enqueue_operation(&mut self, now: Instant, id: OperationId) {
+        let operation = self.get_operation(id);
+        operation.phase = Phase::Queued;
+        if operation.attempt_count == 0 {
+            self.unsent_queue.push_back(id);
+        } else {
+            self.retry_queue.push_back(id);
+        }
+        self.set_timer(now, id, QUEUED_CHECK_INTERVAL.min(self.settings.connect_timeout));
+    }
+
+    pub(super) fn drain_queues(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        while let Some(&id) = self.retry_queue.front() {
+            if let Some(operation) = self.operations.get(&id) {
+                let member = self.find_best_member(now, endpoint, operation.tried_members);
+                let Some(member) = member.filter(|_| self.budget.has_token()) else { break };
+                if operation.tried_members & 1 << member != 0 {
+                    self.get_operation(id).tried_members = 0;
+                }
+                self.budget.consume_token();
+                self.send_attempt(now, endpoint, id, member);
+            }
+            self.retry_queue.pop_front();
+        }
+        while let Some(&id) = self.unsent_queue.front() {
+            if self.operations.contains_key(&id) && !self.try_first_attempt(now, endpoint, id) {
+                break;
+            }
+            self.unsent_queue.pop_front();
+        }
+    }
+
+    pub(super) fn handle_timer(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) {
+        let operation = &self.operations[&id];
+        let age = now - operation.start_time;
+        if operation.submission.responder.is_closed() {
+            self.operations.remove(&id);
+            return;
+        }
+        if age >= self.settings.timeout {
+            if operation.open_attempt_count == 0 && !operation.has_lost_attempt {
+                return self.finish_as_unavailable(id);
+            }
+            return self
+                .finish_as_unknown(id, format!("no certified outcome arrived within {:?}", self.settings.timeout));
+        }
+        match operation.phase {
+            Phase::Sent { member, tag } => {
+                let send_time = self.members[member].attempts[&tag].send_time;
+                self.handle_attempt_timeout(now, endpoint, id, member, send_time);
+            }
+            Phase::BackingOff => self.enqueue_operation(now, id),
+            Phase::Queued => {
+                let is_unreachable = !self.members.iter().any(|member| member.is_connected);
+                if operation.attempt_count == 0 && is_unreachable && age >= self.settings.connect_timeout {
+                    return self.finish_as_unavailable(id);
+                }
+                self.set_timer(now, id, QUEUED_CHECK_INTERVAL);
+            }
+        }
+    }
+
+    fn handle_attempt_timeout(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        id: OperationId,
+        member: usize,
+        send_time: Instant,
+    ) {
+        let is_silent = self.members[member].last_reply_time.is_none_or(|time| time <= send_time);
+        let operation = self.get_operation(id);
+        operation.timeout_count += 1;
+        if is_silent {
+            self.members[member].record_suspicion(now);
+            if self.try_immediate_attempt(now, endpoint, id) {
+                return;
+            }
+        } else if operation.timeout_count == 1 {
+            return self.set_attempt_timer(now, id);
+        }
+        self.enqueue_operation(now, id);
+    }
+
+    fn try_immediate_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
+        let member = self.find_healthy_member(now, endpoint, self.operations[&id].tried_members);
+        member.map(|member| self.send_attempt(now, endpoint, id, member)).is_some()
+    }
+
+    /// Continues operation `id`, whose newest attempt has ended without an outcome.
+    pub(super) fn retry_operation(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        id: OperationId,
+        is_overloaded: bool,
+    ) {
+        let operation = &self.operations[&id];
+        let declining_members = self.members.iter().enumerate().filter(|(_, member)| member.is_declining(now));
+        let decliners = declining_members.fold(operation.overloaded_members, |set, (index, _)| set | 1 << index);
+        let is_confirmed = decliners.count_ones() >= self.get_witness_count();
+        let may_retry_at_once = !is_overloaded || self.settings.fail_fast && !is_confirmed;
+        let may_be_running = operation.open_attempt_count > 0
+            || operation.has_lost_attempt && !operation.submission.request.is_read_only();
+        if may_retry_at_once && self.try_immediate_attempt(now, endpoint, id) {
+            return;
+        }
+        // Fewer than f + 1 declines may all be lies, so a member that is merely suspected or not yet connected counts.
+        let has_alternative =
+            self.members.iter().any(|member| member.is_connecting() || member.can_send(now, endpoint));
+        if self.settings.fail_fast && !may_be_running && (is_confirmed || !has_alternative) {
+            return self.finish_as_unavailable(id);
+        }
+        let operation = self.get_operation(id);
+        let backoff = compute_backoff(INITIAL_BACKOFF, MAX_BACKOFF, operation.backoff_count);
+        operation.backoff_count += 1;
+        operation.phase = Phase::BackingOff;
+        self.set_timer(now, id, backoff);
+    }
+}

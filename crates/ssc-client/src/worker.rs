@@ -1,0 +1,161 @@
+//! An I/O thread, which owns the connections and sessions of its groups.
+//!
+//! A lone request wakes the thread and is written at once. While many operations are in progress, the thread instead
+//! pauses between rounds for a small fraction of their latency. Requests then share one wake-up and one write per
+//! connection, and replies share one wake-up.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use ssc_transport::{Endpoint, EndpointSettings, Remote, TransportError, Waker};
+use ssc_types::{GroupId, Registry, ReplicaId};
+
+use crate::ClientSettings;
+use crate::session::{Session, StatusResponder, Submission};
+
+/// The number of operations in progress from which the thread pauses between rounds.
+const COALESCING_OPERATION_COUNT: usize = 32;
+/// The pause is the lowest smoothed latency of a busy group divided by this.
+const COALESCING_LATENCY_DIVISOR: u32 = 16;
+
+#[expect(clippy::large_enum_variant, reason = "nearly all commands are the large variant")]
+pub(crate) enum Command {
+    Submit(Submission),
+    GetStatus(ReplicaId, StatusResponder),
+}
+
+/// The commands for one thread. The permits of the client bound their number.
+#[derive(Default)]
+struct Inbox {
+    commands: Vec<Command>,
+    /// Whether the thread may block, so that the next command must wake it.
+    needs_wake: bool,
+    is_closed: bool,
+}
+
+/// The client's side of an I/O thread. Dropping it stops the thread.
+pub(crate) struct WorkerHandle {
+    inbox: Arc<Mutex<Inbox>>,
+    waker: Arc<Waker>,
+}
+
+impl WorkerHandle {
+    pub(crate) fn spawn(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, TransportError> {
+        let endpoint = Endpoint::new(registry.clone(), None, EndpointSettings::default())?;
+        let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker() };
+        let (inbox, settings) = (handle.inbox.clone(), Arc::new(settings));
+        let worker = Worker { registry, settings, endpoint, inbox, sessions: foldhash::HashMap::default() };
+        std::thread::Builder::new().name("ssc-client".into()).spawn(move || {
+            if let Err(error) = worker.run() {
+                tracing::error!("the I/O thread of the client cannot poll its sockets: {error}");
+            }
+        })?;
+        Ok(handle)
+    }
+
+    /// Queues `command`. If the thread has stopped, the responder of `command` is dropped.
+    pub(crate) fn send_command(&self, command: Command) {
+        let mut inbox = lock_inbox(&self.inbox);
+        if !inbox.is_closed {
+            inbox.commands.push(command);
+        }
+        let needs_wake = std::mem::take(&mut inbox.needs_wake);
+        drop(inbox);
+        if needs_wake {
+            // If this fails, the thread finds the command at its next keep-alive tick.
+            let _ = self.waker.wake();
+        }
+    }
+}
+
+impl Drop for WorkerHandle {
+    fn drop(&mut self) {
+        lock_inbox(&self.inbox).is_closed = true;
+        let _ = self.waker.wake();
+    }
+}
+
+fn lock_inbox(inbox: &Mutex<Inbox>) -> std::sync::MutexGuard<'_, Inbox> {
+    inbox.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+struct Worker {
+    registry: Arc<Registry>,
+    settings: Arc<ClientSettings>,
+    endpoint: Endpoint,
+    inbox: Arc<Mutex<Inbox>>,
+    sessions: foldhash::HashMap<GroupId, Session>,
+}
+
+impl Worker {
+    fn run(mut self) -> std::io::Result<()> {
+        let mut commands = Vec::new();
+        let mut deadline: Option<Instant> = None;
+        loop {
+            let has_commands = {
+                let mut inbox = lock_inbox(&self.inbox);
+                inbox.needs_wake = inbox.commands.is_empty();
+                !inbox.needs_wake
+            };
+            let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            self.endpoint.wait(if has_commands { Some(Duration::ZERO) } else { timeout })?;
+            let now = Instant::now();
+            {
+                let mut inbox = lock_inbox(&self.inbox);
+                if inbox.is_closed {
+                    return Ok(());
+                }
+                inbox.needs_wake = false;
+                std::mem::swap(&mut inbox.commands, &mut commands);
+            }
+            while let Some(event) = self.endpoint.poll_event() {
+                if let Remote::Replica(replica) = event.remote
+                    && let Some(session) = self.sessions.get_mut(&replica.group)
+                {
+                    session.handle_event(now, &mut self.endpoint, replica.member.into(), event.kind);
+                }
+            }
+            for command in commands.drain(..) {
+                self.handle_command(now, command);
+            }
+            deadline = self.sessions.values_mut().filter_map(|session| session.advance(now, &mut self.endpoint)).min();
+            self.endpoint.flush();
+            if !self.endpoint.has_pending_work() {
+                std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
+            }
+        }
+    }
+
+    fn handle_command(&mut self, now: Instant, command: Command) {
+        let group = match &command {
+            Command::Submit(submission) => submission.request.get_group(),
+            Command::GetStatus(replica, _) => replica.group,
+        };
+        let create_session = || Session::new(self.registry.clone(), self.settings.clone(), group, now);
+        let session = self.sessions.entry(group).or_insert_with(create_session);
+        match command {
+            Command::Submit(submission) => session.start_operation(now, &mut self.endpoint, submission),
+            Command::GetStatus(replica, responder) => {
+                session.request_status(now, &mut self.endpoint, replica.member.into(), responder);
+            }
+        }
+    }
+
+    fn compute_pause(&self) -> Duration {
+        if self.sessions.values().map(Session::get_operation_count).sum::<usize>() < COALESCING_OPERATION_COUNT {
+            return Duration::ZERO;
+        }
+        let busy_sessions = self.sessions.values().filter(|session| session.get_operation_count() > 0);
+        let latency = busy_sessions.filter_map(Session::get_latency).min().unwrap_or_default();
+        (latency / COALESCING_LATENCY_DIVISOR).min(self.settings.max_coalescing_delay)
+    }
+}
+
+impl Drop for Worker {
+    /// Fails the queued and later commands, also after a panic.
+    fn drop(&mut self) {
+        let mut inbox = lock_inbox(&self.inbox);
+        inbox.is_closed = true;
+        inbox.commands.clear();
+    }
+}

@@ -1,0 +1,267 @@
+//! One non-blocking socket with its TLS session and framing.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection};
+use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Registry, ReplicaId};
+
+use crate::frame::{Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
+use crate::hello::{MAX_HELLO_BYTES, verify_hello};
+use crate::tls::{ServerConfigs, Session, get_proved_key};
+use crate::{ConnectionId, Event, EventKind, Remote, Signal, TransportError};
+
+/// The most plaintext that is encrypted and written at once, and the most unsent bytes that the kernel holds.
+/// A high-priority message waits for at most twice this and the remainder of one bulk message.
+const WRITE_CHUNK_BYTES: usize = 256 << 10;
+/// The size limit of a message from a client: a request and its tag.
+const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 64;
+
+/// What all connections of an endpoint share. The buffers are shared so that an idle connection holds none.
+pub(crate) struct Context {
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) hello: Bytes,
+    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) server_configs: Option<ServerConfigs>,
+    pub(crate) write_buffer: Vec<u8>,
+    pub(crate) events: VecDeque<Event>,
+}
+
+/// The state of an outgoing connection until TCP is established.
+pub(crate) struct Dial {
+    /// The addresses to try if this one fails, in reverse order.
+    pub(crate) fallback_addresses: Vec<SocketAddr>,
+    /// The bytes that precede TLS, for a relay.
+    pub(crate) preamble: Bytes,
+}
+
+pub(crate) struct Connection {
+    id: ConnectionId,
+    pub(crate) socket: TcpStream,
+    session: Session,
+    decoder: FrameDecoder,
+    pub(crate) queue: SendQueue,
+    pub(crate) dial: Option<Dial>,
+    /// `None` for an accepted connection.
+    pub(crate) dialed_replica: Option<ReplicaId>,
+    /// `None` until the hello is verified.
+    pub(crate) remote: Option<Remote>,
+    /// Whether the connection is in a read queue of the endpoint.
+    pub(crate) is_readable: bool,
+    /// Whether the end of the stream was signalled, so that a short read does not prove that nothing is left.
+    pub(crate) is_read_closed: bool,
+    /// Whether the connection is in the flush list of the endpoint.
+    pub(crate) needs_flush: bool,
+    /// Whether the last write filled the socket.
+    pub(crate) is_write_blocked: bool,
+    /// Ticks since the last write.
+    pub(crate) idle_ticks: u32,
+    /// Ticks since the last read, or since the start during the handshake.
+    pub(crate) silent_ticks: u32,
+    /// The share of this connection in the endpoint's total of buffered bytes.
+    pub(crate) accounted_bytes: usize,
+}
+
+impl Connection {
+    /// Wraps a socket that is connecting to `dialed_replica`, or that was accepted if it is `None`.
+    pub(crate) fn new(
+        id: ConnectionId,
+        socket: TcpStream,
+        dialed_replica: Option<ReplicaId>,
+        context: &Context,
+    ) -> Result<Self, TransportError> {
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(WRITE_CHUNK_BYTES as u32)?;
+        let session = match dialed_replica {
+            Some(_) => {
+                let unused_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
+                start_session(ClientConnection::new(context.client_config.clone(), unused_name)?.into(), context)?
+            }
+            None => Session::Accepting(Box::default()),
+        };
+        Ok(Self {
+            id,
+            socket,
+            session,
+            decoder: FrameDecoder::default(),
+            queue: SendQueue::default(),
+            dial: None,
+            dialed_replica,
+            remote: None,
+            is_readable: false,
+            is_read_closed: false,
+            needs_flush: false,
+            is_write_blocked: false,
+            idle_ticks: 0,
+            silent_ticks: 0,
+            accounted_bytes: 0,
+        })
+    }
+
+    /// Returns whether the TCP connection of a dial is established, and then sends the preamble.
+    pub(crate) fn finish_dial(&mut self) -> io::Result<bool> {
+        if let Some(error) = self.socket.take_error()? {
+            return Err(error);
+        }
+        match self.socket.peer_addr() {
+            Err(error) if error.kind() == ErrorKind::NotConnected => return Ok(false),
+            result => result?,
+        };
+        if let Some(dial) = self.dial.take() {
+            self.socket.write_all(&dial.preamble)?;
+        }
+        Ok(true)
+    }
+
+    /// Reads once into `buffer` and appends the resulting events. Returns the number of bytes read.
+    pub(crate) fn read_socket(&mut self, buffer: &mut [u8], context: &mut Context) -> Result<usize, TransportError> {
+        let length = loop {
+            match self.socket.read(buffer) {
+                Ok(0) => return Err(TransportError::ClosedByRemote),
+                Ok(length) => break length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        };
+        let mut ciphertext = &buffer[..length];
+        while !ciphertext.is_empty() {
+            self.feed_session(&mut ciphertext, context)?;
+            self.decode_plaintext(context)?;
+        }
+        if self.remote.is_some() {
+            self.silent_ticks = 0;
+        }
+        Ok(length)
+    }
+
+    fn feed_session(&mut self, ciphertext: &mut &[u8], context: &Context) -> Result<(), TransportError> {
+        match &mut self.session {
+            Session::Started(session) => {
+                if session.read_tls(ciphertext)? == 0 {
+                    return Err(TransportError::ClosedByRemote);
+                }
+            }
+            Session::Accepting(acceptor) => {
+                acceptor.read_tls(ciphertext)?;
+                let mut send_alert = |(error, mut alert): (rustls::Error, rustls::server::AcceptedAlert)| {
+                    let _ = alert.write(&mut self.socket);
+                    error
+                };
+                if let Some(accepted) = acceptor.accept().map_err(&mut send_alert)? {
+                    let configs = context.server_configs.as_ref().expect("only a replica listens");
+                    let config = configs.select_config(&accepted.client_hello());
+                    let session = accepted.into_connection(config).map_err(send_alert)?;
+                    self.session = start_session(session.into(), context)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_plaintext(&mut self, context: &mut Context) -> Result<(), TransportError> {
+        let Session::Started(session) = &mut self.session else { return Ok(()) };
+        let mut remaining_bytes = session.process_new_packets()?.plaintext_bytes_to_read();
+        while remaining_bytes > 0 {
+            let limit = match self.remote {
+                None => MAX_HELLO_BYTES,
+                Some(Remote::Client) => MAX_CLIENT_FRAME_BYTES,
+                Some(Remote::Replica(_)) => MAX_FRAME_BYTES,
+            };
+            let mut reader = session.reader();
+            let mut plaintext = reader.fill_buf()?;
+            let available_bytes = plaintext.len();
+            let frame = self.decoder.decode_frame(&mut plaintext, limit)?;
+            let consumed_bytes = available_bytes - plaintext.len();
+            reader.consume(consumed_bytes);
+            remaining_bytes -= consumed_bytes;
+
+            let (remote, kind) = match (frame, self.remote) {
+                (None, _) | (Some(Frame::Control(KEEP_ALIVE_CODE)), Some(_)) => continue,
+                (Some(Frame::Message(message)), Some(remote)) => (remote, EventKind::Message(message)),
+                (Some(Frame::Message(hello)), None) => {
+                    let remote = verify_hello(&context.registry, &hello, get_proved_key(session), self.dialed_replica)?;
+                    (*self.remote.insert(remote), EventKind::Connected)
+                }
+                (Some(Frame::Control(code)), remote) => match (Signal::from_code(code), remote) {
+                    (Some(signal), Some(remote @ Remote::Replica(_))) => (remote, EventKind::Signal(signal)),
+                    _ => return Err(TransportError::UnexpectedControlFrame(code)),
+                },
+            };
+            context.events.push_back(Event { connection: self.id, remote, kind });
+        }
+        Ok(())
+    }
+
+    /// Returns whether TLS holds records that the socket has not accepted.
+    pub(crate) fn has_unwritten_records(&self) -> bool {
+        matches!(&self.session, Session::Started(session) if session.wants_write())
+    }
+
+    /// Writes until nothing is queued or the socket is full. Queued messages wait for the verified hello.
+    pub(crate) fn write_socket(&mut self, buffer: &mut Vec<u8>) -> Result<(), TransportError> {
+        let Session::Started(session) = &mut self.session else { return Ok(()) };
+        if self.dial.is_some() {
+            return Ok(());
+        }
+        loop {
+            if !session.wants_write() {
+                buffer.clear();
+                if self.remote.is_some() {
+                    self.queue.drain_into(buffer, WRITE_CHUNK_BYTES);
+                }
+                if buffer.is_empty() {
+                    return Ok(());
+                }
+                session.writer().write_all(buffer)?;
+            }
+            match session.write_tls(&mut self.socket) {
+                Ok(0) => return Err(TransportError::ClosedByRemote),
+                Ok(_) => self.idle_ticks = 0,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.is_write_blocked = true;
+                    return Ok(());
+                }
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Tries to write a pending alert or hello, from which the remote side learns why the connection ends.
+    pub(crate) fn write_final_records(&mut self) {
+        if let Session::Started(session) = &mut self.session
+            && self.dial.is_none()
+        {
+            let _ = session.write_tls(&mut self.socket);
+        }
+    }
+
+    /// Returns the size of the queued and partly received messages, and of the records that a full socket holds up.
+    pub(crate) fn get_buffered_bytes(&self) -> usize {
+        let record_bytes = if self.is_write_blocked { WRITE_CHUNK_BYTES } else { 0 };
+        let entry_bytes = self.queue.get_frame_count() * size_of::<Frame>();
+        self.queue.get_queued_bytes() + entry_bytes + record_bytes + self.decoder.get_buffered_bytes()
+    }
+
+    pub(crate) fn build_buffer_error(&self) -> TransportError {
+        TransportError::BufferLimit {
+            buffered_bytes: self.get_buffered_bytes(),
+            message_count: self.queue.get_frame_count(),
+        }
+    }
+}
+
+/// Hands the hello to TLS, which sends it together with the end of the handshake.
+fn start_session(mut session: rustls::Connection, context: &Context) -> io::Result<Session> {
+    // `write_socket` bounds the buffered records.
+    session.set_buffer_limit(None);
+    session.writer().write_all(&[&(context.hello.len() as u32).to_le_bytes()[..], &context.hello].concat())?;
+    Ok(Session::Started(Box::new(session)))
+}

@@ -1,0 +1,368 @@
+//! The set of connections of one thread: readiness, fairness between connections, and buffer limits.
+
+mod establishment;
+mod keep_alive;
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use mio::net::TcpListener;
+use mio::{Events, Poll, Token, Waker};
+use ssc_crypto::SigningKey;
+use ssc_types::{MAX_FRAME_BYTES, Registry, ReplicaId};
+
+use crate::connection::{Connection, Context};
+use crate::frame::Frame;
+use crate::hello::encode_hello;
+use crate::resolver::Resolver;
+use crate::tls::{ServerConfigs, build_client_config};
+use crate::{ConnectionId, EndpointSettings, Event, EventKind, Priority, Remote, Signal, TransportError};
+
+const WAKER_TOKEN: Token = Token(usize::MAX - 1);
+const LISTENER_TOKEN: Token = Token(usize::MAX - 2);
+
+/// The most that is read from one replica between two calls of [`Endpoint::wait`].
+const REPLICA_READ_BYTES: usize = 1 << 20;
+/// The size of one read, and the most that is read from one client between two calls of [`Endpoint::wait`].
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// Reading from clients and handshakes stops after this many bytes, until the next call of [`Endpoint::wait`].
+const TOTAL_CLIENT_READ_BYTES: usize = 512 << 10;
+/// What a step of a handshake counts against [`TOTAL_CLIENT_READ_BYTES`], for its public-key operations.
+const HANDSHAKE_COST_BYTES: usize = 16 << 10;
+
+/// All connections of one thread. The crate documentation describes the loop that drives it.
+pub struct Endpoint {
+    settings: EndpointSettings,
+    local_replica: Option<ReplicaId>,
+    context: Context,
+    poll: Poll,
+    readiness: Events,
+    waker: Arc<Waker>,
+    listener: Option<TcpListener>,
+    is_listener_ready: bool,
+    /// Whether accepting is suspended until the next tick, for example because no descriptor was available.
+    has_accept_failed: bool,
+    resolver: Resolver,
+    unresolved_dials: Vec<(ConnectionId, ReplicaId)>,
+    connections: HashMap<ConnectionId, Connection>,
+    next_id: u64,
+    read_buffer: Box<[u8]>,
+    readable_replicas: VecDeque<ConnectionId>,
+    /// Clients and connections in their handshake.
+    readable_clients: VecDeque<ConnectionId>,
+    /// Connections that used their share of this round and may have more to read.
+    deferred_reads: Vec<ConnectionId>,
+    client_read_budget: usize,
+    flush_list: Vec<ConnectionId>,
+    handshake_count: usize,
+    client_count: usize,
+    client_bytes: usize,
+    replica_bytes: usize,
+    next_tick: Instant,
+    /// Limits the warnings that unauthenticated connections can cause to one per tick.
+    has_warned: bool,
+}
+
+impl Endpoint {
+    /// Creates the endpoint of the replica `identity`, or of a client if it is `None`.
+    pub fn new(
+        registry: Arc<Registry>,
+        identity: Option<(ReplicaId, &SigningKey)>,
+        settings: EndpointSettings,
+    ) -> Result<Self, TransportError> {
+        let (local_replica, key) = identity.unzip();
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let context = Context {
+            hello: encode_hello(registry.cluster, local_replica),
+            registry,
+            client_config: build_client_config(key)?,
+            server_configs: key.map(ServerConfigs::new).transpose()?,
+            write_buffer: Vec::new(),
+            events: VecDeque::new(),
+        };
+        Ok(Self {
+            next_tick: Instant::now() + settings.tick_interval,
+            settings,
+            local_replica,
+            context,
+            poll,
+            readiness: Events::with_capacity(1024),
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            listener: None,
+            is_listener_ready: false,
+            has_accept_failed: false,
+            unresolved_dials: Vec::new(),
+            connections: HashMap::default(),
+            next_id: 0,
+            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            readable_replicas: VecDeque::new(),
+            readable_clients: VecDeque::new(),
+            deferred_reads: Vec::new(),
+            client_read_budget: 0,
+            flush_list: Vec::new(),
+            handshake_count: 0,
+            client_count: 0,
+            client_bytes: 0,
+            replica_bytes: 0,
+            has_warned: false,
+        })
+    }
+
+    /// Returns the handle with which another thread ends [`Self::wait`].
+    pub fn get_waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    /// Returns whether events, reads or writes are left from the last round, so that [`Self::wait`] will not block.
+    pub fn has_pending_work(&self) -> bool {
+        let has_reads =
+            !(self.readable_replicas.is_empty() && self.readable_clients.is_empty() && self.deferred_reads.is_empty());
+        has_reads || !self.context.events.is_empty() || !self.flush_list.is_empty() || self.can_accept()
+    }
+
+    /// Blocks until there is input, the waker fires, or `timeout` or one tick passes.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        while let Some(id) = self.deferred_reads.pop() {
+            self.enqueue_read(id);
+        }
+        let has_work = self.has_pending_work();
+        let tick_timeout = self.next_tick.saturating_duration_since(Instant::now());
+        let timeout = if has_work { Duration::ZERO } else { timeout.unwrap_or(tick_timeout).min(tick_timeout) };
+        match self.poll.poll(&mut self.readiness, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let readiness = std::mem::replace(&mut self.readiness, Events::with_capacity(0));
+        for event in &readiness {
+            match event.token() {
+                WAKER_TOKEN => self.resume_unresolved_dials(),
+                LISTENER_TOKEN => self.is_listener_ready = true,
+                Token(id) => self.handle_readiness(ConnectionId(id as u64), event),
+            }
+        }
+        self.readiness = readiness;
+        self.client_read_budget = TOTAL_CLIENT_READ_BYTES;
+        self.accept_connections();
+        self.handle_tick(Instant::now());
+        Ok(())
+    }
+
+    /// Returns the next event, or `None` if the sockets are drained or have used their share of this round.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        loop {
+            if let Some(event) = self.context.events.pop_front() {
+                return Some(event);
+            }
+            let id = match self.readable_replicas.pop_front() {
+                Some(id) => id,
+                None if self.client_read_budget > 0 => self.readable_clients.pop_front()?,
+                None => return None,
+            };
+            if let Err(error) = self.read_connection(id) {
+                self.fail_connection(id, error);
+            }
+        }
+    }
+
+    /// Queues `message` until [`Self::flush`]. A connection whose queue is full fails; a closed one ignores the call.
+    pub fn send(&mut self, id: ConnectionId, message: Bytes, priority: Priority) {
+        if message.len() > MAX_FRAME_BYTES {
+            return self
+                .fail_connection(id, TransportError::FrameTooLarge { size: message.len(), limit: MAX_FRAME_BYTES });
+        }
+        self.queue_frame(id, Frame::Message(message), priority);
+    }
+
+    /// Queues `signal` like a message of high priority.
+    pub fn send_signal(&mut self, id: ConnectionId, signal: Signal) {
+        self.queue_frame(id, Frame::Control(signal as u32), Priority::High);
+    }
+
+    /// Returns the size of the messages that are queued for connection `id`.
+    pub fn get_queued_bytes(&self, id: ConnectionId) -> usize {
+        self.connections.get(&id).map_or(0, |connection| connection.queue.get_queued_bytes())
+    }
+
+    /// Writes what is queued, to replicas first, as far as the sockets accept it.
+    pub fn flush(&mut self) {
+        let mut flush_list = std::mem::take(&mut self.flush_list);
+        flush_list.retain(|&id| {
+            let is_client = self.connections.get(&id).is_some_and(|entry| entry.remote == Some(Remote::Client));
+            if !is_client {
+                self.write_connection(id);
+            }
+            is_client
+        });
+        for id in flush_list.drain(..) {
+            self.write_connection(id);
+        }
+        self.flush_list = flush_list;
+        self.enforce_buffer_limits();
+    }
+
+    /// Closes connection `id` or cancels its dial, and discards its queued messages. It has no further events.
+    pub fn close(&mut self, id: ConnectionId) {
+        self.remove_connection(id);
+        self.unresolved_dials.retain(|(dial, _)| *dial != id);
+        self.context.events.retain(|event| event.connection != id);
+    }
+
+    fn handle_readiness(&mut self, id: ConnectionId, event: &mio::event::Event) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.dial.is_some() {
+            match connection.finish_dial() {
+                Ok(true) => connection.is_write_blocked = true,
+                Ok(false) => return,
+                Err(error) => return self.dial_fallback_address(id, error),
+            }
+        }
+        if connection.is_write_blocked && event.is_writable() {
+            connection.is_write_blocked = false;
+            schedule_flush(id, connection, &mut self.flush_list);
+        }
+        connection.is_read_closed |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || connection.is_read_closed) && !connection.is_readable {
+            connection.is_readable = true;
+            self.enqueue_read(id);
+        }
+    }
+
+    fn enqueue_read(&mut self, id: ConnectionId) {
+        match self.connections.get(&id).map(|connection| connection.remote) {
+            Some(Some(Remote::Replica(_))) => self.readable_replicas.push_back(id),
+            Some(_) => self.readable_clients.push_back(id),
+            None => {}
+        }
+    }
+
+    fn read_connection(&mut self, id: ConnectionId) -> Result<(), TransportError> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        let previous_remote = connection.remote;
+        let is_replica = matches!(previous_remote, Some(Remote::Replica(_)));
+        let mut total_bytes = 0;
+        let result = loop {
+            let length = match connection.read_socket(&mut self.read_buffer, &mut self.context) {
+                Ok(length) => length,
+                Err(error) => break Err(error),
+            };
+            total_bytes += length;
+            // A short read has drained the socket, which saves the read that would return `WouldBlock`.
+            if length == 0 || (length < READ_BUFFER_BYTES && !connection.is_read_closed) {
+                connection.is_readable = false;
+                break Ok(());
+            }
+            if !is_replica || total_bytes >= REPLICA_READ_BYTES {
+                self.deferred_reads.push(id);
+                break Ok(());
+            }
+        };
+        if !is_replica {
+            let cost = total_bytes + if previous_remote.is_none() { HANDSHAKE_COST_BYTES } else { 0 };
+            self.client_read_budget = self.client_read_budget.saturating_sub(cost);
+        }
+        if previous_remote.is_none() || connection.has_unwritten_records() {
+            schedule_flush(id, connection, &mut self.flush_list);
+        }
+        let is_established = previous_remote.is_none() && connection.remote.is_some();
+        self.account_buffers(id);
+        if is_established {
+            self.admit_connection(id);
+        }
+        result
+    }
+
+    fn queue_frame(&mut self, id: ConnectionId, frame: Frame, priority: Priority) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.queue.push_frame(frame, priority);
+        schedule_flush(id, connection, &mut self.flush_list);
+        if connection.queue.get_queued_bytes() > self.settings.max_queued_bytes
+            || connection.queue.get_frame_count() > self.settings.max_queued_message_count
+        {
+            let error = connection.build_buffer_error();
+            self.fail_connection(id, error);
+        }
+    }
+
+    fn write_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.needs_flush = false;
+        if !connection.is_write_blocked
+            && let Err(error) = connection.write_socket(&mut self.context.write_buffer)
+        {
+            return self.fail_connection(id, error);
+        }
+        self.account_buffers(id);
+    }
+
+    fn account_buffers(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let total = match connection.remote {
+            Some(Remote::Client) => &mut self.client_bytes,
+            Some(Remote::Replica(_)) => &mut self.replica_bytes,
+            None => return,
+        };
+        *total -= connection.accounted_bytes;
+        connection.accounted_bytes = connection.get_buffered_bytes();
+        *total += connection.accounted_bytes;
+    }
+
+    fn enforce_buffer_limits(&mut self) {
+        loop {
+            let evicts_client = self.client_bytes > self.settings.max_total_client_bytes;
+            if !evicts_client && self.replica_bytes <= self.settings.max_total_replica_bytes {
+                return;
+            }
+            let own_group = self.local_replica.map(|replica| replica.group);
+            let holders = self.connections.iter().filter(|(_, connection)| {
+                connection.accounted_bytes > 0 && evicts_client == (connection.remote == Some(Remote::Client))
+            });
+            let largest_holder = holders.max_by_key(|(_, connection)| {
+                let is_member = matches!(connection.remote, Some(Remote::Replica(id)) if Some(id.group) == own_group);
+                (!is_member, connection.accounted_bytes)
+            });
+            let (&id, connection) = largest_holder.expect("a total above its limit has a holder");
+            let error = connection.build_buffer_error();
+            self.fail_connection(id, error);
+        }
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
+        let mut connection = self.connections.remove(&id)?;
+        connection.write_final_records();
+        // A forked child may hold a copy of the descriptor, in which case closing alone would not deregister it.
+        let _ = self.poll.registry().deregister(&mut connection.socket);
+        match connection.remote {
+            Some(Remote::Client) => {
+                self.client_count -= 1;
+                self.client_bytes -= connection.accounted_bytes;
+            }
+            Some(Remote::Replica(_)) => self.replica_bytes -= connection.accounted_bytes,
+            None => self.handshake_count -= usize::from(connection.dialed_replica.is_none()),
+        }
+        Some(connection)
+    }
+
+    fn fail_connection(&mut self, id: ConnectionId, error: TransportError) {
+        let Some(connection) = self.remove_connection(id) else { return };
+        match connection.remote.or(connection.dialed_replica.map(Remote::Replica)) {
+            Some(remote) => self.report_failure(id, remote, error),
+            None => self.log_refusal(&connection, &error),
+        }
+    }
+
+    fn report_failure(&mut self, connection: ConnectionId, remote: Remote, error: TransportError) {
+        self.context.events.push_back(Event { connection, remote, kind: EventKind::Closed(error) });
+    }
+}
+
+fn schedule_flush(id: ConnectionId, connection: &mut Connection, flush_list: &mut Vec<ConnectionId>) {
+    if !std::mem::replace(&mut connection.needs_flush, true) {
+        flush_list.push(id);
+    }
+}

@@ -1,0 +1,168 @@
+//! Listening, accepting and dialing.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Token};
+use socket2::{Domain, Socket, Type};
+use ssc_types::{ReplicaId, codec};
+
+use super::{Endpoint, LISTENER_TOKEN};
+use crate::connection::{Connection, Dial};
+use crate::{ConnectionId, Remote, TransportError};
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// The most connections that one call of [`Endpoint::wait`] accepts.
+const ACCEPT_BATCH_SIZE: usize = 64;
+
+impl Endpoint {
+    /// Accepts replicas and clients at `address`, and returns the bound address. Only a replica can listen.
+    pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
+        assert!(self.local_replica.is_some(), "a client endpoint cannot listen at {address}");
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        let mut listener = TcpListener::from_std(socket.into());
+        self.poll.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        self.listener.insert(listener).local_addr()
+    }
+
+    /// Starts to connect to `replica`, which must be in the registry. A `Connected` or `Closed` event follows.
+    pub fn dial(&mut self, replica: ReplicaId) -> ConnectionId {
+        let id = self.allocate_id();
+        self.resolve_dial(id, replica);
+        id
+    }
+
+    fn allocate_id(&mut self) -> ConnectionId {
+        self.next_id += 1;
+        ConnectionId(self.next_id)
+    }
+
+    fn resolve_dial(&mut self, id: ConnectionId, replica: ReplicaId) {
+        if let (Some(relay), Some(source)) = (self.settings.relay, self.local_replica) {
+            let route = codec::encode(&(source, replica));
+            let preamble = [&[route.len() as u8][..], &route].concat().into();
+            return self.connect_socket(id, replica, Dial { fallback_addresses: vec![relay], preamble }, None);
+        }
+        let member = self.context.registry.get_member(replica);
+        let address = &member.unwrap_or_else(|| panic!("dialed replica {replica} is not in the registry")).address;
+        match self.resolver.resolve_address(address) {
+            None => self.unresolved_dials.push((id, replica)),
+            Some(Ok(mut fallback_addresses)) => {
+                fallback_addresses.reverse();
+                self.connect_socket(id, replica, Dial { fallback_addresses, preamble: Bytes::new() }, None);
+            }
+            Some(Err(cause)) => {
+                let error = TransportError::Resolution { address: address.clone(), cause };
+                self.report_failure(id, Remote::Replica(replica), error);
+            }
+        }
+    }
+
+    pub(super) fn resume_unresolved_dials(&mut self) {
+        if self.resolver.collect_results() {
+            for (id, replica) in std::mem::take(&mut self.unresolved_dials) {
+                self.resolve_dial(id, replica);
+            }
+        }
+    }
+
+    /// Continues a dial whose TCP connection failed with `error`.
+    pub(super) fn dial_fallback_address(&mut self, id: ConnectionId, error: io::Error) {
+        match self.remove_connection(id) {
+            Some(Connection { dial: Some(dial), dialed_replica: Some(replica), .. }) => {
+                self.connect_socket(id, replica, dial, Some(error.into()));
+            }
+            Some(Connection { dialed_replica: Some(replica), .. }) => {
+                self.report_failure(id, Remote::Replica(replica), error.into());
+            }
+            _ => {}
+        }
+    }
+
+    fn connect_socket(
+        &mut self,
+        id: ConnectionId,
+        replica: ReplicaId,
+        mut dial: Dial,
+        mut error: Option<TransportError>,
+    ) {
+        while let Some(address) = dial.fallback_addresses.pop() {
+            let socket = TcpStream::connect(address).map_err(TransportError::from);
+            match socket.and_then(|socket| self.insert_connection(id, socket, Some(replica))) {
+                Ok(connection) => return connection.dial = Some(dial),
+                Err(cause) => error = Some(cause),
+            }
+        }
+        let error = error.unwrap_or_else(|| io::Error::other("the host name has no address").into());
+        self.report_failure(id, Remote::Replica(replica), error);
+    }
+
+    fn insert_connection(
+        &mut self,
+        id: ConnectionId,
+        socket: TcpStream,
+        dialed_replica: Option<ReplicaId>,
+    ) -> Result<&mut Connection, TransportError> {
+        let mut connection = Connection::new(id, socket, dialed_replica, &self.context)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut connection.socket, Token(id.0 as usize), interest)?;
+        self.handshake_count += usize::from(dialed_replica.is_none());
+        Ok(self.connections.entry(id).or_insert(connection))
+    }
+
+    /// At the handshake limit, further connections wait in the backlog of the kernel.
+    pub(super) fn can_accept(&self) -> bool {
+        self.is_listener_ready && self.handshake_count < self.settings.max_handshake_count
+    }
+
+    pub(super) fn accept_connections(&mut self) {
+        for _ in 0..ACCEPT_BATCH_SIZE {
+            let Some(listener) = self.listener.as_ref().filter(|_| self.can_accept()) else { return };
+            match listener.accept() {
+                Ok((socket, address)) => {
+                    let id = self.allocate_id();
+                    if let Err(error) = self.insert_connection(id, socket, None) {
+                        tracing::debug!("cannot set up the connection from {address}: {error}");
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_listener_ready = false,
+                Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::ConnectionAborted) => {}
+                Err(error) => {
+                    if !std::mem::replace(&mut self.has_accept_failed, true) {
+                        tracing::warn!("cannot accept a connection: {error}");
+                    }
+                    self.is_listener_ready = false;
+                }
+            }
+        }
+    }
+
+    /// Counts a connection whose hello has just been verified, and refuses a client above the limit.
+    pub(super) fn admit_connection(&mut self, id: ConnectionId) {
+        let connection = &self.connections[&id];
+        self.handshake_count -= usize::from(connection.dialed_replica.is_none());
+        self.client_count += usize::from(connection.remote == Some(Remote::Client));
+        if self.client_count > self.settings.max_client_count {
+            let connection = self.remove_connection(id).expect("the connection was just found");
+            self.log_refusal(&connection, &TransportError::ClientLimit(self.settings.max_client_count));
+            self.close(id);
+        }
+    }
+
+    /// Logs the failure of an accepted connection that the owner of the endpoint never saw.
+    pub(super) fn log_refusal(&mut self, connection: &Connection, error: &TransportError) {
+        let address = connection.socket.peer_addr().map_or("an unknown address".into(), |address| address.to_string());
+        let is_notable = error.is_mismatch() || matches!(error, TransportError::ClientLimit(_));
+        if is_notable && !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!("refused the connection from {address}: {error}");
+        } else {
+            tracing::debug!("refused the connection from {address}: {error}");
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Framing of the plaintext stream.
+//!
+//! A frame starts with a little-endian `u32`. A value below [`FIRST_CONTROL_CODE`] is the length of the message that
+//! follows. Any other value is a control frame, which has no body.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+
+use crate::TransportError;
+
+const FIRST_CONTROL_CODE: u32 = 0xffff_ff00;
+pub(crate) const KEEP_ALIVE_CODE: u32 = FIRST_CONTROL_CODE;
+
+/// The capacity, in messages, that an empty queue may keep.
+const IDLE_QUEUE_CAPACITY: usize = 16;
+
+/// The order in which queued messages are written. Messages of one priority keep their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Overtakes all bulk messages whose transmission has not started.
+    High,
+    /// Everything else.
+    Bulk,
+}
+
+/// A control frame with which two replicas manage their one connection. Signals have high priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum Signal {
+    /// The replica with the lower ID selects this connection as the one of the pair.
+    Select = FIRST_CONTROL_CODE + 1,
+    /// The sender needs the connection.
+    Retain = FIRST_CONTROL_CODE + 2,
+    /// The sender no longer needs the connection.
+    Release = FIRST_CONTROL_CODE + 3,
+}
+
+impl Signal {
+    pub(crate) fn from_code(code: u32) -> Option<Self> {
+        [Self::Select, Self::Retain, Self::Release].into_iter().find(|signal| *signal as u32 == code)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Frame {
+    Message(Bytes),
+    Control(u32),
+}
+
+/// Reassembles frames. Each message gets an allocation of its own, so that retaining it pins no other bytes.
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    header: [u8; 4],
+    header_length: usize,
+    body: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Consumes `input` up to the end of the next frame, and returns that frame if it is complete.
+    pub(crate) fn decode_frame(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Frame>, TransportError> {
+        let header_part = take_prefix(input, self.header.len() - self.header_length);
+        self.header[self.header_length..][..header_part.len()].copy_from_slice(header_part);
+        self.header_length += header_part.len();
+        if self.header_length < self.header.len() {
+            return Ok(None);
+        }
+        let header = u32::from_le_bytes(self.header);
+        if header >= FIRST_CONTROL_CODE {
+            self.header_length = 0;
+            return Ok(Some(Frame::Control(header)));
+        }
+        let size = header as usize;
+        if size > limit {
+            return Err(TransportError::FrameTooLarge { size, limit });
+        }
+        let missing_bytes = size - self.body.len();
+        self.body.reserve_exact(missing_bytes);
+        self.body.extend_from_slice(take_prefix(input, missing_bytes));
+        if self.body.len() < size {
+            return Ok(None);
+        }
+        self.header_length = 0;
+        Ok(Some(Frame::Message(std::mem::take(&mut self.body).into())))
+    }
+
+    /// Returns the size of the allocation for the incomplete message.
+    pub(crate) fn get_buffered_bytes(&self) -> usize {
+        self.body.capacity()
+    }
+}
+
+fn take_prefix<'a>(input: &mut &'a [u8], max_length: usize) -> &'a [u8] {
+    let (prefix, remainder) = input.split_at(max_length.min(input.len()));
+    *input = remainder;
+    prefix
+}
+
+/// The frames that wait for encryption. A broadcast message is shared between the queues, not copied.
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    /// The remainder of the message whose transmission has started.
+    remainder: Bytes,
+    high: VecDeque<Frame>,
+    bulk: VecDeque<Frame>,
+    queued_bytes: usize,
+}
+
+impl SendQueue {
+    pub(crate) fn push_frame(&mut self, frame: Frame, priority: Priority) {
+        if let Frame::Message(message) = &frame {
+            self.queued_bytes += message.len();
+        }
+        match priority {
+            Priority::High => self.high.push_back(frame),
+            Priority::Bulk => self.bulk.push_back(frame),
+        }
+    }
+
+    /// Moves the next bytes of the stream to `output` until it holds about `limit` bytes.
+    pub(crate) fn drain_into(&mut self, output: &mut Vec<u8>, limit: usize) {
+        while output.len() < limit {
+            if !self.remainder.is_empty() {
+                let length = self.remainder.len().min(limit - output.len());
+                output.extend_from_slice(&self.remainder[..length]);
+                self.queued_bytes -= length;
+                self.remainder.advance(length);
+                if self.remainder.is_empty() {
+                    self.remainder = Bytes::new();
+                }
+                continue;
+            }
+            let header = match self.high.pop_front().or_else(|| self.bulk.pop_front()) {
+                Some(Frame::Control(code)) => code,
+                Some(Frame::Message(message)) => {
+                    self.remainder = message;
+                    self.remainder.len() as u32
+                }
+                None => return,
+            };
+            output.extend_from_slice(&header.to_le_bytes());
+        }
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub(crate) fn get_frame_count(&self) -> usize {
+        self.high.len() + self.bulk.len()
+    }
+
+    pub(crate) fn release_capacity(&mut self) {
+        self.high.shrink_to(IDLE_QUEUE_CAPACITY);
+        self.bulk.shrink_to(IDLE_QUEUE_CAPACITY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_message(text: &'static str) -> Frame {
+        Frame::Message(text.into())
+    }
+
+    #[test]
+    fn high_priority_overtakes_bulk_messages_that_have_not_started() {
+        for chunk_size in 1..20 {
+            let mut queue = SendQueue::default();
+            queue.push_frame(build_message("started"), Priority::Bulk);
+            queue.push_frame(build_message("waiting"), Priority::Bulk);
+            queue.push_frame(build_message(""), Priority::Bulk);
+            let mut stream = Vec::new();
+            queue.drain_into(&mut stream, 6);
+            queue.push_frame(build_message("urgent"), Priority::High);
+            queue.push_frame(Frame::Control(KEEP_ALIVE_CODE), Priority::High);
+            queue.drain_into(&mut stream, usize::MAX);
+            assert_eq!((queue.get_queued_bytes(), queue.get_frame_count()), (0, 0));
+
+            let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+            for mut chunk in stream.chunks(chunk_size) {
+                while let Some(frame) = decoder.decode_frame(&mut chunk, 7).unwrap() {
+                    frames.push(frame);
+                }
+            }
+            let [started, urgent, waiting, empty] = ["started", "urgent", "waiting", ""].map(build_message);
+            assert_eq!(frames, [started, urgent, Frame::Control(KEEP_ALIVE_CODE), waiting, empty]);
+            assert_eq!(decoder.get_buffered_bytes(), 0);
+        }
+    }
+
+    #[test]
+    fn oversized_frame_is_refused_before_any_allocation() {
+        let mut decoder = FrameDecoder::default();
+        let error = decoder.decode_frame(&mut &[8, 0, 0, 0, 1][..], 7).unwrap_err();
+        assert_eq!(error.to_string(), "a frame of 8 bytes exceeds the limit of 7 bytes");
+        assert_eq!(decoder.get_buffered_bytes(), 0);
+    }
+}

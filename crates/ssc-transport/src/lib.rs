@@ -1,0 +1,31 @@
+//! Authenticated, framed connections between replicas, and between clients and replicas.
+//!
+//! An [`Endpoint`] multiplexes all connections of one thread. Its owner repeats three steps:
+//!
+//! 1. [`Endpoint::wait`] blocks until a socket is ready, the [`Waker`] fires or a timeout passes.
+//! 2. [`Endpoint::poll_event`] reads the ready sockets, those of replicas first.
+//! 3. [`Endpoint::flush`] writes all that [`Endpoint::send`] queued, with one system call per connection.
+//!
+//! A connection is TLS 1.3 with raw Ed25519 public keys. Each side then sends a hello that names the protocol
+//! version, the cluster and, for a replica, its ID. No message is sent or delivered until the key that the remote side
+//! proved in TLS equals the key that the registry pins for that ID. `docs/protocol.md` specifies the bytes.
+
+mod backoff;
+mod connection;
+mod endpoint;
+mod error;
+mod event;
+mod frame;
+mod hello;
+mod resolver;
+mod settings;
+mod tls;
+
+pub use backoff::compute_backoff;
+pub use endpoint::Endpoint;
+pub use error::TransportError;
+pub use event::{ConnectionId, Event, EventKind, Remote};
+pub use frame::{Priority, Signal};
+pub use hello::PROTOCOL_VERSION;
+pub use mio::Waker;
+pub use settings::EndpointSettings;

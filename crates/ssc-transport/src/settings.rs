@@ -1,0 +1,52 @@
+//! The limits and timeouts of an endpoint.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ssc_types::MAX_FRAME_BYTES;
+
+/// A connection that has sent nothing for this many ticks sends a keep-alive.
+pub(crate) const KEEP_ALIVE_TICKS: u32 = 4;
+/// A connection that has received nothing, or has not finished its handshake, for this many ticks is closed.
+pub(crate) const TIMEOUT_TICKS: u32 = 10;
+/// While the handshake limit is reached, accepted connections get only this many ticks for their handshake.
+pub(crate) const CONTENDED_HANDSHAKE_TICKS: u32 = 3;
+
+const _: () = assert!(2 * KEEP_ALIVE_TICKS < TIMEOUT_TICKS && CONTENDED_HANDSHAKE_TICKS < TIMEOUT_TICKS);
+
+/// The limits and timeouts of an [`crate::Endpoint`].
+#[derive(Clone, Debug)]
+pub struct EndpointSettings {
+    /// The unit of all timeouts: a keep-alive after 4 idle ticks, and a disconnect after 10 silent ones. Ticks that
+    /// the owning thread misses do not count, so its own stall closes nothing. Both sides must use the same value.
+    pub tick_interval: Duration,
+    /// The maximum number of accepted connections that have not finished their handshake.
+    pub max_handshake_count: usize,
+    /// The maximum number of connected clients.
+    pub max_client_count: usize,
+    /// The maximum number of messages that are queued for one connection.
+    pub max_queued_message_count: usize,
+    /// The maximum size of the messages that are queued for one connection.
+    pub max_queued_bytes: usize,
+    /// The maximum size of all queued and partly received messages of clients. The largest holder is disconnected.
+    pub max_total_client_bytes: usize,
+    /// The same for replicas. Members of the own group are disconnected last.
+    pub max_total_replica_bytes: usize,
+    /// A relay through which a replica dials, for fault tests. It first receives the source and destination IDs.
+    pub relay: Option<SocketAddr>,
+}
+
+impl Default for EndpointSettings {
+    fn default() -> Self {
+        Self {
+            tick_interval: Duration::from_millis(500),
+            max_handshake_count: 256,
+            max_client_count: 4096,
+            max_queued_message_count: 65_536,
+            max_queued_bytes: 8 * MAX_FRAME_BYTES,
+            max_total_client_bytes: 128 << 20,
+            max_total_replica_bytes: 256 << 20,
+            relay: None,
+        }
+    }
+}
