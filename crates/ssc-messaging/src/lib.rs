@@ -2,14 +2,17 @@
 //!
 //! Each ordered pair of groups has one gap-free stream of opaque messages. [`Streams`] is the replicated half, which
 //! runs inside block execution. A [`Slice`] carries a range of a stream under the certificate of its source.
+//! [`StreamExchange`] is the local half, which moves slices between the replicas of different groups.
 
 mod accumulator;
+mod exchange;
 mod message_list;
 mod segment;
 mod slice;
 mod snapshot;
 mod streams;
 
+pub use exchange::*;
 pub use message_list::{MAX_MESSAGE_BYTES, MessageIterator, MessageList};
 pub use slice::*;
 pub use snapshot::*;

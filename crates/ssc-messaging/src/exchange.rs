@@ -1,0 +1,313 @@
+//! The local half of streams: serving slices to other groups and pulling slices from them, without I/O.
+//!
+//! In the steady state one connection per pair of groups carries both streams, each slice is one message, and nothing
+//! is sent for an idle stream. Safety never depends on this module: induction checks every slice again. It provides
+//! liveness while at most f replicas on each side are faulty; see `puller` and `assignment`.
+
+mod assignment;
+mod context;
+mod inbox;
+mod peer_group;
+mod protocol;
+mod puller;
+mod server;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_types::{Certificate, GroupId, MemberIndex, MonotonicTime, Now, Registry, ReplicaId, StateError, StateRead};
+
+use self::assignment::Assignment;
+use self::context::{Context, InductionLatency, MemberSet};
+use self::peer_group::{OwnGroup, PeerGroup};
+pub use self::protocol::*;
+use crate::{CertifiedStreams, MAX_SLICE_MESSAGE_BYTES, Slice, StreamSnapshot};
+
+/// How long after activation a member of the own group that has never connected still counts as live.
+const STARTUP_GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+/// One peer group and its scheduling state.
+struct PeerEntry {
+    group: PeerGroup,
+    assignment: Assignment,
+    connected_members: MemberSet,
+    deadline: Option<MonotonicTime>,
+    is_scheduled: bool,
+    is_ready: bool,
+}
+
+/// Serves and pulls all streams of one replica.
+pub struct StreamExchange {
+    own_group: OwnGroup,
+    own_member: MemberIndex,
+    settings: ExchangeSettings,
+    now: MonotonicTime,
+    is_active: bool,
+    /// By group. The entry of the own group only tracks connections.
+    peers: Vec<PeerEntry>,
+    /// The members of the own group that have neither connected nor disconnected, during the grace period.
+    presumed_members: MemberSet,
+    grace_period_end: Option<MonotonicTime>,
+    /// The peer groups that need a step at the next [`Self::advance`].
+    scheduled_peers: Vec<GroupId>,
+    deadlines: BTreeSet<(MonotonicTime, GroupId)>,
+    /// The peer groups that may have queued slices, in round-robin order.
+    ready_peers: VecDeque<GroupId>,
+    induction_latency: InductionLatency,
+    actions: VecDeque<ExchangeAction>,
+}
+
+impl StreamExchange {
+    /// Creates the inactive exchange of replica `id`, with all streams empty until [`Self::handle_certified`].
+    pub fn new(registry: Arc<Registry>, id: ReplicaId, mut settings: ExchangeSettings, now: Now) -> Self {
+        settings.window_bytes = settings.window_bytes.clamp(1, MAX_WINDOW_BYTES);
+        settings.max_slice_bytes = settings.max_slice_bytes.min(MAX_SLICE_MESSAGE_BYTES);
+        let create_entry = |(peer, _)| PeerEntry {
+            group: PeerGroup::default(),
+            assignment: Assignment::new(&registry, id.group, id.member, peer),
+            connected_members: MemberSet::default(),
+            deadline: None,
+            is_scheduled: false,
+            is_ready: false,
+        };
+        Self {
+            peers: registry.iter_groups().map(create_entry).collect(),
+            own_group: OwnGroup { registry, id: id.group, streams: None },
+            own_member: id.member,
+            settings,
+            now: now.monotonic,
+            is_active: false,
+            presumed_members: MemberSet::ALL,
+            grace_period_end: None,
+            scheduled_peers: Vec::new(),
+            deadlines: BTreeSet::new(),
+            ready_peers: VecDeque::new(),
+            induction_latency: InductionLatency::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    fn schedule_peer(&mut self, peer: GroupId) {
+        if peer != self.own_group.id && !std::mem::replace(&mut self.peers[peer.to_index()].is_scheduled, true) {
+            self.scheduled_peers.push(peer);
+        }
+    }
+
+    fn schedule_all_peers(&mut self) {
+        (0..self.peers.len()).for_each(|index| self.schedule_peer(GroupId(index as u16)));
+    }
+
+    fn borrow_peer(&mut self, peer: GroupId) -> (&mut PeerGroup, Context<'_>, &OwnGroup) {
+        let live_members = self.peers[self.own_group.id.to_index()].connected_members.union(self.presumed_members);
+        let entry = &mut self.peers[peer.to_index()];
+        let context = Context {
+            now: self.now,
+            peer,
+            is_active: self.is_active,
+            settings: &self.settings,
+            assignment: &entry.assignment,
+            connected_peers: entry.connected_members,
+            live_members,
+            induction_latency: self.induction_latency.get_estimate(self.now),
+            actions: &mut self.actions,
+            deadline: None,
+        };
+        (&mut entry.group, context, &self.own_group)
+    }
+
+    /// Like [`Self::borrow_peer`], for an event after which `peer` needs a step.
+    fn begin_event(&mut self, now: Now, peer: GroupId) -> (&mut PeerGroup, Context<'_>, &OwnGroup) {
+        self.now = now.monotonic;
+        self.schedule_peer(peer);
+        self.borrow_peer(peer)
+    }
+
+    fn is_peer_group(&self, group: GroupId) -> bool {
+        group != self.own_group.id && group.to_index() < self.peers.len()
+    }
+
+    /// Starts or stops pulling and probing. Certified slices are served in either state.
+    pub fn set_active(&mut self, now: Now, is_active: bool) {
+        self.now = now.monotonic;
+        if std::mem::replace(&mut self.is_active, is_active) != is_active {
+            if is_active && !self.presumed_members.is_empty() {
+                self.grace_period_end = Some(self.now + STARTUP_GRACE_PERIOD);
+            }
+            self.schedule_all_peers();
+        }
+    }
+
+    /// Takes the newest certified block of the own group: the heads to serve and the inducted indices.
+    pub fn handle_certified(&mut self, now: Now, certificate: &Certificate, snapshot: Arc<StreamSnapshot>) {
+        self.now = now.monotonic;
+        let streams = CertifiedStreams::new(&self.own_group.registry, self.own_group.id, certificate, snapshot.clone());
+        let previous = self.own_group.streams.replace(streams).map(|streams| streams.snapshot);
+        if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(previous, &snapshot)) {
+            return;
+        }
+        for (index, pair) in snapshot.pairs.iter().enumerate() {
+            if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(&previous.pairs[index], pair)) {
+                continue;
+            }
+            let PeerGroup { puller, server, .. } = &mut self.peers[index].group;
+            server.handle_certified(self.now, pair.head.end_index, pair.incoming.ack_index);
+            if let Some(latency) = puller.inbox.handle_certified(self.now, &pair.incoming) {
+                puller.handle_induction();
+                self.induction_latency.add_sample(self.now, latency);
+            }
+            self.schedule_peer(GroupId(index as u16));
+        }
+        self.prune_ready_peers();
+    }
+
+    /// Handles a message from a replica of another group. An error is that replica's fault.
+    pub fn handle_message(&mut self, now: Now, sender: ReplicaId, message: StreamMessage) -> Result<(), ExchangeError> {
+        if !self.is_peer_group(sender.group) || self.own_group.registry.get_member(sender).is_none() {
+            return Err(ExchangeError::InvalidSender(sender));
+        }
+        let (group, mut context, own_group) = self.begin_event(now, sender.group);
+        let result = group.handle_message(&mut context, own_group, sender.member, message);
+        let entry = &mut self.peers[sender.group.to_index()];
+        if entry.group.puller.inbox.has_queued_slices() && !std::mem::replace(&mut entry.is_ready, true) {
+            self.ready_peers.push_back(sender.group);
+        }
+        result
+    }
+
+    /// Handles a new connection to `peer`, a member of any group, the own group included.
+    pub fn handle_peer_connected(&mut self, now: Now, peer: ReplicaId) {
+        if self.set_connected(peer, true) {
+            let (group, mut context, _) = self.begin_event(now, peer.group);
+            group.puller.handle_connected(&mut context, peer.member);
+        }
+    }
+
+    /// Handles the loss of the connection to `peer`, a member of any group, the own group included.
+    pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
+        if self.set_connected(peer, false) {
+            let (group, mut context, _) = self.begin_event(now, peer.group);
+            group.server.unsubscribe(peer.member);
+            group.puller.handle_disconnected(&mut context, peer.member);
+        } else {
+            self.schedule_all_peers();
+        }
+    }
+
+    /// Returns whether `peer` is a member of another group.
+    fn set_connected(&mut self, peer: ReplicaId, is_connected: bool) -> bool {
+        if self.own_group.registry.get_member(peer).is_none() {
+            return false;
+        }
+        self.peers[peer.group.to_index()].connected_members.set(peer.member, is_connected);
+        if peer.group == self.own_group.id {
+            self.presumed_members.set(peer.member, false);
+        }
+        peer.group != self.own_group.id
+    }
+
+    /// Notes that a batch of `origin`, a member of the own group, carries `slice`.
+    pub fn observe_slice(&mut self, now: Now, origin: MemberIndex, slice: &Slice) {
+        if origin != self.own_member
+            && self.is_peer_group(slice.source)
+            && self.peers[slice.source.to_index()].group.puller.record_observation(now.monotonic, origin)
+        {
+            let (group, mut context, _) = self.begin_event(now, slice.source);
+            group.puller.handle_other_puller(&mut context, origin);
+        }
+    }
+
+    /// Handles a slice from [`Self::take_slices`] whose signature is invalid.
+    pub fn handle_invalid_slice(&mut self, now: Now, slice: &Slice) {
+        if self.is_peer_group(slice.source) {
+            let (group, mut context, _) = self.begin_event(now, slice.source);
+            if group.puller.inbox.has_batched_slice(slice) {
+                group.puller.handle_forgery(&mut context);
+            }
+        }
+    }
+
+    /// Sends what is due. `state` is that of the newest certified block or of a descendant.
+    ///
+    /// After an error, call it again once the state is readable; the affected streams are then served.
+    pub fn advance(&mut self, now: Now, state: &impl StateRead) -> Result<(), StateError> {
+        self.now = now.monotonic;
+        if self.grace_period_end.take_if(|end| *end <= now.monotonic).is_some() {
+            self.presumed_members = MemberSet::default();
+            self.schedule_all_peers();
+        }
+        while let Some(&(_, peer)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= self.now) {
+            self.deadlines.pop_first();
+            self.schedule_peer(peer);
+        }
+        let mut result = Ok(());
+        while let Some(peer) = self.scheduled_peers.pop() {
+            let (group, mut context, own_group) = self.borrow_peer(peer);
+            if let Err(error) = group.advance(&mut context, own_group, state) {
+                context.poll_deadline(context.now + context.settings.connect_timeout);
+                result = Err(error);
+            }
+            let deadline = context.deadline;
+            let entry = &mut self.peers[peer.to_index()];
+            entry.is_scheduled = false;
+            if entry.deadline != deadline {
+                if let Some(previous) = std::mem::replace(&mut entry.deadline, deadline) {
+                    self.deadlines.remove(&(previous, peer));
+                }
+                self.deadlines.extend(deadline.map(|deadline| (deadline, peer)));
+            }
+        }
+        self.prune_ready_peers();
+        result
+    }
+
+    /// Returns when [`Self::advance`] is next due. An exchange whose streams are idle has no deadline.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if !self.scheduled_peers.is_empty() {
+            return Some(self.now);
+        }
+        self.deadlines.first().map(|&(deadline, _)| deadline).into_iter().chain(self.grace_period_end).min()
+    }
+
+    /// Returns the next effect to perform.
+    pub fn poll_action(&mut self) -> Option<ExchangeAction> {
+        self.actions.pop_front()
+    }
+
+    fn prune_ready_peers(&mut self) {
+        self.ready_peers.retain(|peer| {
+            let entry = &mut self.peers[peer.to_index()];
+            entry.is_ready = entry.group.puller.inbox.has_queued_slices();
+            entry.is_ready
+        });
+    }
+
+    /// Returns whether [`Self::take_slices`] would return any.
+    pub fn has_slices(&self) -> bool {
+        self.ready_peers.iter().any(|peer| self.peers[peer.to_index()].group.puller.inbox.has_queued_slices())
+    }
+
+    /// Returns slices of at most `max_bytes` in total, or one larger slice, for the next own batch.
+    ///
+    /// They are well-formed, and the caller verifies their signatures. Streams take turns.
+    pub fn take_slices(&mut self, max_bytes: usize) -> Vec<Slice> {
+        let (mut slices, mut remaining_bytes) = (Vec::new(), max_bytes);
+        while let Some(&peer) = self.ready_peers.front() {
+            let entry = &mut self.peers[peer.to_index()];
+            let inbox = &mut entry.group.puller.inbox;
+            match inbox.take_slice(self.now, if slices.is_empty() { usize::MAX } else { remaining_bytes }) {
+                Some(slice) => {
+                    remaining_bytes = remaining_bytes.saturating_sub(slice.get_size_bytes());
+                    slices.push(slice);
+                }
+                None if inbox.has_queued_slices() => break,
+                None => {}
+            }
+            entry.is_ready = inbox.has_queued_slices();
+            self.ready_peers.pop_front();
+            self.ready_peers.extend(entry.is_ready.then_some(peer));
+            self.schedule_peer(peer);
+        }
+        slices
+    }
+}

@@ -1,0 +1,282 @@
+//! Whether this replica pulls the stream from one peer group, and from which server.
+//!
+//! The live member of lowest rank pulls. It leaves its server at once if the connection closes or a slice is forged.
+//! Silent faults are found by the source, whose probes announce the certified head on every link: a replica that does
+//! not see an announced head arrive in time subscribes to the announcer. Links of higher rank wait longer, so usually
+//! one takes over, and it stops when it sees a member of lower rank pull.
+
+use std::time::Duration;
+
+use ssc_types::{MemberIndex, MonotonicTime};
+
+use super::context::Context;
+use super::inbox::{Inbox, Progress};
+use super::{ExchangeError, StreamMessage, SubscriptionId};
+use crate::{Slice, SliceError};
+
+/// How long a puller does not return to its preferred server after that server has misbehaved.
+const PREFERRED_SERVER_PENALTY: Duration = Duration::from_secs(30);
+/// The minimum interval between two stops in favour of a member of lower rank, which may be faulty.
+const YIELD_INTERVAL: Duration = Duration::from_secs(10);
+/// A subscription that lasts this long resets the backoff.
+const STABLE_SUBSCRIPTION_AGE: Duration = Duration::from_secs(5);
+/// How long a slice in a peer's batch counts as evidence that the peer pulls.
+const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
+/// Timeouts double at most this often.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+/// The server that this replica pulls from.
+#[derive(Clone, Copy, Debug)]
+struct Upstream {
+    server: MemberIndex,
+    /// When the subscription was sent, or from when it may be sent.
+    start_time: MonotonicTime,
+    is_subscribed: bool,
+}
+
+/// A certified head that a link has announced and that has not arrived.
+#[derive(Clone, Copy, Debug)]
+struct Announcement {
+    server: MemberIndex,
+    link_rank: usize,
+    progress: Progress,
+    time: MonotonicTime,
+    /// The size of the inducted messages at `time`.
+    inducted_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Puller {
+    pub inbox: Inbox,
+    upstream: Option<Upstream>,
+    subscription: SubscriptionId,
+    /// At most one per link.
+    announcements: Vec<Announcement>,
+    /// The origin and time of the last slice of this stream in a peer's batch.
+    last_observation: Option<(MemberIndex, MonotonicTime)>,
+    failed_server_count: u32,
+    induction_timeout_count: u32,
+    has_used_preferred_server: bool,
+    preferred_server_penalty_end: MonotonicTime,
+    next_yield_time: MonotonicTime,
+}
+
+impl Puller {
+    pub fn get_server(&self) -> Option<MemberIndex> {
+        self.upstream.map(|upstream| upstream.server)
+    }
+
+    /// Returns whether every member that would pull before this one is down.
+    fn is_responsible(&self, context: &Context) -> bool {
+        let (order, own_rank) = (&context.assignment.own_order, context.assignment.own_rank);
+        let last_puller_rank = self.last_observation.map(|(origin, _)| order.get_rank(origin));
+        let first_rank = last_puller_rank.filter(|&rank| rank < own_rank).unwrap_or(0);
+        (first_rank..own_rank).all(|rank| !context.live_members.contains(order.get_member(rank)))
+    }
+
+    fn unsubscribe(&mut self, context: &mut Context) {
+        if let Some(upstream) = self.upstream.take().filter(|upstream| upstream.is_subscribed) {
+            if context.now >= upstream.start_time + STABLE_SUBSCRIPTION_AGE {
+                self.failed_server_count = 0;
+            }
+            context.send_message(upstream.server, StreamMessage::Unsubscribe);
+        }
+    }
+
+    fn select_server(&mut self, context: &mut Context, server: MemberIndex, delay: Duration) {
+        self.unsubscribe(context);
+        self.upstream = Some(Upstream { server, start_time: context.now + delay, is_subscribed: false });
+    }
+
+    /// Moves to the next server: at once for as many servers as may be faulty, then with a delay.
+    fn select_next_server(&mut self, context: &mut Context) {
+        let Some(server) = self.get_server() else { return };
+        self.unsubscribe(context);
+        self.failed_server_count = self.failed_server_count.saturating_add(1);
+        let order = &context.assignment.peer_order;
+        let is_backing_off = self.failed_server_count as usize > order.get_fault_tolerance();
+        let delay = if is_backing_off { context.settings.connect_timeout } else { Duration::ZERO };
+        self.select_server(context, order.get_member(order.get_rank(server) + 1), delay);
+    }
+
+    fn penalize_server(&mut self, context: &Context) {
+        if self.get_server() == Some(context.assignment.get_preferred_server()) {
+            self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
+        }
+    }
+
+    fn stop_pulling(&mut self, context: &mut Context) {
+        self.unsubscribe(context);
+        self.inbox.reset();
+    }
+
+    pub fn handle_connected(&mut self, context: &mut Context, member: MemberIndex) {
+        if !self.has_used_preferred_server {
+            self.handle_server_available(context, member);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, context: &mut Context, member: MemberIndex) {
+        self.announcements.retain(|announcement| announcement.server != member);
+        if self.get_server() == Some(member) {
+            self.select_next_server(context);
+        }
+    }
+
+    /// Returns to the preferred server, if that is `member`, so that one connection carries both streams again.
+    pub fn handle_server_available(&mut self, context: &mut Context, member: MemberIndex) {
+        if member == context.assignment.get_preferred_server()
+            && self.upstream.is_some_and(|upstream| upstream.server != member || !upstream.is_subscribed)
+            && context.now >= self.preferred_server_penalty_end
+        {
+            self.select_server(context, member, Duration::ZERO);
+        }
+    }
+
+    /// Returns whether `subscription` with `server` is the current one.
+    pub fn is_subscribed(&self, server: MemberIndex, subscription: SubscriptionId) -> bool {
+        subscription == self.subscription
+            && self.upstream.is_some_and(|upstream| upstream.is_subscribed && upstream.server == server)
+    }
+
+    /// Queues a well-formed slice of the current subscription.
+    pub fn handle_slice(
+        &mut self,
+        context: &mut Context,
+        server: MemberIndex,
+        slice: Slice,
+    ) -> Result<(), ExchangeError> {
+        match self.inbox.push_slice(slice, context.settings) {
+            // An honest server skips acknowledged messages, which this replica may not have seen certified yet.
+            Err(ExchangeError::InvalidSlice(SliceError::Gap { .. })) => {
+                self.select_server(context, server, context.settings.connect_timeout);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Leaves a server that has sent a forged slice, and drops all that was built on it.
+    pub fn handle_forgery(&mut self, context: &mut Context) {
+        self.inbox.discard_forged_slices();
+        self.penalize_server(context);
+        self.select_next_server(context);
+    }
+
+    pub fn handle_induction(&mut self) {
+        self.induction_timeout_count = 0;
+    }
+
+    /// Returns whether the observation needs [`Self::handle_other_puller`].
+    pub fn record_observation(&mut self, now: MonotonicTime, origin: MemberIndex) -> bool {
+        self.last_observation = Some((origin, now));
+        self.upstream.is_some() && now >= self.next_yield_time
+    }
+
+    pub fn handle_other_puller(&mut self, context: &mut Context, origin: MemberIndex) {
+        if context.assignment.own_order.get_rank(origin) < context.assignment.own_rank && !self.is_responsible(context)
+        {
+            self.next_yield_time = context.now + YIELD_INTERVAL;
+            self.stop_pulling(context);
+        }
+    }
+
+    /// Returns the rank of the link to `server` if its announcement of `progress` is news worth verifying.
+    pub fn find_announcing_link(&self, context: &Context, server: MemberIndex, progress: Progress) -> Option<usize> {
+        let is_news = context.is_active
+            && !self.inbox.get_received_progress().covers(progress)
+            && self.announcements.iter().all(|announcement| announcement.server != server);
+        context.assignment.iter_links().find(|&(_, remote)| is_news && remote == server).map(|(rank, _)| rank)
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        now: MonotonicTime,
+        server: MemberIndex,
+        link_rank: usize,
+        progress: Progress,
+    ) {
+        let inducted_bytes = self.inbox.get_inducted_bytes();
+        self.announcements.push(Announcement { server, link_rank, progress, time: now, inducted_bytes });
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        if !context.is_active {
+            self.announcements.clear();
+            return self.stop_pulling(context);
+        }
+        if self.upstream.is_none() && self.is_responsible(context) {
+            self.select_server(context, context.assignment.get_preferred_server(), Duration::ZERO);
+        }
+        self.check_announcements(context);
+        self.check_induction_timeout(context);
+        self.maintain_subscription(context);
+    }
+
+    fn check_announcements(&mut self, context: &mut Context) {
+        // A received slice only counts once it is verified, so an announcement stays until its deadline.
+        let certified = self.inbox.get_certified_progress();
+        self.announcements.retain(|announcement| !certified.covers(announcement.progress));
+        let is_being_pulled = self.upstream.is_some_and(|upstream| upstream.is_subscribed)
+            || self.last_observation.is_some_and(|(_, time)| context.now < time + OBSERVATION_LIFETIME);
+        let timeout = context.settings.takeover_timeout.max(2 * context.induction_latency) * u32::from(is_being_pulled);
+        let stagger = context.settings.takeover_stagger;
+        while let Some(index) = self.announcements.iter().position(|announcement| {
+            context.poll_deadline(announcement.time + timeout + stagger * (announcement.link_rank as u32 + 1))
+        }) {
+            let announcement = self.announcements.remove(index);
+            let inducted_bytes = self.inbox.get_inducted_bytes().saturating_sub(announcement.inducted_bytes);
+            let is_draining_backlog = inducted_bytes > context.settings.max_slice_bytes as u64 / 4
+                || self.inbox.held_bytes > context.settings.window_bytes / 2;
+            if !is_draining_backlog && !self.inbox.get_received_progress().covers(announcement.progress) {
+                tracing::debug!(source = %context.peer, server = announcement.server, "taking over a stalled stream");
+                self.penalize_server(context);
+                self.select_server(context, announcement.server, Duration::ZERO);
+                self.announcements.clear();
+            }
+        }
+    }
+
+    /// Pulls again from the certified index if an own batch was lost or its slices were no-ops.
+    fn check_induction_timeout(&mut self, context: &mut Context) {
+        let (Some(batch_time), Some(server)) = (self.inbox.get_oldest_batch_time(), self.get_server()) else { return };
+        let backoff = 1 << self.induction_timeout_count.min(MAX_BACKOFF_EXPONENT);
+        let timeout = context.settings.induction_timeout.max(3 * context.induction_latency) * backoff;
+        if context.poll_deadline(batch_time + timeout) {
+            self.induction_timeout_count = self.induction_timeout_count.saturating_add(1);
+            self.inbox.reset();
+            self.select_server(context, server, Duration::ZERO);
+        }
+    }
+
+    fn maintain_subscription(&mut self, context: &mut Context) {
+        let Some(Upstream { server, start_time, is_subscribed }) = self.upstream else { return };
+        if is_subscribed {
+            if self.inbox.released_bytes > context.settings.window_bytes / 2 {
+                let released_bytes = std::mem::take(&mut self.inbox.released_bytes).try_into().unwrap_or(u32::MAX);
+                context.send_message(server, StreamMessage::ExtendWindow { released_bytes });
+            }
+        } else if !context.connected_peers.contains(server) {
+            let cycle_count =
+                self.failed_server_count / (context.assignment.peer_order.get_fault_tolerance() as u32 + 1);
+            let timeout = context.settings.connect_timeout * (1 << cycle_count.min(MAX_BACKOFF_EXPONENT));
+            if context.poll_deadline(start_time + timeout) {
+                self.select_next_server(context);
+                self.maintain_subscription(context);
+            }
+        } else if context.poll_deadline(start_time) {
+            self.subscribe(context, server);
+        }
+    }
+
+    fn subscribe(&mut self, context: &mut Context, server: MemberIndex) {
+        self.upstream = Some(Upstream { server, start_time: context.now, is_subscribed: true });
+        self.has_used_preferred_server |= server == context.assignment.get_preferred_server();
+        self.subscription = self.subscription.wrapping_add(1);
+        self.inbox.released_bytes = 0;
+        let Progress { end_index: next_index, ack_index } = self.inbox.get_received_progress();
+        let window_bytes = context.settings.window_bytes as i64 - self.inbox.held_bytes as i64;
+        let message = StreamMessage::Subscribe { subscription: self.subscription, next_index, ack_index, window_bytes };
+        context.send_message(server, message);
+    }
+}

@@ -1,0 +1,142 @@
+//! Serves the stream to one peer group, and probes that group when its acknowledgement is overdue.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ssc_types::{MemberIndex, MonotonicTime, StateError, StateRead};
+
+use super::context::{Context, MemberSet};
+use super::{MAX_WINDOW_BYTES, StreamMessage, SubscriptionId};
+use crate::{CertifiedStreams, StreamIndex};
+
+/// The minimum interval between two subscriptions of one replica, each of which can ask for a window of old messages.
+const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(50);
+/// The resolution of the age of unacknowledged messages.
+const AGE_RESOLUTION: Duration = Duration::from_millis(50);
+/// The maximum number of distinct ages of unacknowledged messages.
+const MAX_AGE_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Subscription {
+    pub id: SubscriptionId,
+    pub next_index: StreamIndex,
+    pub ack_index: StreamIndex,
+    pub window_bytes: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Subscriber {
+    subscription: Option<Subscription>,
+    /// When the newest subscription is first served.
+    start_time: MonotonicTime,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Server {
+    subscribers: BTreeMap<MemberIndex, Subscriber>,
+    /// The end indices of unacknowledged ranges and when they were certified, oldest first.
+    unacknowledged_ranges: VecDeque<(StreamIndex, MonotonicTime)>,
+    /// The links that were probed in the interval that ends at `probe_interval_end`.
+    probed_members: MemberSet,
+    probe_interval_end: MonotonicTime,
+}
+
+impl Server {
+    pub fn get_subscribers(&self) -> MemberSet {
+        self.subscribers.iter().filter_map(|(&member, subscriber)| subscriber.subscription.map(|_| member)).collect()
+    }
+
+    pub fn subscribe(&mut self, now: MonotonicTime, member: MemberIndex, mut subscription: Subscription) {
+        subscription.window_bytes = subscription.window_bytes.min(MAX_WINDOW_BYTES as i64);
+        let start_time = match self.subscribers.get(&member).map(|subscriber| subscriber.start_time) {
+            Some(start_time) if start_time > now => start_time,
+            Some(start_time) => now.max(start_time + SUBSCRIPTION_INTERVAL),
+            None => now,
+        };
+        self.subscribers.insert(member, Subscriber { subscription: Some(subscription), start_time });
+    }
+
+    pub fn unsubscribe(&mut self, member: MemberIndex) {
+        self.subscribers.entry(member).and_modify(|subscriber| subscriber.subscription = None);
+    }
+
+    pub fn extend_window(&mut self, member: MemberIndex, released_bytes: u32) {
+        if let Some(Subscriber { subscription: Some(subscription), .. }) = self.subscribers.get_mut(&member) {
+            subscription.window_bytes =
+                (subscription.window_bytes + i64::from(released_bytes)).min(MAX_WINDOW_BYTES as i64);
+        }
+    }
+
+    /// Records that the stream has `end_index` certified messages, of which those below `ack_index` are acknowledged.
+    pub fn handle_certified(&mut self, now: MonotonicTime, end_index: StreamIndex, ack_index: StreamIndex) {
+        let ranges = &mut self.unacknowledged_ranges;
+        while ranges.pop_front_if(|(range_end, _)| *range_end <= ack_index).is_some() {}
+        let is_full = ranges.len() == MAX_AGE_COUNT;
+        match ranges.back_mut() {
+            Some((range_end, time)) if *range_end == end_index || is_full || now < *time + AGE_RESOLUTION => {
+                *range_end = end_index;
+            }
+            _ if ack_index < end_index => ranges.push_back((end_index, now)),
+            _ => {}
+        }
+    }
+
+    /// Sends each subscriber what it lacks, as far as its window allows.
+    pub fn send_slices(
+        &mut self,
+        context: &mut Context,
+        streams: &CertifiedStreams,
+        state: &impl StateRead,
+    ) -> Result<(), StateError> {
+        let (peer, max_bytes) = (context.peer, context.settings.max_slice_bytes);
+        let head = streams.snapshot.get_head(peer);
+        for (&member, Subscriber { subscription, start_time }) in &mut self.subscribers {
+            let Some(subscription) = subscription.as_mut().filter(|_| context.poll_deadline(*start_time)) else {
+                continue;
+            };
+            subscription.next_index = subscription.next_index.max(streams.snapshot.get_acknowledged_index(peer));
+            while subscription.window_bytes > 0
+                && (subscription.next_index < head.end_index || subscription.ack_index < head.ack_index)
+            {
+                let start_index = subscription.next_index.min(head.end_index);
+                // An uncertified block may have deleted the messages. Its certificate causes another step.
+                let Some((slice, stop_index)) = streams.build_slice(state, peer, start_index, max_bytes)? else {
+                    break;
+                };
+                subscription.next_index = subscription.next_index.max(stop_index);
+                subscription.ack_index = subscription.ack_index.max(head.ack_index);
+                subscription.window_bytes -= slice.get_size_bytes() as i64;
+                context.send_message(member, StreamMessage::Slice { subscription: subscription.id, slice });
+            }
+        }
+        Ok(())
+    }
+
+    /// Probes the links of this replica if an acknowledgement is overdue. Returns the members to keep connected.
+    pub fn send_probes(&mut self, context: &mut Context, streams: &CertifiedStreams) -> MemberSet {
+        let Some(&(_, oldest_time)) = self.unacknowledged_ranges.front() else { return MemberSet::default() };
+        let links: MemberSet = context.assignment.iter_links().map(|(_, member)| member).collect();
+        if !context.is_active
+            || links.is_empty()
+            || !context.poll_deadline(oldest_time + context.settings.probe_timeout)
+        {
+            return MemberSet::default();
+        }
+        if context.now >= self.probe_interval_end {
+            self.probe_interval_end = context.now + context.settings.probe_timeout;
+            self.probed_members = MemberSet::default();
+        }
+        context.poll_deadline(self.probe_interval_end);
+        for member in links.subtract(self.probed_members).iter() {
+            if context.connected_peers.contains(member) {
+                self.probed_members.set(member, true);
+                let ack_index = streams.snapshot.get_acknowledged_index(context.peer);
+                context.send_message(
+                    member,
+                    StreamMessage::Probe { head: streams.build_head_slice(context.peer), ack_index },
+                );
+            }
+        }
+        links
+    }
+}
