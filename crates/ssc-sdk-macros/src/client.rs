@@ -1,0 +1,69 @@
+//! Generates the typed client of a service or an interface.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote};
+use syn::{Error, Ident, Result, Visibility};
+
+use crate::method::Method;
+
+const RESERVED_NAMES: [&str; 4] = ["new", "with_start_deadline_ms", "into_one_way", "schedule_after_ms"];
+
+pub fn generate_client(visibility: &Visibility, name: &Ident, methods: &[Method]) -> Result<TokenStream> {
+    let client = format_ident!("{name}Client");
+    let summary = format!("The typed client of `{name}`. A method sends its call at once.");
+    let methods = methods.iter().filter(|method| method.kind.is_callable()).map(generate_method);
+    let methods = methods.collect::<Result<Vec<_>>>()?;
+    Ok(quote! {
+        #[doc = #summary]
+        #[derive(Clone, Debug)]
+        #[allow(dead_code)]
+        #visibility struct #client<D = ::ssc_sdk::Awaited>(D);
+
+        #[allow(dead_code)]
+        impl #client {
+            /// Returns a client of `service` whose methods return a `Call` to await.
+            pub fn new(service: impl ::core::convert::Into<::ssc_sdk::ServiceName>) -> Self {
+                Self(::ssc_sdk::Awaited::new(service.into()))
+            }
+
+            /// Sets the block time after which the callee's group rejects a call that has not started.
+            pub fn with_start_deadline_ms(self, time_ms: u64) -> Self {
+                Self(self.0.with_start_deadline_ms(time_ms))
+            }
+
+            /// Returns a client whose methods send one-way calls, and return only whether they were accepted.
+            pub fn into_one_way(self) -> #client<::ssc_sdk::OneWay> {
+                #client(::ssc_sdk::OneWay(self.0))
+            }
+
+            /// Returns a client whose methods set a durable timer that runs them on the current service.
+            pub fn schedule_after_ms(delay_ms: u64) -> #client<::ssc_sdk::Delayed> {
+                #client(::ssc_sdk::Delayed { delay_ms })
+            }
+        }
+
+        #[allow(dead_code, private_interfaces, private_bounds, clippy::too_many_arguments)]
+        impl<SscDelivery: ::ssc_sdk::Delivery> #client<SscDelivery> {
+            #(#methods)*
+        }
+    })
+}
+
+fn generate_method(method: &Method) -> Result<TokenStream> {
+    let Method { identifier, parameter_identifiers, parameter_types, reply_type, doc_attributes, .. } = method;
+    let name = method.get_name();
+    if RESERVED_NAMES.contains(&name.as_str()) {
+        return Err(Error::new_spanned(identifier, format!("the generated client reserves the name `{name}`")));
+    }
+    let summary = format!("Calls `{name}`.");
+    let documentation = if doc_attributes.is_empty() { quote!(#[doc = #summary]) } else { quote!(#(#doc_attributes)*) };
+    Ok(quote! {
+        #documentation
+        pub fn #identifier(
+            &self,
+            #(#parameter_identifiers: impl ::ssc_sdk::Argument<#parameter_types>),*
+        ) -> SscDelivery::Output<#reply_type> {
+            self.0.deliver(#name, &::ssc_sdk::cbor::encode(&(#(#parameter_identifiers,)*)))
+        }
+    })
+}

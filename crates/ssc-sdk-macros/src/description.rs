@@ -1,0 +1,63 @@
+//! The custom sections `ssc_interface` and `ssc_storage`, which describe a module in JSON.
+
+use proc_macro2::{Literal, TokenStream};
+use quote::{ToTokens, quote};
+use serde_json::{Value, json};
+use syn::{Attribute, Expr, Ident, Lit, Type};
+
+use crate::method::Method;
+
+const FORMAT_VERSION: u32 = 1;
+
+pub fn describe_interface(service: &Ident, methods: &[Method]) -> TokenStream {
+    let methods: Vec<Value> = methods.iter().map(describe_method).collect();
+    embed_section(
+        "ssc_interface",
+        &json!({"version": FORMAT_VERSION, "service": service.to_string(), "methods": methods}),
+    )
+}
+
+pub fn describe_storage(fields: &[(String, Type)]) -> TokenStream {
+    let fields: Vec<Value> =
+        fields.iter().map(|(name, field_type)| json!({"name": name, "type": format_type(field_type)})).collect();
+    embed_section("ssc_storage", &json!({"version": FORMAT_VERSION, "fields": fields}))
+}
+
+fn describe_method(method: &Method) -> Value {
+    let parameters: Vec<Value> = (method.get_parameter_names().into_iter().zip(&method.parameter_types))
+        .map(|(name, parameter_type)| json!({"name": name, "type": format_type(parameter_type)}))
+        .collect();
+    json!({
+        "name": method.get_name(),
+        "kind": method.kind.get_attribute_name(),
+        "is_async": method.is_async,
+        "parameters": parameters,
+        "reply": format_type(&method.reply_type),
+        "documentation": method.doc_attributes.iter().filter_map(get_doc_line).collect::<Vec<_>>().join("\n"),
+    })
+}
+
+fn get_doc_line(attribute: &Attribute) -> Option<String> {
+    match &attribute.meta.require_name_value().ok()?.value {
+        Expr::Lit(syn::ExprLit { lit: Lit::Str(line), .. }) => Some(line.value().trim().to_owned()),
+        _ => None,
+    }
+}
+
+/// Returns the type as it is written, with spaces only after commas and semicolons.
+fn format_type(value_type: &Type) -> String {
+    let text: String = value_type.to_token_stream().to_string().split_whitespace().collect();
+    text.replace(',', ", ").replace(';', "; ")
+}
+
+fn embed_section(name: &str, content: &Value) -> TokenStream {
+    let content = content.to_string();
+    let (length, bytes) = (content.len(), Literal::byte_string(content.as_bytes()));
+    quote! {
+        #[cfg(target_arch = "wasm32")]
+        const _: () = {
+            #[unsafe(link_section = #name)]
+            static SECTION: [u8; #length] = *#bytes;
+        };
+    }
+}

@@ -1,0 +1,55 @@
+//! The procedural macros of `ssc-sdk`. Use them through that crate.
+
+mod client;
+mod description;
+mod interface;
+mod key;
+mod method;
+mod service;
+mod storage;
+
+use proc_macro::TokenStream;
+use syn::{Error, Item, parse_macro_input};
+
+/// Declares a service. Put it on the struct and on one impl block.
+///
+/// On the **struct**, each field is a `Cell`, `Map` or `Log`. Its keys start with the field's name, so fields can be
+/// reordered, added and removed. `#[storage(name = "old_name")]` keeps the data of a renamed field.
+///
+/// On the **impl block**, it exports the marked methods:
+///
+/// | Attribute | Receiver | Runs |
+/// |---|---|---|
+/// | `#[update]` | `&mut self` or `&self`, may be `async` | for a signed request, a call or a timer |
+/// | `#[query]` | `&self` | as a certified read, or for a call |
+/// | `#[init]` | `&mut self` | when the service is created |
+/// | `#[post_upgrade]` | `&mut self` | when this module replaces another |
+///
+/// For a struct `Name` it also generates `NameClient`. With `#[service(implements(path::Trait))]` it instead checks
+/// that the service has every method of those [`macro@interface`] traits, whose clients it then uses.
+#[proc_macro_attribute]
+pub fn service(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    match parse_macro_input!(item as Item) {
+        Item::Struct(item) => storage::expand_storage(arguments.into(), item),
+        Item::Impl(item) => service::expand_service(arguments.into(), item),
+        item => Err(Error::new_spanned(item, "#[service] expects a struct or an impl block")),
+    }
+    .unwrap_or_else(Error::into_compile_error)
+    .into()
+}
+
+/// Declares the methods of a service as a trait `Name`, and generates `NameClient`.
+///
+/// Each method has `#[update]` or `#[query]` and no body; a receiver is optional. A crate of interfaces exports nothing
+/// to the host, so services that call each other can all depend on it.
+#[proc_macro_attribute]
+pub fn interface(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(arguments as syn::parse::Nothing);
+    interface::expand_interface(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Derives `Key` for a struct. Keys are ordered by their fields, in the order of declaration.
+#[proc_macro_derive(Key)]
+pub fn derive_key(item: TokenStream) -> TokenStream {
+    key::expand_key(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}

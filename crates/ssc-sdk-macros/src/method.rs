@@ -1,0 +1,139 @@
+//! The signature of a marked method.
+
+use proc_macro2::TokenStream;
+use quote::quote_spanned;
+use syn::ext::IdentExt;
+use syn::{Attribute, Error, FnArg, Ident, Pat, Result, ReturnType, Signature, Type, parse_quote};
+
+const MAX_NAME_BYTES: usize = 64;
+/// serde implements its traits for tuples up to this length.
+const MAX_PARAMETER_COUNT: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Init,
+    PostUpgrade,
+    Update,
+    Query,
+}
+
+impl Kind {
+    pub fn get_attribute_name(self) -> &'static str {
+        match self {
+            Self::Init => "init",
+            Self::PostUpgrade => "post_upgrade",
+            Self::Update => "update",
+            Self::Query => "query",
+        }
+    }
+
+    pub fn is_callable(self) -> bool {
+        matches!(self, Self::Update | Self::Query)
+    }
+
+    /// Removes the attribute that marks a method, and returns its kind.
+    fn take_from(attributes: &mut Vec<Attribute>) -> Result<Option<Self>> {
+        let mut found = None;
+        for kind in [Self::Init, Self::PostUpgrade, Self::Update, Self::Query] {
+            for attribute in attributes.extract_if(.., |attribute| attribute.path().is_ident(kind.get_attribute_name()))
+            {
+                attribute.meta.require_path_only()?;
+                if found.replace(kind).is_some() {
+                    return Err(Error::new_spanned(attribute, "a method has only one kind"));
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+pub struct Method {
+    pub kind: Kind,
+    pub identifier: Ident,
+    pub is_async: bool,
+    pub parameter_identifiers: Vec<Ident>,
+    pub parameter_types: Vec<Type>,
+    pub reply_type: Type,
+    pub doc_attributes: Vec<Attribute>,
+}
+
+impl Method {
+    /// Returns the method if `attributes` mark it, and removes that mark.
+    pub fn parse(attributes: &mut Vec<Attribute>, signature: &Signature) -> Result<Option<Self>> {
+        let Some(kind) = Kind::take_from(attributes)? else { return Ok(None) };
+        check_signature(kind, signature)?;
+        if let Some(attribute) = attributes.iter().find(|attribute| attribute.path().is_ident("cfg")) {
+            return Err(Error::new_spanned(attribute, "#[cfg] is not supported on a method of a service"));
+        }
+        let parameters = signature.inputs.iter().filter_map(|input| match input {
+            FnArg::Receiver(_) => None,
+            FnArg::Typed(parameter) => Some(match (&*parameter.pat, &*parameter.ty) {
+                (_, Type::Reference(_)) => Err(Error::new_spanned(&parameter.ty, "expected an owned parameter type")),
+                (Pat::Ident(pattern), parameter_type) => Ok((pattern.ident.clone(), parameter_type.clone())),
+                (pattern, _) => Err(Error::new_spanned(pattern, "expected a parameter name")),
+            }),
+        });
+        let (parameter_identifiers, parameter_types): (Vec<_>, _) = parameters.collect::<Result<_>>()?;
+        if parameter_identifiers.len() > MAX_PARAMETER_COUNT {
+            let message = format!("expected at most {MAX_PARAMETER_COUNT} parameters");
+            return Err(Error::new_spanned(&signature.inputs, message));
+        }
+        Ok(Some(Self {
+            kind,
+            identifier: signature.ident.clone(),
+            is_async: signature.asyncness.is_some(),
+            parameter_identifiers,
+            parameter_types,
+            reply_type: match &signature.output {
+                ReturnType::Default => parse_quote!(()),
+                ReturnType::Type(_, reply_type) => (**reply_type).clone(),
+            },
+            doc_attributes: attributes.iter().filter(|attribute| attribute.path().is_ident("doc")).cloned().collect(),
+        }))
+    }
+
+    pub fn get_name(&self) -> String {
+        self.identifier.unraw().to_string()
+    }
+
+    pub fn get_parameter_names(&self) -> Vec<String> {
+        self.parameter_identifiers.iter().map(|identifier| identifier.unraw().to_string()).collect()
+    }
+
+    pub fn get_export_name(&self) -> String {
+        let kind = self.kind.get_attribute_name();
+        if self.kind.is_callable() { format!("ssc_{kind}_{}", self.get_name()) } else { format!("ssc_{kind}") }
+    }
+
+    /// Returns the `HasMethod` trait that stands for the kind, name and types of this method.
+    pub fn build_marker_trait(&self) -> TokenStream {
+        // FNV-1a, because a const generic cannot be a string.
+        let hash = (self.get_export_name().bytes())
+            .fold(0xcbf2_9ce4_8422_2325_u64, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+        let Self { parameter_types, reply_type, .. } = self;
+        quote_spanned!(self.identifier.span()=> ::ssc_sdk::macro_support::HasMethod<#hash, (#(#parameter_types,)*), #reply_type>)
+    }
+}
+
+fn check_signature(kind: Kind, signature: &Signature) -> Result<()> {
+    let name = signature.ident.unraw().to_string();
+    if name.len() > MAX_NAME_BYTES || !name.is_ascii() {
+        let message = format!("expected a method name of at most {MAX_NAME_BYTES} ASCII characters");
+        return Err(Error::new_spanned(&signature.ident, message));
+    }
+    if !signature.generics.params.is_empty() {
+        return Err(Error::new_spanned(&signature.generics, "a method of a service cannot be generic"));
+    }
+    if signature.asyncness.is_some() && kind != Kind::Update {
+        return Err(Error::new_spanned(signature.asyncness, "only an #[update] method can be async"));
+    }
+    match signature.receiver() {
+        Some(receiver) if receiver.reference.is_none() => {
+            Err(Error::new_spanned(receiver, "expected &self or &mut self"))
+        }
+        Some(receiver) if kind == Kind::Query && receiver.mutability.is_some() => {
+            Err(Error::new_spanned(receiver, "a #[query] method cannot write; expected &self"))
+        }
+        _ => Ok(()),
+    }
+}

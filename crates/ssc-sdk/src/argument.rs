@@ -1,0 +1,133 @@
+//! Decodes the argument of an invocation into the parameters of its method.
+//!
+//! The argument is an array by position or a map by parameter name. Empty bytes and null stand for an empty array. An
+//! omitted parameter decodes from null, so a trailing `Option` can be added without breaking callers.
+
+use serde::de::DeserializeOwned;
+
+use crate::cbor::{self, Error, Head, NULL, Reader};
+use crate::host;
+
+/// Yields the parameters in order. It fails the invocation if the argument does not match them.
+pub struct ArgumentReader<'a> {
+    parameter_names: &'static [&'static str],
+    next_index: usize,
+    reader: Reader<'a>,
+    /// The number of array elements.
+    positional_count: usize,
+    /// For a map, the encoded value of each parameter.
+    named_values: Vec<Option<&'a [u8]>>,
+}
+
+#[cold]
+fn abort_invocation(error: Error) -> ! {
+    host::abort(&format!("invalid argument: {error}"))
+}
+
+impl<'a> ArgumentReader<'a> {
+    /// Starts to read `argument`.
+    pub fn new(argument: &'a [u8], parameter_names: &'static [&'static str]) -> Self {
+        Self::try_new(argument, parameter_names).unwrap_or_else(|error| abort_invocation(error))
+    }
+
+    /// Returns the next parameter.
+    pub fn read_parameter<T: DeserializeOwned>(&mut self) -> T {
+        self.try_read_parameter().unwrap_or_else(|error| abort_invocation(error))
+    }
+
+    /// Checks that no bytes follow the last parameter.
+    pub fn finish(self) {
+        self.reader.check_end().unwrap_or_else(|error| abort_invocation(error));
+    }
+
+    fn try_new(argument: &'a [u8], parameter_names: &'static [&'static str]) -> Result<Self, Error> {
+        let reader = Reader::new(if argument.is_empty() { NULL } else { argument });
+        let mut this = Self { parameter_names, next_index: 0, reader, positional_count: 0, named_values: Vec::new() };
+        match this.reader.read_head()? {
+            Head::Null => {}
+            Head::Array(Some(count)) if count <= parameter_names.len() => this.positional_count = count,
+            Head::Map(count) => this.index_named_values(count)?,
+            _ => return Err(this.describe_shape()),
+        }
+        Ok(this)
+    }
+
+    #[cold]
+    fn describe_shape(&self) -> Error {
+        let (count, names) = (self.parameter_names.len(), self.parameter_names.join(", "));
+        Error::new(format_args!("expected a map or an array of at most {count} values for the parameters ({names})"))
+    }
+
+    #[cold]
+    fn index_named_values(&mut self, mut remaining_count: Option<usize>) -> Result<(), Error> {
+        self.named_values = vec![None; self.parameter_names.len()];
+        while self.reader.has_next(&mut remaining_count) {
+            let name: &str = self.reader.read_value()?;
+            let Some(index) = self.parameter_names.iter().position(|parameter| *parameter == name) else {
+                let names = self.parameter_names.join(", ");
+                return Err(Error::new(format_args!("unknown parameter `{name}`; the parameters are ({names})")));
+            };
+            if self.named_values[index].replace(self.reader.read_item()?).is_some() {
+                return Err(Error::new(format_args!("duplicate parameter `{name}`")));
+            }
+        }
+        Ok(())
+    }
+
+    fn try_read_parameter<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        let index = self.next_index;
+        self.next_index += 1;
+        let named_value = self.named_values.get(index).copied().flatten();
+        let is_positional = index < self.positional_count;
+        let result = if is_positional { self.reader.read_value() } else { cbor::decode(named_value.unwrap_or(NULL)) };
+        result.map_err(|error| {
+            describe_parameter(self.parameter_names[index], is_positional || named_value.is_some(), error)
+        })
+    }
+}
+
+#[cold]
+fn describe_parameter(name: &str, is_present: bool, error: Error) -> Error {
+    if is_present {
+        Error::new(format_args!("parameter `{name}`: {error}"))
+    } else {
+        Error::new(format_args!("parameter `{name}` is missing"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn read_parameters(argument: &[u8]) -> Result<(u8, Option<u8>), String> {
+        let read = || {
+            let mut reader = ArgumentReader::try_new(argument, &["amount", "fee"])?;
+            Ok((reader.try_read_parameter()?, reader.try_read_parameter()?))
+        };
+        read().map_err(Error::into_message)
+    }
+
+    #[test]
+    fn parameters_are_read_by_position_or_name() {
+        assert_eq!(read_parameters(&cbor::encode(&(1, 2))), Ok((1, Some(2))));
+        assert_eq!(read_parameters(&cbor::encode(&(1,))), Ok((1, None)));
+        assert_eq!(read_parameters(b"\xa2\x63fee\x02\x66amount\x01"), Ok((1, Some(2))));
+    }
+
+    #[test]
+    fn errors_name_the_parameter() {
+        for (argument, expected) in [
+            (Vec::new(), "parameter `amount` is missing"),
+            (cbor::encode(&(1, "x")), "parameter `fee`: invalid type: a text string, expected u8"),
+            (cbor::encode(&(300,)), "parameter `amount`: invalid value: integer 300, expected u8"),
+            (cbor::encode(&(1, 2, 3)), "at most 2 values for the parameters (amount, fee)"),
+            (cbor::encode(&BTreeMap::from([("amout", 1)])), "unknown parameter `amout`"),
+            (b"\xa2\x63fee\x02\x63fee\x01".to_vec(), "duplicate parameter `fee`"),
+        ] {
+            let message = read_parameters(&argument).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

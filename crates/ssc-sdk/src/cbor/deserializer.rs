@@ -1,0 +1,332 @@
+//! The serde interface of [`Reader`].
+
+use serde::de::value::BorrowedStrDeserializer;
+use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor};
+
+use super::{Error, Head, NULL, Reader};
+
+const POSITIVE_BIGNUM_TAG: u64 = 2;
+const NEGATIVE_BIGNUM_TAG: u64 = 3;
+const EMPTY_ARRAY: u8 = 0x80;
+
+#[cold]
+#[inline(never)]
+fn describe_unexpected(head: Head, expected: &dyn Expected) -> Error {
+    let unexpected = match head {
+        Head::Unsigned(value) => Unexpected::Unsigned(value),
+        Head::Negative(_) => Unexpected::Other("a negative integer"),
+        Head::Bytes(bytes) => Unexpected::Bytes(bytes),
+        Head::Text(_) => Unexpected::Str(""),
+        Head::Array(_) => Unexpected::Seq,
+        Head::Map(_) => Unexpected::Map,
+        Head::Tag(_) => Unexpected::Other("a tagged item"),
+        Head::Bool(value) => Unexpected::Bool(value),
+        Head::Null => Unexpected::Unit,
+        Head::Float(value) => Unexpected::Float(value),
+    };
+    Error::invalid_type(unexpected, expected)
+}
+
+#[inline(never)]
+fn validate_text(bytes: &[u8]) -> Result<&str, Error> {
+    str::from_utf8(bytes).map_err(|_| Error::new(format_args!("a CBOR text string is not UTF-8")))
+}
+
+/// The elements of an array or the entries of a map.
+struct Container<'a, 'de> {
+    reader: &'a mut Reader<'de>,
+    remaining_count: Option<usize>,
+    /// Whether the keys are field names, which are compared as bytes without UTF-8 validation.
+    is_struct: bool,
+}
+
+impl<'de> Reader<'de> {
+    /// Runs `visit` on the container whose head was just read, and checks that it consumes all of it.
+    #[inline]
+    fn visit_container<T>(
+        &mut self,
+        remaining_count: Option<usize>,
+        is_struct: bool,
+        visit: impl FnOnce(&mut Container<'_, 'de>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.read_nested(|reader| {
+            let mut container = Container { reader, remaining_count, is_struct };
+            let value = visit(&mut container)?;
+            if container.reader.has_next(&mut container.remaining_count) {
+                return Err(Error::new(format_args!("an array or map has more elements than expected")));
+            }
+            Ok(value)
+        })
+    }
+
+    fn visit_wide_integer<V: Visitor<'de>>(&mut self, head: Head, visitor: V) -> Result<V::Value, Error> {
+        let (is_negative, magnitude) = match head {
+            Head::Unsigned(value) => return visitor.visit_u64(value),
+            Head::Negative(value) => (true, u128::from(value)),
+            Head::Tag(tag @ (POSITIVE_BIGNUM_TAG | NEGATIVE_BIGNUM_TAG)) => match self.read_head()? {
+                Head::Bytes(bytes) if bytes.len() <= 16 => {
+                    (tag == NEGATIVE_BIGNUM_TAG, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte)))
+                }
+                _ => return Err(describe_unexpected(head, &visitor)),
+            },
+            _ => return Err(describe_unexpected(head, &visitor)),
+        };
+        match i128::try_from(magnitude) {
+            _ if !is_negative => visitor.visit_u128(magnitude),
+            Ok(magnitude) => visitor.visit_i128(!magnitude),
+            Err(_) => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+}
+
+macro_rules! forward_methods {
+    ($($method:ident)* => $target:ident) => {
+        $(#[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+            self.$target(visitor)
+        })*
+    };
+}
+
+// Each method accepts only the items of its type, so that the code for one type stays small.
+impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
+    type Error = Error;
+
+    forward_methods!(deserialize_u8 deserialize_u16 deserialize_u32 => deserialize_u64);
+    forward_methods!(deserialize_i8 deserialize_i16 deserialize_i32 => deserialize_i64);
+    forward_methods!(deserialize_u128 => deserialize_i128);
+    forward_methods!(deserialize_f32 => deserialize_f64);
+    forward_methods!(deserialize_char deserialize_string deserialize_identifier => deserialize_str);
+    forward_methods!(deserialize_byte_buf => deserialize_bytes);
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Negative(value) if value <= i64::MAX as u64 => visitor.visit_i64(!(value as i64)),
+            head @ (Head::Unsigned(_) | Head::Negative(_) | Head::Tag(_)) => self.visit_wide_integer(head, visitor),
+            Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
+            Head::Text(bytes) => visitor.visit_borrowed_str(validate_text(bytes)?),
+            Head::Array(count) => self.visit_container(count, false, |elements| visitor.visit_seq(elements)),
+            Head::Map(count) => self.visit_container(count, false, |entries| visitor.visit_map(entries)),
+            Head::Bool(value) => visitor.visit_bool(value),
+            Head::Null => visitor.visit_unit(),
+            Head::Float(value) => visitor.visit_f64(value),
+        }
+    }
+
+    fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Bool(value) => visitor.visit_bool(value),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Unsigned(value) => visitor.visit_u64(value),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_i64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Unsigned(value) => visitor.visit_u64(value),
+            Head::Negative(value) if value <= i64::MAX as u64 => visitor.visit_i64(!(value as i64)),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        let head = self.read_head()?;
+        self.visit_wide_integer(head, visitor)
+    }
+
+    fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Float(value) => visitor.visit_f64(value),
+            Head::Unsigned(value) => visitor.visit_f64(value as f64),
+            Head::Negative(value) => visitor.visit_f64(!i128::from(value) as f64),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Text(bytes) => visitor.visit_borrowed_str(validate_text(bytes)?),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.skip_byte(NULL[0]) { visitor.visit_none() } else { visitor.visit_some(self) }
+    }
+
+    fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.skip_byte(NULL[0]) || self.skip_byte(EMPTY_ARRAY) {
+            return visitor.visit_unit();
+        }
+        Err(describe_unexpected(self.read_head()?, &visitor))
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &'static str, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_unit(visitor)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &'static str, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Array(count) => self.visit_container(count, false, |elements| visitor.visit_seq(elements)),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_seq(visitor)
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        self.deserialize_seq(visitor)
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Map(count) => self.visit_container(count, false, |entries| visitor.visit_map(entries)),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Map(count) => self.visit_container(count, true, |entries| visitor.visit_map(entries)),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        _: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        match self.read_head()? {
+            Head::Text(name) => visitor.visit_enum(BorrowedStrDeserializer::new(validate_text(name)?)),
+            Head::Map(Some(1)) => self.read_nested(|reader| visitor.visit_enum(reader)),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.read_item()?;
+        visitor.visit_unit()
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+}
+
+impl<'de> de::SeqAccess<'de> for Container<'_, 'de> {
+    type Error = Error;
+
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
+        self.reader.has_next(&mut self.remaining_count).then(|| seed.deserialize(&mut *self.reader)).transpose()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.remaining_count
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
+    type Error = Error;
+
+    #[inline]
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Error> {
+        if !self.reader.has_next(&mut self.remaining_count) {
+            return Ok(None);
+        }
+        if !self.is_struct {
+            return seed.deserialize(&mut *self.reader).map(Some);
+        }
+        match self.reader.read_head()? {
+            Head::Text(name) => seed.deserialize(FieldName(name)).map(Some),
+            head => Err(describe_unexpected(head, &"a field name")),
+        }
+    }
+
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
+        seed.deserialize(&mut *self.reader)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.remaining_count
+    }
+}
+
+/// Yields bytes to a derived field identifier, and text to any other type.
+struct FieldName<'de>(&'de [u8]);
+
+impl<'de> de::Deserializer<'de> for FieldName<'de> {
+    type Error = Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_borrowed_str(validate_text(self.0)?)
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_borrowed_bytes(self.0)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map struct enum ignored_any
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for &mut Reader<'de> {
+    type Error = Error;
+    type Variant = Self;
+
+    fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Self), Error> {
+        Ok((seed.deserialize(&mut *self)?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for &mut Reader<'de> {
+    type Error = Error;
+
+    fn unit_variant(self) -> Result<(), Error> {
+        self.read_value()
+    }
+
+    fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Error> {
+        seed.deserialize(self)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
+        de::Deserializer::deserialize_seq(self, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, fields: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+        de::Deserializer::deserialize_struct(self, "", fields, visitor)
+    }
+}

@@ -1,0 +1,79 @@
+//! The building blocks of generated clients.
+
+use serde::Serialize;
+
+use crate::{Call, Refusal, ServiceName, host};
+
+/// A value that encodes like the parameter type `T`. It lets a client borrow its arguments.
+pub trait Argument<T>: Serialize {}
+
+impl<T: Serialize> Argument<T> for T {}
+impl<T: Serialize> Argument<T> for &T {}
+impl<T: Serialize> Argument<Vec<T>> for &[T] {}
+impl Argument<String> for &str {}
+impl Argument<ServiceName> for &str {}
+
+/// How a generated client delivers its calls. It determines what the methods of the client return.
+pub trait Delivery {
+    /// The result of starting a method whose reply has type `T`.
+    type Output<T>;
+
+    /// Starts `method` with the CBOR `argument`.
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Self::Output<T>;
+}
+
+/// Calls whose responses can be awaited.
+#[derive(Clone, Debug)]
+pub struct Awaited {
+    service: ServiceName,
+    /// 0 if there is none.
+    start_deadline_ms: u64,
+}
+
+impl Awaited {
+    /// Addresses `service`, without a start deadline.
+    pub fn new(service: ServiceName) -> Self {
+        Self { service, start_deadline_ms: 0 }
+    }
+
+    /// Sets the block time after which the callee's group rejects a call that has not started.
+    pub fn with_start_deadline_ms(self, time_ms: u64) -> Self {
+        Self { start_deadline_ms: time_ms.max(1), ..self }
+    }
+}
+
+impl Delivery for Awaited {
+    type Output<T> = Call<T>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Call<T> {
+        Call::start(self.service.as_str(), method, argument, self.start_deadline_ms)
+    }
+}
+
+/// One-way calls, as with [`send`](crate::send).
+#[derive(Clone, Debug)]
+pub struct OneWay(pub Awaited);
+
+impl Delivery for OneWay {
+    type Output<T> = Result<(), Refusal>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Result<(), Refusal> {
+        let Awaited { service, start_deadline_ms } = &self.0;
+        Refusal::check_status(host::call(service.as_str(), method, argument, true, *start_deadline_ms)).map(drop)
+    }
+}
+
+/// Durable timers of the current service, as with [`set_timer`](crate::set_timer).
+#[derive(Clone, Copy, Debug)]
+pub struct Delayed {
+    /// The minimum block time until the method runs.
+    pub delay_ms: u64,
+}
+
+impl Delivery for Delayed {
+    type Output<T> = Result<(), Refusal>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Result<(), Refusal> {
+        Refusal::check_status(host::set_timer(method, argument, self.delay_ms)).map(drop)
+    }
+}

@@ -1,0 +1,44 @@
+//! The context of the current invocation.
+
+use crate::{Caller, PublicKey, ServiceName, host};
+
+/// Returns who started this invocation. For a timer, that is the service itself.
+pub fn get_caller() -> Caller {
+    let mut encoded = host::get_caller();
+    match encoded.as_slice() {
+        [1, key @ ..] => Caller::User(PublicKey(key.try_into().expect("the host passes a key of 32 bytes"))),
+        [2, ..] => {
+            encoded.remove(0);
+            Caller::Service(convert_name(encoded))
+        }
+        _ => Caller::Anonymous,
+    }
+}
+
+/// Returns the name of this service.
+pub fn get_service_name() -> ServiceName {
+    convert_name(host::get_service_name())
+}
+
+fn convert_name(name: Vec<u8>) -> ServiceName {
+    // SAFETY: the host validates service names, which are ASCII.
+    ServiceName::new(unsafe { String::from_utf8_unchecked(name) })
+}
+
+/// Returns the block time in milliseconds since the Unix epoch. It is constant in a transaction and never decreases.
+pub fn get_time_ms() -> u64 {
+    host::get_time_ms()
+}
+
+/// Writes a line to the service log. The [`log!`](crate::log) macro formats one.
+pub fn write_log(message: &str) {
+    host::write_log(message);
+}
+
+/// Writes a line to the service log, with the arguments of [`format!`].
+#[macro_export]
+macro_rules! log {
+    ($($argument:tt)*) => {
+        $crate::write_log(&::std::format!($($argument)*))
+    };
+}

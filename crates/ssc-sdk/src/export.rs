@@ -1,0 +1,73 @@
+//! The steps of the exported functions that `#[service]` generates.
+
+use std::panic::PanicHookInfo;
+
+use serde::Serialize;
+
+use crate::{cbor, host};
+
+/// Implemented by `#[service]` on a struct.
+#[diagnostic::on_unimplemented(note = "add `#[ssc_sdk::service]` to the struct `{Self}` as well as to its impl block")]
+pub trait Storage {
+    /// Returns the struct with each field bound to its keys. This reads nothing.
+    fn open() -> Self;
+}
+
+/// Implemented by `#[service]` for each method, and required by `#[interface]`.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` lacks a method of the interface, or declares it with another kind or signature",
+    label = "expected a method with the parameters `{Parameters}` and the reply `{Reply}`"
+)]
+pub trait HasMethod<const EXPORT_NAME_HASH: u64, Parameters, Reply> {}
+
+/// Prepares an invocation that cannot suspend.
+pub fn begin_invocation() {
+    std::panic::set_hook(Box::new(report_panic));
+}
+
+/// Prepares an invocation that can suspend.
+pub fn begin_async_invocation() {
+    begin_invocation();
+    #[cfg(target_arch = "wasm32")]
+    crate::allocator::enable_zeroing();
+}
+
+fn report_panic(info: &PanicHookInfo) {
+    let message = info.payload_as_str().unwrap_or("the payload is not a string");
+    match info.location() {
+        Some(location) => host::abort(&format!("panicked at {location}: {message}")),
+        None => host::abort(message),
+    }
+}
+
+/// Returns the CBOR argument of the invocation.
+pub fn get_argument() -> Vec<u8> {
+    host::get_argument()
+}
+
+/// Ends the invocation with `value`. The host resets the memory, so nothing is freed.
+pub fn send_reply<T: Serialize>(value: T, is_error: bool) {
+    let encoded = cbor::encode(&value);
+    host::reply(&encoded, is_error);
+    std::mem::forget((value, encoded));
+}
+
+/// Tells whether a reply is an `Err`, also behind a type alias: the inherent method has priority over [`OtherReply`].
+pub struct ReplyProbe<'a, T>(pub &'a T);
+
+impl<T, E> ReplyProbe<'_, Result<T, E>> {
+    /// Returns whether the reply is an `Err`.
+    pub fn is_error(&self) -> bool {
+        self.0.is_err()
+    }
+}
+
+/// The fallback of [`ReplyProbe`] for replies that are not a `Result`.
+pub trait OtherReply {
+    /// Returns `false`.
+    fn is_error(&self) -> bool {
+        false
+    }
+}
+
+impl<T> OtherReply for ReplyProbe<'_, T> {}

@@ -1,0 +1,72 @@
+//! Ownership of a host handle: an open call, sleep or wait for credit.
+
+use std::task::{Poll, Waker};
+
+use crate::{Refusal, executor, host};
+
+/// It is small, because a join keeps one per call in the continuation.
+#[derive(Debug)]
+pub(crate) enum Handle {
+    Open {
+        id: u32,
+        /// The transaction that opened the handle, in which the result cannot be ready.
+        transaction_index: u16,
+    },
+    Refused(Refusal),
+    Closed,
+}
+
+/// Wrapping is harmless: after a false match the invocation suspends on a ready handle, and resumes.
+fn get_transaction_index() -> u16 {
+    executor::get_transaction_index() as u16
+}
+
+impl Handle {
+    /// Takes the return value of an import that opens a handle.
+    pub fn from_status(status: i32) -> Self {
+        match Refusal::check_status(status) {
+            Ok(id) => Self::Open { id, transaction_index: get_transaction_index() },
+            Err(refusal) => Self::Refused(refusal),
+        }
+    }
+
+    pub fn get_id(&self) -> Option<u32> {
+        if let Self::Open { id, .. } = self { Some(*id) } else { None }
+    }
+
+    pub fn get_refusal(&self) -> Option<Refusal> {
+        if let Self::Refused(refusal) = self { Some(*refusal) } else { None }
+    }
+
+    /// Returns the encoded result. If it is pending, waits for it together with `other_handles`.
+    pub fn poll_result(
+        &mut self,
+        other_handles: &mut dyn Iterator<Item = u32>,
+        waker: &Waker,
+    ) -> Poll<Result<Vec<u8>, Refusal>> {
+        match *self {
+            Self::Open { id, transaction_index } => {
+                if transaction_index != get_transaction_index()
+                    && let Some(result) = host::take_result(id)
+                {
+                    // The host has closed the handle.
+                    std::mem::forget(std::mem::replace(self, Self::Closed));
+                    return Poll::Ready(Ok(result));
+                }
+                executor::register_waiter(id, other_handles, waker);
+                Poll::Pending
+            }
+            Self::Refused(refusal) => Poll::Ready(Err(refusal)),
+            Self::Closed => panic!("a call or wait was polled after it completed"),
+        }
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        if let Self::Open { id, .. } = *self {
+            executor::unregister_handle(id);
+            host::drop_handle(id);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The Rust SDK for services: Wasm modules with persistent storage that call each other.
+//!
+//! ```
+//! use ssc_sdk::{CallError, Cell, ServiceName};
+//!
+//! #[ssc_sdk::service]
+//! pub struct Counter {
+//!     count: Cell<u64>,
+//! }
+//!
+//! #[ssc_sdk::service]
+//! impl Counter {
+//!     #[update]
+//!     fn add(&mut self, amount: u64) -> u64 {
+//!         self.count.update(|count| {
+//!             *count += amount;
+//!             *count
+//!         })
+//!     }
+//!
+//!     #[update]
+//!     async fn add_to(&mut self, other: ServiceName, amount: u64) -> Result<u64, CallError> {
+//!         CounterClient::new(other).add(amount).await
+//!     }
+//!
+//!     #[query]
+//!     fn get_count(&self) -> u64 {
+//!         self.count.get().unwrap_or(0)
+//!     }
+//! }
+//! ```
+//!
+//! Every invocation starts from the module's initial memory, so only storage persists. The code between two
+//! suspensions is one transaction of writes and outgoing calls. A panic discards the current transaction. An `Err`
+//! discards it only if the invocation has not suspended yet. Other invocations of the service run while one is
+//! suspended.
+//!
+//! The crate compiles on every target, so that clients can share types with services. Functions that need the host
+//! panic outside `wasm32`.
+
+pub mod cbor;
+pub mod storage;
+
+#[cfg(any(target_arch = "wasm32", test))]
+mod allocator;
+mod argument;
+mod call;
+mod client;
+mod context;
+mod error;
+mod executor;
+mod export;
+mod handle;
+mod host;
+mod timer;
+mod types;
+
+pub use call::{Call, call, get_credit, join, join_all, send, wait_for_credit};
+pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
+pub use context::{get_caller, get_service_name, get_time_ms, write_log};
+pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
+pub use ssc_sdk_macros::{Key, interface, service};
+pub use storage::{Cell, Key, Log, Map};
+pub use timer::{Wait, set_timer, sleep};
+pub use types::{Bytes, Caller, PublicKey, ServiceName};
+
+/// Items that the macros use. They are not a stable interface.
+#[doc(hidden)]
+pub mod macro_support {
+    pub use crate::argument::ArgumentReader;
+    pub use crate::executor::{resume_task, start_task};
+    pub use crate::export::*;
+}

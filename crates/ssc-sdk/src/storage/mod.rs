@@ -1,0 +1,95 @@
+//! Typed views of the ordered key-value space of a service.
+//!
+//! A key is the name of a field of the service struct, a zero byte, and the [`Key`] encoding of a map key or log
+//! index. Values are CBOR. The views hold no values: every method reads or writes the state of the current
+//! transaction, so nothing is stale after an await.
+//!
+//! A method panics if a stored value does not decode as its declared type, which discards the transaction.
+
+mod cell;
+mod key;
+mod log;
+mod map;
+mod merge;
+mod range;
+
+pub use cell::Cell;
+pub use key::{HasPrefix, Key};
+pub use log::Log;
+pub use map::Map;
+pub use range::Range;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{cbor, host};
+
+/// The type of a field of a service struct.
+#[diagnostic::on_unimplemented(note = "memory does not persist, so a field of a service is a `Cell`, `Map` or `Log`")]
+pub trait Field {
+    /// Returns the view of the keys that start with `prefix`, which is a field name and a zero byte.
+    fn open(prefix: &'static str) -> Self;
+}
+
+/// A type that can be stored.
+pub trait Value: Serialize + DeserializeOwned {}
+
+impl<T: Serialize + DeserializeOwned> Value for T {}
+
+fn build_key<K: Key + ?Sized>(prefix: &str, key: &K) -> Vec<u8> {
+    let mut encoded = start_key(prefix);
+    key.encode_key(&mut encoded);
+    encoded
+}
+
+#[inline(never)]
+fn start_key(prefix: &str) -> Vec<u8> {
+    let mut encoded = Vec::with_capacity(64);
+    encoded.extend_from_slice(prefix.as_bytes());
+    encoded
+}
+
+/// Fails the invocation with a message that names the field of `key`.
+#[cold]
+fn abort_access(key: &[u8], problem: &str, cause: &dyn std::fmt::Display) -> ! {
+    let field = String::from_utf8_lossy(key.split(|byte| *byte == 0).next().unwrap_or_default());
+    host::abort(&format!("storage field `{field}`: {problem}: {cause}"))
+}
+
+fn decode_value<T: DeserializeOwned>(key: &[u8], encoded: &[u8]) -> T {
+    cbor::decode(encoded).unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error))
+}
+
+fn read_value<T: DeserializeOwned>(key: &[u8]) -> Option<T> {
+    host::get_value(key).map(|encoded| decode_value(key, &encoded))
+}
+
+/// Writes `value`, and keeps the fields of the stored value that `T` does not know.
+fn write_value<T: Value>(key: &[u8], value: &T) {
+    let encoded = cbor::encode(value);
+    let stored = if merge::contains_map(&encoded) { host::get_value(key) } else { None };
+    write_merged(key, stored.as_deref(), &encoded, merge::reencode::<T>);
+}
+
+fn update_value<T: Value + Default, R>(key: &[u8], change: impl FnOnce(&mut T) -> R) -> R {
+    let stored = host::get_value(key);
+    let value = stored.as_ref().map_or_else(T::default, |stored| decode_value(key, stored));
+    write_changed(key, stored.as_deref(), value, change)
+}
+
+fn update_existing_value<T: Value, R>(key: &[u8], change: impl FnOnce(&mut T) -> R) -> Option<R> {
+    let stored = host::get_value(key)?;
+    Some(write_changed(key, Some(&stored), decode_value(key, &stored), change))
+}
+
+fn write_changed<T: Value, R>(key: &[u8], stored: Option<&[u8]>, mut value: T, change: impl FnOnce(&mut T) -> R) -> R {
+    let result = change(&mut value);
+    write_merged(key, stored, &cbor::encode(&value), merge::reencode::<T>);
+    result
+}
+
+fn write_merged(key: &[u8], stored: Option<&[u8]>, encoded: &[u8], reencode: merge::Reencode) {
+    match stored.map_or(Ok(None), |stored| merge::keep_unknown_fields(stored, encoded, reencode)) {
+        Ok(merged) => host::put_value(key, merged.as_deref().unwrap_or(encoded)),
+        Err(error) => abort_access(key, "cannot keep the fields that other code stored", &error),
+    }
+}

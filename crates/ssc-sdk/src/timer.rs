@@ -1,0 +1,45 @@
+//! Sleeping and durable timers, in block time.
+
+use std::iter;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use serde::Serialize;
+
+use crate::handle::Handle;
+use crate::{Refusal, cbor, host};
+
+/// The future of [`sleep`] and [`wait_for_credit`](crate::wait_for_credit).
+#[derive(Debug)]
+#[must_use = "dropping the future cancels the wait"]
+pub struct Wait(Handle);
+
+impl Wait {
+    pub(crate) fn from_status(status: i32) -> Self {
+        Self(Handle::from_status(status))
+    }
+}
+
+impl Future for Wait {
+    type Output = Result<(), Refusal>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        self.0.poll_result(&mut iter::empty(), context.waker()).map(|result| match result?.as_slice() {
+            [3, code] => Err(Refusal::from_code(*code)),
+            _ => Ok(()),
+        })
+    }
+}
+
+/// Suspends for at least `duration_ms`. With 0 it only commits the transaction and lets other invocations run.
+pub fn sleep(duration_ms: u64) -> Wait {
+    Wait::from_status(host::sleep(duration_ms))
+}
+
+/// Runs the update `method` of this service once, after at least `delay_ms`, with the tuple `arguments`.
+///
+/// The timer commits with the current transaction, and survives restarts and upgrades. The method is an ordinary
+/// update that anyone can call, so it should check that [`get_caller`](crate::get_caller) is the service itself.
+pub fn set_timer(method: &str, arguments: impl Serialize, delay_ms: u64) -> Result<(), Refusal> {
+    Refusal::check_status(host::set_timer(method, &cbor::encode(&arguments), delay_ms)).map(drop)
+}

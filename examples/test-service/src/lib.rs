@@ -1,0 +1,358 @@
+//! Exposes every feature of the SDK to the end-to-end tests. It has no authorization.
+
+use std::collections::BTreeMap;
+use std::hint::black_box;
+use std::ops::Bound;
+use std::pin::pin;
+
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use ssc_sdk::storage::Field;
+use ssc_sdk::{Bytes, CallError, Caller, Cell, Key, Log, Map, Refusal, ServiceName, join, join_all, sleep};
+
+/// The methods that instances call on each other.
+#[ssc_sdk::interface]
+pub trait Peer {
+    #[update]
+    fn append(text: String) -> u64;
+    #[update]
+    fn append_after_sleep(text: String, duration_ms: u64) -> u64;
+    #[update]
+    fn count_hops(route: Vec<ServiceName>) -> Result<u32, CallError>;
+    #[update]
+    fn record_caller();
+    #[query]
+    fn get_context() -> Context;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Context {
+    caller: Caller,
+    name: ServiceName,
+    time_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    unsigned: u64,
+    signed: i64,
+    wide: u128,
+    float: f64,
+    text: String,
+    bytes: Bytes,
+    by_number: BTreeMap<i32, Option<()>>,
+}
+
+#[derive(Key, Serialize, Deserialize)]
+pub struct Score(i32);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct OldRecord {
+    count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewRecord {
+    count: u32,
+    note: Option<String>,
+}
+
+type TextResult<T> = Result<T, String>;
+
+#[ssc_sdk::service]
+pub struct TestService {
+    lines: Log<String>,
+    scores: Map<(String, Score), u32>,
+    numbers: Map<u32, u32>,
+    records: Map<String, OldRecord>,
+    /// The same keys as in the counter example, so that an upgrade from it keeps the count.
+    #[storage(name = "count")]
+    renamed_count: Cell<u64>,
+    blob: Cell<Bytes>,
+}
+
+/// Returns `records` as a newer version of the service would declare it.
+fn open_new_records() -> Map<String, NewRecord> {
+    Field::open("records\0")
+}
+
+fn compute_depth(depth: u64) -> u64 {
+    if black_box(depth) == u64::MAX { 0 } else { black_box(compute_depth(depth + 1)) + 1 }
+}
+
+#[ssc_sdk::service(implements(Peer))]
+impl TestService {
+    #[init]
+    fn initialize(&mut self, line: Option<String>) {
+        self.lines.append(&line.unwrap_or_else(|| "init".into()));
+    }
+
+    #[post_upgrade]
+    fn finish_upgrade(&mut self, error: Option<String>) -> TextResult<()> {
+        self.lines.append(&"post_upgrade".into());
+        error.map_or(Ok(()), Err)
+    }
+
+    #[query]
+    fn get_context(&self) -> Context {
+        ssc_sdk::log!("context of {}", ssc_sdk::get_service_name());
+        Context { caller: ssc_sdk::get_caller(), name: ssc_sdk::get_service_name(), time_ms: ssc_sdk::get_time_ms() }
+    }
+
+    #[query]
+    fn echo(&self, sample: Sample) -> Sample {
+        sample
+    }
+
+    #[query]
+    fn get_count(&self) -> Option<u64> {
+        self.renamed_count.get()
+    }
+
+    #[update]
+    fn clear_count(&mut self) {
+        self.renamed_count.clear();
+    }
+
+    #[update]
+    fn replace_blob(&mut self, blob: Bytes) -> Option<Bytes> {
+        let previous = self.blob.get();
+        self.blob.overwrite(&blob);
+        previous
+    }
+
+    #[update]
+    fn append(&mut self, text: String) -> u64 {
+        self.lines.append(&text)
+    }
+
+    #[update]
+    fn record_caller(&mut self) {
+        self.append(format!("{:?}", ssc_sdk::get_caller()));
+    }
+
+    #[query]
+    fn list_lines(&self) -> Vec<String> {
+        self.lines.iter().map(|(_, line)| line).collect()
+    }
+
+    #[query]
+    fn read_log(&self, index: u64) -> (u64, Option<String>, Vec<(u64, String)>) {
+        (self.lines.get_length(), self.lines.get(index), self.lines.iter_latest(2).collect())
+    }
+
+    #[update]
+    fn set_scores(&mut self, entries: Vec<((String, Score), Option<u32>)>) {
+        for (key, value) in entries {
+            match value {
+                Some(value) => self.scores.insert(&key, &value),
+                None => self.scores.remove(&key),
+            }
+        }
+    }
+
+    #[query]
+    fn list_scores(&self, player: Option<String>) -> Vec<((String, Score), u32)> {
+        player.map_or_else(|| self.scores.iter(), |player| self.scores.iter_prefix(&player)).collect()
+    }
+
+    #[update]
+    fn set_numbers(&mut self, keys: Vec<u32>, value: u32) {
+        keys.iter().for_each(|key| self.numbers.insert(key, &value));
+    }
+
+    /// Takes keys from the back wherever `directions`, which repeats, is true.
+    #[query]
+    fn scan_numbers(&self, start: Bound<u32>, end: Bound<u32>, directions: Vec<bool>, limit: Option<u32>) -> Vec<u32> {
+        let mut range = self.numbers.iter_range((start, end));
+        if let Some(limit) = limit {
+            range = range.with_limit(limit);
+        }
+        let entries =
+            directions.iter().cycle().map_while(|is_back| if *is_back { range.next_back() } else { range.next() });
+        entries.map(|(key, _)| key).collect()
+    }
+
+    /// Holds an iterator across a call that sets all `keys` to `value`.
+    #[update]
+    async fn scan_across_await(&self, keys: Vec<u32>, value: u32) -> Result<Vec<(u32, u32)>, CallError> {
+        let mut range = self.numbers.iter();
+        let first = range.next();
+        ssc_sdk::call::<()>(ssc_sdk::get_service_name(), "set_numbers", (keys, value)).await?;
+        Ok(first.into_iter().chain(range).collect())
+    }
+
+    #[update]
+    fn set_new_record(&mut self, key: String, record: NewRecord) {
+        open_new_records().insert(&key, &record);
+    }
+
+    #[query]
+    fn get_new_record(&self, key: String) -> Option<NewRecord> {
+        open_new_records().get(&key)
+    }
+
+    /// Increments the count through each kind of write.
+    #[update]
+    fn increment_old_record(&mut self, key: String) -> bool {
+        let did_exist = self.records.contains_key(key.as_str());
+        self.records.update_existing(&key, |record| record.count += 1);
+        self.records.update(&key, |record| record.count += 1);
+        let count = self.records.get(&key).map_or(0, |record| record.count);
+        self.records.insert(&key, &OldRecord { count: count + 1 });
+        did_exist
+    }
+
+    /// Appends `text`, suspends if `should_suspend`, appends it again, and returns an error or panics.
+    #[update]
+    async fn append_and_fail(&mut self, text: String, should_suspend: bool, should_panic: bool) -> TextResult<()> {
+        self.lines.append(&text);
+        if should_suspend {
+            sleep(0).await.map_err(|refusal| refusal.to_string())?;
+        }
+        self.lines.append(&text);
+        assert!(!should_panic, "{text}");
+        Err(text)
+    }
+
+    #[update]
+    async fn append_after_sleep(&mut self, text: String, duration_ms: u64) -> u64 {
+        let start_ms = ssc_sdk::get_time_ms();
+        sleep(duration_ms).await.expect("the sleep is accepted");
+        assert!(ssc_sdk::get_time_ms() >= start_ms + duration_ms);
+        self.lines.append(&text)
+    }
+
+    /// Calls along `route`, which may contain cycles.
+    #[update]
+    async fn count_hops(&self, route: Vec<ServiceName>) -> Result<u32, CallError> {
+        match route.split_first() {
+            Some((next, remainder)) => Ok(PeerClient::new(next).count_hops(remainder).await?? + 1),
+            None => Ok(0),
+        }
+    }
+
+    /// Calls `method` with the arguments of `append_and_fail`.
+    #[update]
+    async fn forward(
+        &self,
+        peer: ServiceName,
+        method: String,
+        arguments: (String, bool, bool),
+    ) -> Result<TextResult<()>, CallError> {
+        ssc_sdk::call(peer, &method, arguments).await
+    }
+
+    #[update]
+    async fn expect_wrong_type(&self, peer: ServiceName) -> Result<bool, CallError> {
+        ssc_sdk::call(peer, "append", ("wrong type",)).await
+    }
+
+    /// Appends the numbers below `count` to each peer, and joins the calls.
+    #[update]
+    async fn append_to_all(&self, peers: Vec<ServiceName>, count: u32) -> Vec<Result<u64, CallError>> {
+        let clients: Vec<_> = peers.into_iter().map(PeerClient::new).collect();
+        join_all((0..count).flat_map(|index| clients.iter().map(move |client| client.append(index.to_string())))).await
+    }
+
+    /// Sends five calls in different ways, and awaits them in another order.
+    #[update]
+    async fn send_in_order(&self, peer: ServiceName) -> Result<(u64, u64, Caller), CallError> {
+        let client = PeerClient::new(&peer);
+        let first = client.append("awaited last");
+        client.clone().into_one_way().append("one-way")?;
+        drop(client.append("dropped"));
+        ssc_sdk::send(&peer, "append", ("untyped",))?;
+        let (last_index, context) = join(client.append("awaited first"), client.get_context()).await;
+        Ok((first.await?, last_index?, context?.caller))
+    }
+
+    /// Returns the `durations_ms` in the order in which calls that sleep for them respond.
+    #[update]
+    async fn collect_unordered(&self, peer: ServiceName, durations_ms: Vec<u64>) -> Vec<u64> {
+        let client = &PeerClient::new(peer);
+        let calls = durations_ms.into_iter().map(|duration_ms| async move {
+            client.append_after_sleep("unordered", duration_ms).await.map_or(u64::MAX, |_| duration_ms)
+        });
+        calls.collect::<FuturesUnordered<_>>().collect().await
+    }
+
+    /// Returns `None` if a call that takes `duration_ms` has not responded after `timeout_ms`.
+    #[update]
+    async fn call_with_timeout(&self, peer: ServiceName, duration_ms: u64, timeout_ms: u64) -> Option<u64> {
+        let call = PeerClient::new(peer).append_after_sleep("selected", duration_ms);
+        let index = match select(pin!(call), pin!(sleep(timeout_ms))).await {
+            Either::Left((result, _)) => result.ok(),
+            Either::Right(_) => None,
+        };
+        sleep(0).await.ok().and(index)
+    }
+
+    #[update]
+    async fn append_before(&self, peer: ServiceName, deadline_ms: u64) -> Result<u64, CallError> {
+        PeerClient::new(peer).with_start_deadline_ms(deadline_ms).append("in time").await
+    }
+
+    /// Sends `count` one-way calls in order, waits for credit when refused, and returns the number of waits.
+    #[update]
+    async fn send_with_credit(&self, peer: ServiceName, count: u32) -> Result<u32, Refusal> {
+        let client = PeerClient::new(&peer).into_one_way();
+        let mut wait_count = 0;
+        for index in 0..count {
+            while let Err(refusal) = client.append(index.to_string()) {
+                assert_eq!((refusal, ssc_sdk::get_credit(&peer)), (Refusal::NoCredit, 0));
+                ssc_sdk::wait_for_credit(&peer, 16, 60_000).await?;
+                wait_count += 1;
+            }
+        }
+        Ok(wait_count)
+    }
+
+    #[query]
+    fn get_line_count(&self) -> u64 {
+        self.lines.get_length()
+    }
+
+    #[update]
+    fn get_credit(&self, peer: ServiceName) -> u32 {
+        ssc_sdk::get_credit(peer)
+    }
+
+    #[update]
+    fn set_timers(&self, delay_ms: u64, should_discard: bool) -> Result<(), Option<Refusal>> {
+        ssc_sdk::set_timer("append", ("timer",), delay_ms)?;
+        PeerClient::schedule_after_ms(delay_ms + 1).record_caller()?;
+        if should_discard { Err(None) } else { Ok(()) }
+    }
+
+    /// Drops a large argument, then awaits.
+    #[update]
+    async fn sleep_without_payload(&self, payload: Bytes) -> Result<usize, Refusal> {
+        let length = black_box(payload).len();
+        sleep(0).await.map(|()| length)
+    }
+
+    #[update]
+    async fn await_nothing(&self) {
+        std::future::pending().await
+    }
+
+    #[update]
+    fn loop_forever(&self) {
+        while black_box(true) {}
+    }
+
+    #[update]
+    fn recurse_forever(&self) -> u64 {
+        compute_depth(0)
+    }
+
+    #[update]
+    fn allocate_forever(&self) {
+        loop {
+            std::mem::forget(black_box(Vec::<u8>::with_capacity(1 << 20)));
+        }
+    }
+}
