@@ -96,7 +96,7 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     forward_methods!(deserialize_i8 deserialize_i16 deserialize_i32 => deserialize_i64);
     forward_methods!(deserialize_u128 => deserialize_i128);
     forward_methods!(deserialize_f32 => deserialize_f64);
-    forward_methods!(deserialize_char deserialize_string deserialize_identifier => deserialize_str);
+    forward_methods!(deserialize_string deserialize_identifier => deserialize_str);
     forward_methods!(deserialize_byte_buf => deserialize_bytes);
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -145,6 +145,17 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
             Head::Float(value) => visitor.visit_f64(value),
             Head::Unsigned(value) => visitor.visit_f64(value as f64),
             Head::Negative(value) => visitor.visit_f64(!i128::from(value) as f64),
+            head => Err(describe_unexpected(head, &visitor)),
+        }
+    }
+
+    fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        // The encoder writes the code point, and a JSON client sends text.
+        match self.read_head()? {
+            Head::Unsigned(code) if let Some(value) = u32::try_from(code).ok().and_then(char::from_u32) => {
+                visitor.visit_char(value)
+            }
+            Head::Text(bytes) => visitor.visit_borrowed_str(validate_text(bytes)?),
             head => Err(describe_unexpected(head, &visitor)),
         }
     }
