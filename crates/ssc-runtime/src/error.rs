@@ -66,3 +66,9 @@ pub enum RuntimeError {
     #[error("the Wasm engine failed: {0}")]
     Engine(String),
 }
+
+impl From<wasmtime::Error> for RuntimeError {
+    fn from(error: wasmtime::Error) -> Self {
+        Self::Engine(format!("{error:#}"))
+    }
+}

@@ -1,9 +1,37 @@
 //! Deterministic, metered execution of Wasm services.
+//!
+//! [`validate_module`] applies the static limits. [`Runtime::load_module`] rewrites a module so that it counts its
+//! own fuel and stack and records its writes, compiles it, and creates its one instance. [`Runtime::run`] runs one
+//! transaction on that instance against a [`Host`], and then resets the instance.
+//!
+//! # Invariants
+//!
+//! - A [`Transaction`] is a function of the module, the entry, the fuel limit and the answers of the host. It does
+//!   not depend on the compiler, on the stack of the calling thread or on earlier transactions.
+//! - Nothing that a guest does results in a [`RuntimeError`], and no local failure results in a [`Transaction`].
+//! - The limits, the fuel table, the failure messages and the continuation format enter replicated state, so they
+//!   are part of the protocol. `docs/abi.md` lists them.
 
+mod abi;
+mod continuation;
 mod error;
+mod fuel;
+mod guest;
 mod host;
+mod imports;
+mod instance;
+mod limits;
+mod memory;
+mod module;
+mod rewrite;
+mod runtime;
 mod transaction;
+mod validate;
 
 pub use error::*;
 pub use host::*;
+pub use limits::*;
+pub use module::{CompileJob, CompileResult, Module};
+pub use runtime::{Compiler, Runtime};
 pub use transaction::*;
+pub use validate::validate_module;

@@ -1,0 +1,39 @@
+//! The names and types of the imports and exports of a guest.
+
+use wasmparser::ValType::{self, I32, I64};
+
+/// The module name of every import.
+pub const IMPORT_MODULE: &str = "ssc";
+/// Exports with this prefix must be entry points.
+pub const EXPORT_PREFIX: &str = "ssc_";
+pub const UPDATE_PREFIX: &str = "ssc_update_";
+pub const QUERY_PREFIX: &str = "ssc_query_";
+pub const INIT_EXPORT: &str = "ssc_init";
+pub const POST_UPGRADE_EXPORT: &str = "ssc_post_upgrade";
+pub const RESUME_EXPORT: &str = "ssc_resume";
+/// The custom section that describes the methods in JSON.
+pub const INTERFACE_SECTION: &str = "ssc_interface";
+
+/// The name, parameters and results of each function that a guest may import.
+pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
+    ("get_argument", &[I32; 2], &[I32]),
+    ("get_caller", &[I32; 2], &[I32]),
+    ("get_service_name", &[I32; 2], &[I32]),
+    ("get_time_ms", &[], &[I64]),
+    ("copy_result", &[I32], &[]),
+    ("storage_get", &[I32; 4], &[I32]),
+    ("storage_put", &[I32; 4], &[]),
+    ("storage_delete", &[I32; 2], &[]),
+    ("storage_scan", &[I32; 8], &[I32]),
+    ("call", &[I32, I32, I32, I32, I32, I32, I32, I64], &[I32]),
+    ("get_credit", &[I32; 2], &[I32]),
+    ("wait_for_credit", &[I32, I32, I32, I64], &[I32]),
+    ("sleep", &[I64], &[I32]),
+    ("set_timer", &[I32, I32, I32, I32, I64], &[I32]),
+    ("take_result", &[I32; 3], &[I32]),
+    ("drop_handle", &[I32], &[]),
+    ("suspend", &[I32; 3], &[]),
+    ("reply", &[I32; 3], &[]),
+    ("log", &[I32; 2], &[]),
+    ("abort", &[I32; 2], &[]),
+];

@@ -1,0 +1,188 @@
+//! The state of a running transaction, and the checked access to it that the imports share.
+
+use std::ptr::NonNull;
+
+use ssc_types::{Bytes, FailureReason};
+use wasmtime::{Caller, Global, Val};
+
+use crate::memory::GuestMemory;
+use crate::{Handle, Host, HostError, RuntimeError, WaitMode, fuel};
+
+/// Why an import ends the transaction.
+#[derive(Debug, thiserror::Error)]
+pub enum Interruption {
+    #[error("out of fuel")]
+    OutOfFuel,
+    #[error("{1}")]
+    Failed(FailureReason, String),
+    #[error(transparent)]
+    Local(#[from] RuntimeError),
+}
+
+impl From<HostError> for Interruption {
+    fn from(error: HostError) -> Self {
+        match error {
+            HostError::Trap(reason, message) => Self::Failed(reason, message),
+            HostError::State(error) => Self::Local(error.into()),
+        }
+    }
+}
+
+/// Returns the interruption for a guest that violates the ABI.
+#[cold]
+pub fn create_trap(message: impl Into<String>) -> Interruption {
+    Interruption::Failed(FailureReason::Trapped, message.into())
+}
+
+/// Fails the transaction if `actual` exceeds `limit`.
+pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Interruption> {
+    if actual <= limit {
+        return Ok(());
+    }
+    Err(Interruption::Failed(
+        FailureReason::LimitExceeded,
+        format!("{subject} is {actual}, above the limit of {limit}"),
+    ))
+}
+
+/// What the guest has asked for when its export returns.
+pub enum RequestedEnd {
+    Reply { value: Bytes, is_error: bool },
+    Suspend { handles: Vec<Handle>, mode: WaitMode },
+}
+
+/// The newest value that did not fit into the guest's buffer.
+pub enum PendingResult {
+    Argument,
+    Value(Bytes),
+}
+
+/// The state that one transaction starts with afresh.
+pub struct TransactionState {
+    pub is_query: bool,
+    pub requested_end: Option<RequestedEnd>,
+    pub pending_result: Option<PendingResult>,
+    /// Borrowed for the duration of the transaction, with the lifetime erased.
+    pub host: NonNull<dyn Host>,
+}
+
+// SAFETY: `Instance::run` removes this value from the store before it returns, so it never changes threads.
+unsafe impl Send for TransactionState {}
+
+/// The parts of an instance that its imports use.
+pub struct InstanceState {
+    pub memory: GuestMemory,
+    pub fuel_global: Global,
+    pub memory_bytes_global: Global,
+    pub declared_max_pages: u32,
+    pub can_resume: bool,
+    /// Reused for results and continuations.
+    pub buffer: Vec<u8>,
+}
+
+/// The data of a store. Both parts are present while guest code runs.
+#[derive(Default)]
+pub struct StoreState {
+    pub instance: Option<InstanceState>,
+    pub transaction: Option<TransactionState>,
+}
+
+/// The remaining fuel.
+pub struct Fuel(pub i64);
+
+impl Fuel {
+    pub fn charge_cost(&mut self, cost: u64) -> Result<(), Interruption> {
+        self.0 -= cost as i64;
+        if self.0 < 0 { Err(Interruption::OutOfFuel) } else { Ok(()) }
+    }
+}
+
+/// A range of guest memory as an import receives it, not yet checked.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub address: u32,
+    pub length: u32,
+}
+
+impl Span {
+    pub fn new(address: u32, length: u32) -> Self {
+        Self { address, length }
+    }
+
+    pub fn read_from(self, memory: &GuestMemory) -> Result<&[u8], Interruption> {
+        let start = self.address as usize;
+        memory.get_bytes().get(start..start + self.length as usize).ok_or_else(|| self.create_bounds_trap())
+    }
+
+    /// Copies `value` to the start of the span and returns true, or returns false if it does not fit.
+    pub fn write_to(self, memory: &mut GuestMemory, value: &[u8]) -> Result<bool, Interruption> {
+        if value.len() > self.length as usize {
+            return Ok(false);
+        }
+        let written = Self::new(self.address, value.len() as u32);
+        memory.write_bytes(self.address as usize, value).map(|()| true).ok_or_else(|| written.create_bounds_trap())
+    }
+
+    #[cold]
+    fn create_bounds_trap(self) -> Interruption {
+        create_trap(format!("an import got {} bytes at address {}, outside the memory", self.length, self.address))
+    }
+}
+
+/// What one call of an import works on.
+pub struct Guest<'a> {
+    pub fuel: Fuel,
+    pub host: &'a mut dyn Host,
+    pub instance: &'a mut InstanceState,
+    pub is_query: bool,
+    pub requested_end: &'a mut Option<RequestedEnd>,
+    pub pending_result: &'a mut Option<PendingResult>,
+}
+
+impl Guest<'_> {
+    /// Fails a query that calls the import `name`.
+    pub fn require_update(&self, name: &str) -> Result<(), Interruption> {
+        if self.is_query { Err(create_trap(format!("a query may not use {name}"))) } else { Ok(()) }
+    }
+
+    /// Returns the length of `value`, and copies it to `destination` or keeps it for `copy_result`.
+    pub fn return_value(&mut self, destination: Span, value: Bytes) -> Result<i32, Interruption> {
+        let length = value.len();
+        self.fuel.charge_cost(fuel::compute_copy_cost(length))?;
+        if !destination.write_to(&mut self.instance.memory, &value)? {
+            *self.pending_result = Some(PendingResult::Value(value));
+        }
+        Ok(length as i32)
+    }
+
+    /// Like [`Self::return_value`], for the content of [`InstanceState::buffer`].
+    pub fn return_buffer(&mut self, destination: Span) -> Result<i32, Interruption> {
+        let InstanceState { memory, buffer, .. } = self.instance;
+        self.fuel.charge_cost(fuel::compute_copy_cost(buffer.len()))?;
+        if !destination.write_to(memory, buffer)? {
+            *self.pending_result = Some(PendingResult::Value(Bytes::copy_from_slice(buffer)));
+        }
+        Ok(buffer.len() as i32)
+    }
+}
+
+/// Runs the body of an import: loads the fuel, charges for the call, and stores the fuel.
+#[inline(always)]
+pub fn run_import<R>(
+    caller: &mut Caller<'_, StoreState>,
+    body: impl FnOnce(&mut Guest) -> Result<R, Interruption>,
+) -> wasmtime::Result<R> {
+    let fuel_global = caller.data().instance.as_ref().expect("the instance is initialized").fuel_global;
+    let fuel = Fuel(fuel_global.get(&mut *caller).unwrap_i64());
+    let StoreState { instance: Some(instance), transaction: Some(transaction) } = caller.data_mut() else {
+        unreachable!("guest code runs only within a transaction");
+    };
+    let TransactionState { is_query, requested_end, pending_result, host } = transaction;
+    // SAFETY: `Instance::run` holds the exclusive borrow of the host while guest code runs, and imports do not nest.
+    let host = unsafe { host.as_mut() };
+    let mut guest = Guest { fuel, host, instance, is_query: *is_query, requested_end, pending_result };
+    let result = guest.fuel.charge_cost(fuel::HOST_CALL).and_then(|()| body(&mut guest));
+    let remaining_fuel = guest.fuel.0;
+    fuel_global.set(caller, Val::I64(remaining_fuel))?;
+    Ok(result?)
+}

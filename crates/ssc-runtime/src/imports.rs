@@ -1,0 +1,348 @@
+//! The functions of the guest ABI. Each checks its input and charges fuel before it reaches the host.
+
+use std::ops::ControlFlow;
+use std::str::FromStr;
+
+use ssc_types::{
+    Bytes, CallOutcome, Caller, Direction, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Refusal, ServiceName, Timestamp,
+};
+use wasmtime::{Engine, Linker, Val};
+
+use crate::guest::{
+    Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
+};
+use crate::{
+    Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_SCAN_BYTES, MAX_VALUE_BYTES,
+    MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel, rewrite,
+};
+
+type ImportResult<T> = Result<T, Interruption>;
+
+/// What `storage_get`, `take_result` and `memory.grow` return if they have no value.
+const NO_VALUE: i32 = -1;
+const ONE_WAY_FLAG: u32 = 1;
+
+/// Returns a linker with all imports of a rewritten module.
+pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
+    let mut linker = Linker::new(engine);
+    // `[address, length]` stands for two `i32` parameters that the method receives as one `Span`.
+    macro_rules! define_imports {
+        ($($name:ident($([$address:ident, $length:ident]),* ; $($scalar:ident: $type:ty),* $(; [$destination:ident, $capacity:ident])?);)*) => {$(
+            linker.func_wrap(
+                abi::IMPORT_MODULE,
+                stringify!($name),
+                |mut caller: wasmtime::Caller<'_, StoreState>,
+                 $($address: u32, $length: u32,)* $($scalar: $type,)* $($destination: u32, $capacity: u32)?| {
+                    run_import(&mut caller, |guest| {
+                        $name(guest, $(Span::new($address, $length),)* $($scalar,)* $(Span::new($destination, $capacity))?)
+                    })
+                },
+            )?;
+        )*};
+    }
+    define_imports! {
+        get_argument([destination, capacity];);
+        get_caller([destination, capacity];);
+        get_service_name([destination, capacity];);
+        get_time_ms(;);
+        copy_result(; destination: u32);
+        storage_get([key, key_length], [destination, capacity];);
+        storage_put([key, key_length], [value, value_length];);
+        storage_delete([key, key_length];);
+        storage_scan([start, start_length], [end, end_length]; max_count: u32, is_reverse: u32; [destination, capacity]);
+        call([service, service_length], [method, method_length], [argument, length]; flags: u32, deadline_ms: u64);
+        get_credit([service, service_length];);
+        wait_for_credit([service, service_length]; argument_bytes: u32, timeout_ms: u64);
+        sleep(; duration_ms: u64);
+        set_timer([method, method_length], [argument, argument_length]; delay_ms: u64);
+        take_result(; handle: u32; [destination, capacity]);
+        drop_handle(; handle: u32);
+        suspend(; handles: u32, handle_count: u32, mode: u32);
+        reply([value, value_length]; is_error: u32);
+        log([message, message_length];);
+        abort([message, message_length];);
+    }
+    linker.func_wrap(
+        abi::IMPORT_MODULE,
+        rewrite::GROW_IMPORT,
+        |mut caller: wasmtime::Caller<'_, StoreState>, pages| {
+            let (result, size_global, size_bytes) = run_import(&mut caller, |guest| {
+                let result = grow_memory(guest, pages)?;
+                Ok((result, guest.instance.memory_bytes_global, guest.instance.memory.get_bytes().len()))
+            })?;
+            size_global.set(caller, Val::I64(size_bytes as i64))?;
+            Ok(result)
+        },
+    )?;
+    Ok(linker)
+}
+
+fn grow_memory(guest: &mut Guest, added_pages: u32) -> ImportResult<i32> {
+    let old_pages = guest.instance.memory.get_bytes().len() / PAGE_BYTES;
+    let new_pages = old_pages + added_pages as usize;
+    if new_pages > guest.instance.declared_max_pages as usize {
+        return Ok(NO_VALUE);
+    }
+    if added_pages > 0 {
+        check_limit("the memory size in bytes", new_pages * PAGE_BYTES, MAX_MEMORY_BYTES)?;
+        guest.fuel.charge_cost(fuel::GROW + u64::from(added_pages) * fuel::GROWN_PAGE)?;
+        guest.instance.memory.set_size(new_pages * PAGE_BYTES)?;
+    }
+    Ok(old_pages as i32)
+}
+
+fn get_argument(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
+    let argument = guest.host.get_argument();
+    guest.fuel.charge_cost(fuel::compute_copy_cost(argument.len()))?;
+    if !destination.write_to(&mut guest.instance.memory, argument)? {
+        *guest.pending_result = Some(PendingResult::Argument);
+    }
+    Ok(argument.len() as i32)
+}
+
+fn get_caller(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
+    let (tag, identity): (u8, &[u8]) = match guest.host.get_caller() {
+        Caller::Anonymous => (0, &[]),
+        Caller::User(key) => (1, &key.0),
+        Caller::Service(name) => (2, name.as_str().as_bytes()),
+    };
+    set_buffer(&mut guest.instance.buffer, &[tag], identity);
+    guest.return_buffer(destination)
+}
+
+fn get_service_name(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
+    set_buffer(&mut guest.instance.buffer, &[], guest.host.get_service_name().as_str().as_bytes());
+    guest.return_buffer(destination)
+}
+
+fn get_time_ms(guest: &mut Guest) -> ImportResult<u64> {
+    Ok(guest.host.get_time().0)
+}
+
+fn copy_result(guest: &mut Guest, destination: u32) -> ImportResult<()> {
+    let pending = guest.pending_result.take();
+    let value = match &pending {
+        Some(PendingResult::Argument) => guest.host.get_argument(),
+        Some(PendingResult::Value(value)) => value,
+        None => return Err(create_trap("copy_result was called without a pending result")),
+    };
+    Span::new(destination, u32::MAX).write_to(&mut guest.instance.memory, value).map(drop)
+}
+
+fn check_key(key: Span) -> ImportResult<()> {
+    check_limit("the key size in bytes", key.length as usize, MAX_KEY_BYTES)
+}
+
+fn storage_get(guest: &mut Guest, key: Span, destination: Span) -> ImportResult<i32> {
+    check_key(key)?;
+    guest.fuel.charge_cost(fuel::STORAGE_READ)?;
+    match guest.host.get_value(key.read_from(&guest.instance.memory)?)? {
+        Some(value) => guest.return_value(destination, value),
+        None => Ok(NO_VALUE),
+    }
+}
+
+fn storage_put(guest: &mut Guest, key: Span, value: Span) -> ImportResult<()> {
+    guest.require_update("storage_put")?;
+    check_key(key)?;
+    check_limit("the value size in bytes", value.length as usize, MAX_VALUE_BYTES)?;
+    guest.fuel.charge_cost(fuel::STORAGE_WRITE + fuel::compute_store_cost((key.length + value.length) as usize))?;
+    let memory = &guest.instance.memory;
+    Ok(guest.host.put_value(key.read_from(memory)?, value.read_from(memory)?)?)
+}
+
+fn storage_delete(guest: &mut Guest, key: Span) -> ImportResult<()> {
+    guest.require_update("storage_delete")?;
+    check_key(key)?;
+    guest.fuel.charge_cost(fuel::STORAGE_WRITE + fuel::compute_store_cost(key.length as usize))?;
+    Ok(guest.host.delete_value(key.read_from(&guest.instance.memory)?)?)
+}
+
+fn storage_scan(
+    guest: &mut Guest,
+    start: Span,
+    end: Span,
+    max_count: u32,
+    is_reverse: u32,
+    destination: Span,
+) -> ImportResult<i32> {
+    // The successor of a key of the maximum size is one byte longer.
+    check_limit("the size of a scan bound in bytes", start.length.max(end.length) as usize, MAX_KEY_BYTES + 1)?;
+    guest.fuel.charge_cost(fuel::SCAN)?;
+    let (memory, buffer) = (&guest.instance.memory, &mut guest.instance.buffer);
+    let (start, end) = (start.read_from(memory)?, Some(end.read_from(memory)?).filter(|end| !end.is_empty()));
+    buffer.clear();
+    if max_count > 0 && end.is_none_or(|end| start < end) {
+        let direction = if is_reverse == 0 { Direction::Forward } else { Direction::Reverse };
+        let (mut entry_count, mut charge_result) = (0, Ok(()));
+        guest.host.scan_values(start, end, direction, &mut |key, value| {
+            buffer.extend_from_slice(&(key.len() as u32).to_le_bytes());
+            buffer.extend_from_slice(&(value.len() as u32).to_le_bytes());
+            buffer.extend_from_slice(key);
+            buffer.extend_from_slice(value);
+            entry_count += 1;
+            charge_result = guest.fuel.charge_cost(fuel::SCANNED_ENTRY);
+            let has_room = entry_count < max_count && buffer.len() < MAX_SCAN_BYTES && charge_result.is_ok();
+            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        charge_result?;
+    }
+    guest.return_buffer(destination)
+}
+
+/// Returns the service or method name in `span`, or `None` if it is invalid.
+fn parse_name<Name: FromStr>(guest: &Guest, span: Span) -> ImportResult<Option<Name>> {
+    let bytes = Some(span.read_from(&guest.instance.memory)?).filter(|bytes| bytes.len() <= MAX_SERVICE_NAME_BYTES);
+    Ok(bytes.and_then(|bytes| str::from_utf8(bytes).ok()?.parse().ok()))
+}
+
+fn encode_handle(result: Result<Handle, Refusal>) -> i32 {
+    match result {
+        Ok(handle) => i32::try_from(handle).unwrap_or_else(|_| panic!("the host returned handle {handle}")),
+        Err(refusal) => -(refusal as i32),
+    }
+}
+
+/// Charges for a message, and returns whether its argument is within the size limit.
+fn charge_message(guest: &mut Guest, import_name: &str, argument_bytes: u32) -> ImportResult<bool> {
+    guest.require_update(import_name)?;
+    let sent_bytes = Some(argument_bytes as usize).filter(|&bytes| bytes <= MAX_PAYLOAD_BYTES);
+    guest.fuel.charge_cost(fuel::MESSAGE + fuel::compute_store_cost(sent_bytes.unwrap_or(0)))?;
+    Ok(sent_bytes.is_some())
+}
+
+fn call(
+    guest: &mut Guest,
+    service: Span,
+    method: Span,
+    argument: Span,
+    flags: u32,
+    deadline_ms: u64,
+) -> ImportResult<i32> {
+    if !charge_message(guest, "call", argument.length)? {
+        return Ok(encode_handle(Err(Refusal::ArgumentTooLarge)));
+    }
+    if flags & !ONE_WAY_FLAG != 0 {
+        return Err(create_trap(format!("call got the unknown flags {flags:#x}")));
+    }
+    let (Some(service), Some(method)) = (parse_name(guest, service)?, parse_name(guest, method)?) else {
+        return Ok(encode_handle(Err(Refusal::InvalidName)));
+    };
+    let is_one_way = flags == ONE_WAY_FLAG;
+    let start_deadline = (deadline_ms != 0).then_some(Timestamp(deadline_ms));
+    let argument = argument.read_from(&guest.instance.memory)?;
+    let result = guest.host.start_call(OutgoingCall { service, method, argument, is_one_way, start_deadline })?;
+    Ok(encode_handle(result.map(|handle| if is_one_way { 0 } else { handle })))
+}
+
+fn get_credit(guest: &mut Guest, service: Span) -> ImportResult<u32> {
+    guest.fuel.charge_cost(fuel::LOOKUP)?;
+    let Some(service) = parse_name::<ServiceName>(guest, service)? else { return Ok(0) };
+    Ok(guest.host.get_credit(&service)?.min(i32::MAX as u32))
+}
+
+fn wait_for_credit(guest: &mut Guest, service: Span, argument_bytes: u32, timeout_ms: u64) -> ImportResult<i32> {
+    charge_message(guest, "wait_for_credit", 0)?;
+    Ok(encode_handle(match parse_name(guest, service)? {
+        _ if argument_bytes as usize > MAX_PAYLOAD_BYTES => Err(Refusal::ArgumentTooLarge),
+        Some(service) => guest.host.wait_for_credit(service, argument_bytes, timeout_ms)?,
+        None => Err(Refusal::InvalidName),
+    }))
+}
+
+fn sleep(guest: &mut Guest, duration_ms: u64) -> ImportResult<i32> {
+    charge_message(guest, "sleep", 0)?;
+    Ok(encode_handle(guest.host.start_sleep(duration_ms)?))
+}
+
+fn set_timer(guest: &mut Guest, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {
+    if !charge_message(guest, "set_timer", argument.length)? {
+        return Ok(encode_handle(Err(Refusal::ArgumentTooLarge)));
+    }
+    Ok(encode_handle(match parse_name(guest, method)? {
+        Some(method) => {
+            guest.host.set_timer(method, argument.read_from(&guest.instance.memory)?, delay_ms)?.map(|()| 0)
+        }
+        None => Err(Refusal::InvalidName),
+    }))
+}
+
+fn take_result(guest: &mut Guest, handle: Handle, destination: Span) -> ImportResult<i32> {
+    let Some(result) = guest.host.take_result(handle)? else { return Ok(NO_VALUE) };
+    let buffer = &mut guest.instance.buffer;
+    match result {
+        HandleResult::Outcome(CallOutcome::Replied(value)) => set_buffer(buffer, &[0], &value),
+        HandleResult::Outcome(CallOutcome::Rejected(rejection)) => {
+            set_buffer(buffer, &[1, rejection.reason as u8], rejection.message.as_bytes());
+        }
+        HandleResult::Outcome(CallOutcome::Failed(failure)) => {
+            set_buffer(buffer, &[2, failure.reason as u8, failure.has_committed.into()], failure.message.as_bytes());
+        }
+        HandleResult::Refused(refusal) => set_buffer(buffer, &[3, refusal as u8], &[]),
+        HandleResult::Ready => set_buffer(buffer, &[4], &[]),
+    }
+    guest.return_buffer(destination)
+}
+
+fn drop_handle(guest: &mut Guest, handle: Handle) -> ImportResult<()> {
+    Ok(guest.host.drop_handle(handle)?)
+}
+
+fn request_end(guest: &mut Guest, end: RequestedEnd) -> ImportResult<()> {
+    match guest.requested_end.replace(end) {
+        None => Ok(()),
+        Some(_) => Err(create_trap("reply or suspend was called twice in one transaction")),
+    }
+}
+
+fn suspend(guest: &mut Guest, handles_address: u32, handle_count: u32, mode: u32) -> ImportResult<()> {
+    guest.require_update("suspend")?;
+    check_limit("the number of awaited handles", handle_count as usize, MAX_WAIT_HANDLES)?;
+    guest.fuel.charge_cost(u64::from(handle_count) * fuel::WAIT_HANDLE)?;
+    if handle_count == 0 {
+        return Err(create_trap("the invocation suspended without waiting for anything"));
+    }
+    if !guest.instance.can_resume {
+        return Err(create_trap("the invocation suspended, but the module does not export ssc_resume"));
+    }
+    let mode = match mode {
+        0 => WaitMode::All,
+        1 => WaitMode::Any,
+        _ => return Err(create_trap(format!("suspend got the unknown mode {mode}"))),
+    };
+    let encoded = Span::new(handles_address, 4 * handle_count).read_from(&guest.instance.memory)?;
+    let handles = encoded.as_chunks().0.iter().copied().map(Handle::from_le_bytes).collect();
+    request_end(guest, RequestedEnd::Suspend { handles, mode })
+}
+
+fn reply(guest: &mut Guest, value: Span, is_error: u32) -> ImportResult<()> {
+    check_limit("the reply size in bytes", value.length as usize, MAX_PAYLOAD_BYTES)?;
+    guest.fuel.charge_cost(fuel::compute_store_cost(value.length as usize))?;
+    let value = Bytes::copy_from_slice(value.read_from(&guest.instance.memory)?);
+    request_end(guest, RequestedEnd::Reply { value, is_error: is_error != 0 })
+}
+
+/// Returns the text in `span` with invalid UTF-8 replaced, truncated to [`MAX_MESSAGE_BYTES`].
+fn read_message(guest: &Guest, span: Span) -> ImportResult<String> {
+    let span = Span::new(span.address, span.length.min(MAX_MESSAGE_BYTES as u32));
+    let mut message = String::from_utf8_lossy(span.read_from(&guest.instance.memory)?).into_owned();
+    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+    Ok(message)
+}
+
+fn log(guest: &mut Guest, message: Span) -> ImportResult<()> {
+    let message = read_message(guest, message)?;
+    guest.fuel.charge_cost(fuel::LOOKUP + fuel::compute_store_cost(message.len()))?;
+    guest.host.write_log(&message);
+    Ok(())
+}
+
+fn abort(guest: &mut Guest, message: Span) -> ImportResult<()> {
+    Err(create_trap(read_message(guest, message)?))
+}
+
+fn set_buffer(buffer: &mut Vec<u8>, prefix: &[u8], content: &[u8]) {
+    buffer.clear();
+    buffer.extend_from_slice(prefix);
+    buffer.extend_from_slice(content);
+}

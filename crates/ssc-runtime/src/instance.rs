@@ -1,0 +1,287 @@
+//! The one instance of a module, which runs a transaction and returns to its initial state.
+
+use std::cell::RefCell;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use corosensei::stack::DefaultStack;
+use ssc_types::{Bytes, FailureReason};
+use wasmparser::ValType;
+use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc, Val};
+
+use crate::continuation::{encode_continuation, restore_continuation};
+use crate::guest::{
+    Fuel, InstanceState, Interruption, RequestedEnd, StoreState, TransactionState, check_limit, create_trap,
+};
+use crate::memory::{GuestMemory, MemoryImage};
+use crate::validate::{EntryPoint, ParsedGlobal, ParsedModule};
+use crate::{
+    End, Host, MAX_CONTINUATION_BYTES, MAX_MEMORY_BYTES, MAX_STACK_BYTES, PAGE_BYTES, RuntimeError, Transaction, fuel,
+    rewrite,
+};
+
+/// The native stack that guest code may use. It is address space only: a page is resident once a guest reaches it.
+///
+/// The injected counter must stop a recursion before this limit does, whatever frames the compiler lays out. The
+/// factor leaves 1 KiB per local and 32 bytes per instruction.
+pub const GUEST_STACK_BYTES: usize = 128 * MAX_STACK_BYTES;
+/// The native stack for the imports and the host, below the deepest guest frame.
+const HOST_STACK_BYTES: usize = 8 << 20;
+/// The capacity of [`InstanceState::buffer`] that is kept between transactions.
+const RETAINED_BUFFER_BYTES: usize = 64 << 10;
+/// Larger fuel limits are reduced to this, so that the signed counter cannot overflow.
+const MAX_FUEL: u64 = 1 << 62;
+
+thread_local! {
+    /// Guests run on this stack, so that the stack size of the calling thread does not matter.
+    static NATIVE_STACK: RefCell<Option<DefaultStack>> = const { RefCell::new(None) };
+}
+
+/// What all instances of a module share, whichever compiler produced them.
+pub struct InstanceTemplate {
+    image: Arc<MemoryImage>,
+    /// Each mutable global with its index.
+    globals: Vec<(usize, ParsedGlobal)>,
+    shadow_stack_bytes: usize,
+    declared_max_pages: u32,
+    entry_count: usize,
+    can_resume: bool,
+}
+
+impl InstanceTemplate {
+    pub fn new(module: &ParsedModule) -> Self {
+        Self {
+            image: Arc::new(MemoryImage::new(module.initial_pages as usize * PAGE_BYTES, &module.data)),
+            globals: module.globals.iter().copied().enumerate().filter(|(_, global)| global.is_mutable).collect(),
+            shadow_stack_bytes: module.get_shadow_stack_bytes(),
+            declared_max_pages: module.declared_max_pages,
+            entry_count: module.entry_points.len(),
+            can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
+        }
+    }
+}
+
+/// The input of [`Instance::run`].
+pub struct Invocation<'a> {
+    pub entry_index: usize,
+    pub is_query: bool,
+    pub continuation: Option<&'a [u8]>,
+    pub fuel_limit: u64,
+}
+
+pub struct Instance {
+    store: Store<StoreState>,
+    entries: Vec<TypedFunc<(), ()>>,
+    globals: Vec<(Global, ParsedGlobal)>,
+    /// For each of `globals`, its bits XOR its initial bits.
+    global_differences: Vec<u64>,
+    stack_global: Global,
+    shadow_stack_bytes: usize,
+}
+
+impl Instance {
+    pub fn new(compiled: &InstancePre<StoreState>, template: &InstanceTemplate) -> Result<Self, RuntimeError> {
+        let mut store = Store::new(compiled.module().engine(), StoreState::default());
+        let instance = compiled.instantiate(&mut store)?;
+        let entries = (0..template.entry_count)
+            .map(|index| instance.get_typed_func(&mut store, &rewrite::format_entry_export(index)))
+            .collect::<Result<_, _>>()?;
+        let mut get_global =
+            |name: &str| instance.get_global(&mut store, name).expect("the rewrite exports the global");
+        let globals: Vec<_> = (template.globals.iter())
+            .map(|&(index, parsed)| (get_global(&rewrite::format_global_export(index)), parsed))
+            .collect();
+        let [fuel_global, stack_global, memory_bytes_global] =
+            [rewrite::FUEL_EXPORT, rewrite::STACK_EXPORT, rewrite::MEMORY_BYTES_EXPORT].map(get_global);
+        let memories = [rewrite::MEMORY_EXPORT, rewrite::DIRTY_MAP_EXPORT]
+            .map(|name| instance.get_memory(&mut store, name).expect("the rewrite exports the memory"));
+        memories[0].grow(&mut store, ((MAX_MEMORY_BYTES - template.image.size_bytes) / PAGE_BYTES) as u64)?;
+        let [base, dirty_map] =
+            memories.map(|memory| NonNull::new(memory.data_ptr(&store)).expect("a memory is mapped"));
+        // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
+        // Guest code does not run while the state of the store is borrowed.
+        let memory = unsafe { GuestMemory::new(base, dirty_map, Arc::clone(&template.image)) }?;
+        store.data_mut().instance = Some(InstanceState {
+            memory,
+            fuel_global,
+            memory_bytes_global,
+            declared_max_pages: template.declared_max_pages,
+            can_resume: template.can_resume,
+            buffer: Vec::new(),
+        });
+        let (global_differences, shadow_stack_bytes) = (vec![0; globals.len()], template.shadow_stack_bytes);
+        Ok(Self { store, entries, globals, global_differences, stack_global, shadow_stack_bytes })
+    }
+
+    /// Runs one transaction and resets the instance. After an error or a panic, the instance must be dropped.
+    pub fn run(&mut self, invocation: &Invocation, host: &mut dyn Host) -> Result<Transaction, RuntimeError> {
+        let fuel_limit = invocation.fuel_limit.min(MAX_FUEL);
+        let mut fuel = Fuel(fuel_limit as i64);
+        let requested_end = self.execute_entry(invocation, &mut fuel, host);
+        if requested_end.is_err() {
+            self.get_state().memory.mark_last_line();
+        }
+        let line_count = self.get_state().memory.collect_dirty_ranges();
+        self.read_globals();
+        let line_charge = fuel.charge_cost(line_count as u64 * fuel::DIRTY_LINE);
+        let end = match requested_end.and_then(|end| line_charge.and_then(|()| self.build_end(end, &mut fuel))) {
+            Ok(end) => end,
+            Err(Interruption::Failed(reason, message)) => End::Failed { reason, message },
+            Err(Interruption::OutOfFuel) => End::Failed {
+                reason: FailureReason::OutOfFuel,
+                message: format!("the transaction exceeded its fuel limit of {fuel_limit}"),
+            },
+            Err(Interruption::Local(error)) => return Err(error),
+        };
+        self.reset_state()?;
+        Ok(Transaction { fuel_used: fuel_limit - fuel.0.max(0) as u64, end })
+    }
+
+    fn get_state(&mut self) -> &mut InstanceState {
+        self.store.data_mut().instance.as_mut().expect("the instance is initialized")
+    }
+
+    fn execute_entry(
+        &mut self,
+        invocation: &Invocation,
+        fuel: &mut Fuel,
+        host: &mut dyn Host,
+    ) -> Result<RequestedEnd, Interruption> {
+        let item_count = self.get_state().memory.get_bytes().len() / PAGE_BYTES + self.globals.len();
+        fuel.charge_cost(fuel::TRANSACTION + item_count as u64 * fuel::RESET_ITEM)?;
+        if let Some(continuation) = invocation.continuation {
+            fuel.charge_cost(fuel::compute_copy_cost(continuation.len()))?;
+            let grown_pages = self.restore_state(continuation)?;
+            if grown_pages > 0 {
+                fuel.charge_cost(fuel::GROW + grown_pages as u64 * fuel::GROWN_PAGE)?;
+            }
+        }
+        let fuel_global = self.get_state().fuel_global;
+        self.set_counter(fuel_global, fuel.0)?;
+        self.set_counter(self.stack_global, MAX_STACK_BYTES as i64)?;
+
+        // SAFETY: Only the lifetime changes. Imports use the pointer during the call below, and never afterwards.
+        let host = unsafe { std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
+        let is_query = invocation.is_query;
+        self.store.data_mut().transaction =
+            Some(TransactionState { is_query, requested_end: None, pending_result: None, host });
+        let result = run_on_native_stack(|| self.entries[invocation.entry_index].call(&mut self.store, ()));
+        let requested_end = self.store.data_mut().transaction.take().and_then(|state| state.requested_end);
+
+        fuel.0 = fuel_global.get(&mut self.store).unwrap_i64();
+        match result? {
+            Ok(()) => requested_end.ok_or_else(|| create_trap("the export returned without calling reply or suspend")),
+            Err(error) => Err(self.classify_error(error, fuel)),
+        }
+    }
+
+    /// Maps an error of the engine to the cause. Traps that engines distinguish differently share a message.
+    #[cold]
+    fn classify_error(&mut self, error: wasmtime::Error, fuel: &Fuel) -> Interruption {
+        let error = match error.downcast::<Interruption>() {
+            Ok(interruption) => return interruption,
+            Err(error) => error,
+        };
+        create_trap(match error.downcast_ref::<Trap>() {
+            Some(Trap::UnreachableCodeReached) if fuel.0 < 0 => return Interruption::OutOfFuel,
+            Some(Trap::UnreachableCodeReached) if self.stack_global.get(&mut self.store).unwrap_i64() < 0 => {
+                let message = format!("the call stack exceeded its limit of {MAX_STACK_BYTES} bytes");
+                return Interruption::Failed(FailureReason::LimitExceeded, message);
+            }
+            Some(Trap::UnreachableCodeReached) => "the guest executed unreachable",
+            Some(Trap::MemoryOutOfBounds) => "out-of-bounds memory access",
+            Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature) => "invalid indirect call",
+            Some(Trap::IntegerDivisionByZero | Trap::IntegerOverflow | Trap::BadConversionToInteger) => {
+                "invalid integer division or conversion"
+            }
+            _ => return Interruption::Local(error.into()),
+        })
+    }
+
+    fn build_end(&mut self, requested_end: RequestedEnd, fuel: &mut Fuel) -> Result<End, Interruption> {
+        let (handles, mode) = match requested_end {
+            RequestedEnd::Reply { value, is_error } => return Ok(End::Replied { value, is_error }),
+            RequestedEnd::Suspend { handles, mode } => (handles, mode),
+        };
+        let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
+        state.buffer.clear();
+        let differences = self.global_differences.iter().copied();
+        encode_continuation(&state.memory, self.shadow_stack_bytes, differences, &mut state.buffer);
+        check_limit("the continuation size in bytes", state.buffer.len(), MAX_CONTINUATION_BYTES)?;
+        fuel.charge_cost(fuel::compute_store_cost(state.buffer.len()))?;
+        Ok(End::Suspended { continuation: Bytes::copy_from_slice(&state.buffer), handles, mode })
+    }
+
+    /// Applies `continuation`, and returns by how many pages its memory exceeds the initial size.
+    fn restore_state(&mut self, continuation: &[u8]) -> Result<usize, RuntimeError> {
+        let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
+        restore_continuation(continuation, &mut state.memory, &mut self.global_differences)?;
+        let (size_global, size_bytes) = (state.memory_bytes_global, state.memory.get_bytes().len());
+        let grown_bytes = size_bytes - state.memory.get_image().size_bytes;
+        if grown_bytes > 0 {
+            self.set_counter(size_global, size_bytes as i64)?;
+        }
+        self.write_changed_globals(|initial_bits, difference| initial_bits ^ difference)?;
+        Ok(grown_bytes / PAGE_BYTES)
+    }
+
+    fn reset_state(&mut self) -> Result<(), RuntimeError> {
+        let state = self.get_state();
+        let (size_global, initial_bytes) = (state.memory_bytes_global, state.memory.get_image().size_bytes);
+        let has_grown = state.memory.get_bytes().len() > initial_bytes;
+        state.memory.reset_to_image()?;
+        state.buffer.clear();
+        state.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        if has_grown {
+            self.set_counter(size_global, initial_bytes as i64)?;
+        }
+        self.write_changed_globals(|initial_bits, _| initial_bits)
+    }
+
+    fn set_counter(&mut self, global: Global, value: i64) -> Result<(), RuntimeError> {
+        Ok(global.set(&mut self.store, Val::I64(value))?)
+    }
+
+    fn read_globals(&mut self) {
+        for ((global, parsed), difference) in self.globals.iter().zip(&mut self.global_differences) {
+            let bits = match global.get(&mut self.store) {
+                Val::I32(value) => u64::from(value as u32),
+                Val::I64(value) => value as u64,
+                Val::F32(bits) => u64::from(bits),
+                Val::F64(bits) => bits,
+                other => unreachable!("a validated global has the value {other:?}"),
+            };
+            *difference = bits ^ parsed.initial_bits;
+        }
+    }
+
+    /// Sets each global with a difference to `compute_bits(initial_bits, difference)`.
+    fn write_changed_globals(&mut self, compute_bits: impl Fn(u64, u64) -> u64) -> Result<(), RuntimeError> {
+        for ((global, parsed), &difference) in self.globals.iter().zip(&self.global_differences) {
+            if difference != 0 {
+                let bits = compute_bits(parsed.initial_bits, difference);
+                let value = match parsed.value_type {
+                    ValType::I32 => Val::I32(bits as i32),
+                    ValType::F32 => Val::F32(bits as u32),
+                    ValType::F64 => Val::F64(bits),
+                    _ => Val::I64(bits as i64),
+                };
+                global.set(&mut self.store, value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_on_native_stack<R>(body: impl FnOnce() -> R) -> Result<R, RuntimeError> {
+    NATIVE_STACK.with_borrow_mut(|slot| {
+        let stack = match slot {
+            Some(stack) => stack,
+            None => slot.insert(
+                DefaultStack::new(GUEST_STACK_BYTES + HOST_STACK_BYTES)
+                    .map_err(|error| RuntimeError::Engine(format!("cannot map the stack for guests: {error}")))?,
+            ),
+        };
+        Ok(corosensei::on_stack(stack, body))
+    })
+}

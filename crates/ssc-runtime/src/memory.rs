@@ -1,0 +1,197 @@
+//! The linear memory of an instance: its size, its dirty lines and its exact reset.
+//!
+//! The engine cannot shrink a memory, so for the engine it always has the maximum size. The pages above the guest's
+//! size are inaccessible, which makes a load or store there trap at no cost to any other access.
+//!
+//! Between transactions the memory equals the initial image, and the dirty map is zero. During a transaction every
+//! changed byte is in a marked line, or in the [`OVERHANG_BYTES`] after one.
+
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
+
+use crate::{MAX_MEMORY_BYTES, RuntimeError};
+
+/// The memory that one byte of the dirty map stands for.
+pub const LINE_BYTES: usize = 256;
+/// Stores whose offsets from one address are in the same window of this size share a write barrier.
+pub const WINDOW_BYTES: usize = 64;
+/// How far a store may reach beyond the line that its barrier marks: a window, and the width of a store.
+const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
+pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
+/// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
+const SCAN_CHUNK_BYTES: usize = 64;
+/// How much grown memory stays resident after a reset.
+const RETAINED_GROWN_BYTES: usize = 2 << 20;
+
+/// The initial content of a memory.
+pub struct MemoryImage {
+    /// The content up to the end of the last data segment, padded to whole lines. The rest is zero.
+    pub content: Vec<u8>,
+    /// The range of `content` that holds all data segments.
+    pub data_range: Range<usize>,
+    pub size_bytes: usize,
+}
+
+impl MemoryImage {
+    pub fn new(size_bytes: usize, segments: &[(usize, &[u8])]) -> Self {
+        let start = segments.iter().map(|(address, _)| *address).min().unwrap_or(0);
+        let end = segments.iter().map(|(address, data)| address + data.len()).max().unwrap_or(0);
+        let mut content = vec![0; end.next_multiple_of(LINE_BYTES)];
+        for &(address, data) in segments {
+            content[address..address + data.len()].copy_from_slice(data);
+        }
+        Self { content, data_range: start..end, size_bytes }
+    }
+
+    /// Returns the prefix of `range` that [`Self::content`] holds. The rest of the range is zero.
+    pub fn get_prefix(&self, range: Range<usize>) -> &[u8] {
+        &self.content[range.start.min(self.content.len())..range.end.min(self.content.len())]
+    }
+}
+
+pub struct GuestMemory {
+    base: NonNull<u8>,
+    dirty_map: NonNull<u8>,
+    size_bytes: usize,
+    image: Arc<MemoryImage>,
+    /// The result of [`Self::collect_dirty_ranges`]: sorted, disjoint, and aligned to 8 bytes.
+    dirty_ranges: Vec<Range<usize>>,
+}
+
+// SAFETY: The pointers refer to the mappings of one store, which owns this value and moves between threads with it.
+unsafe impl Send for GuestMemory {}
+
+impl GuestMemory {
+    /// Writes the image and protects the pages above it.
+    ///
+    /// # Safety
+    ///
+    /// `base` and `dirty_map` must be zeroed, page-aligned, private anonymous mappings of [`MAX_MEMORY_BYTES`] and
+    /// [`DIRTY_MAP_BYTES`]. They must stay valid while the result is used, and nothing else may access them during a
+    /// borrow of the result.
+    pub unsafe fn new(
+        base: NonNull<u8>,
+        dirty_map: NonNull<u8>,
+        image: Arc<MemoryImage>,
+    ) -> Result<Self, RuntimeError> {
+        let mut memory = Self { base, dirty_map, size_bytes: MAX_MEMORY_BYTES, image, dirty_ranges: Vec::new() };
+        let image = Arc::clone(&memory.image);
+        memory.set_size(image.size_bytes)?;
+        memory.get_parts().0[image.data_range.clone()].copy_from_slice(&image.content[image.data_range.clone()]);
+        Ok(memory)
+    }
+
+    pub fn get_image(&self) -> &MemoryImage {
+        &self.image
+    }
+
+    /// Returns the accessible memory.
+    pub fn get_bytes(&self) -> &[u8] {
+        // SAFETY: The first `size_bytes` are accessible, by the contract of `new` and by `set_size`.
+        unsafe { std::slice::from_raw_parts(self.base.as_ptr(), self.size_bytes) }
+    }
+
+    /// Returns the accessible memory, its part of the dirty map, the image and the dirty ranges.
+    fn get_parts(&mut self) -> (&mut [u8], &mut [u8], &MemoryImage, &mut Vec<Range<usize>>) {
+        // SAFETY: As in `get_bytes`. The mappings are distinct, and `self` is borrowed exclusively.
+        let (bytes, dirty_map) = unsafe {
+            (
+                std::slice::from_raw_parts_mut(self.base.as_ptr(), self.size_bytes),
+                std::slice::from_raw_parts_mut(self.dirty_map.as_ptr(), self.size_bytes / LINE_BYTES),
+            )
+        };
+        (bytes, dirty_map, &self.image, &mut self.dirty_ranges)
+    }
+
+    /// Writes `data` at `address` and marks its lines, or returns `None` if the range is out of bounds.
+    pub fn write_bytes(&mut self, address: usize, data: &[u8]) -> Option<()> {
+        let (bytes, dirty_map, ..) = self.get_parts();
+        let end = address.checked_add(data.len())?;
+        bytes.get_mut(address..end)?.copy_from_slice(data);
+        if !data.is_empty() {
+            dirty_map[address / LINE_BYTES..end.div_ceil(LINE_BYTES)].fill(1);
+        }
+        Some(())
+    }
+
+    /// Marks the last line. On some processors, a store across the end writes its first bytes before it traps.
+    pub fn mark_last_line(&mut self) {
+        if let Some(mark) = self.get_parts().1.last_mut() {
+            *mark = 1;
+        }
+    }
+
+    /// Changes the accessible size to a whole number of pages. Pages that are removed must be zero.
+    pub fn set_size(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {
+        assert!(size_bytes <= MAX_MEMORY_BYTES, "size_bytes = {size_bytes}");
+        if size_bytes == self.size_bytes {
+            return Ok(());
+        }
+        let flags = if size_bytes > self.size_bytes {
+            MprotectFlags::READ | MprotectFlags::WRITE
+        } else {
+            MprotectFlags::empty()
+        };
+        let (start, length) = (size_bytes.min(self.size_bytes), size_bytes.abs_diff(self.size_bytes));
+        // SAFETY: The range is within the mapping, and no reference into it exists.
+        unsafe { mm::mprotect(self.base.add(start).as_ptr().cast(), length, flags) }
+            .map_err(|error| RuntimeError::Engine(format!("cannot resize a memory to {size_bytes} bytes: {error}")))?;
+        self.size_bytes = size_bytes;
+        Ok(())
+    }
+
+    /// Clears the dirty map, records the ranges that may have changed, and returns the number of marked lines.
+    pub fn collect_dirty_ranges(&mut self) -> usize {
+        let (bytes, dirty_map, _, ranges) = self.get_parts();
+        let mut line_count = 0;
+        for (chunk_index, chunk) in dirty_map.as_chunks_mut::<SCAN_CHUNK_BYTES>().0.iter_mut().enumerate() {
+            if chunk.as_chunks::<8>().0.iter().fold(0, |marks, word| marks | u64::from_le_bytes(*word)) == 0 {
+                continue;
+            }
+            for (word_index, word) in chunk.as_chunks::<8>().0.iter().enumerate() {
+                let mut marks = u64::from_le_bytes(*word);
+                while marks != 0 {
+                    let line = chunk_index * SCAN_CHUNK_BYTES + word_index * 8 + marks.trailing_zeros() as usize / 8;
+                    let (start, end) = (line * LINE_BYTES, bytes.len().min((line + 1) * LINE_BYTES + OVERHANG_BYTES));
+                    match ranges.last_mut() {
+                        Some(last) if last.end >= start => last.end = end,
+                        _ => ranges.push(start..end),
+                    }
+                    line_count += 1;
+                    marks &= marks - 1;
+                }
+            }
+            chunk.fill(0);
+        }
+        line_count
+    }
+
+    pub fn get_dirty_ranges(&self) -> &[Range<usize>] {
+        &self.dirty_ranges
+    }
+
+    /// Restores the image and its size, after [`Self::collect_dirty_ranges`].
+    pub fn reset_to_image(&mut self) -> Result<(), RuntimeError> {
+        let (bytes, _, image, ranges) = self.get_parts();
+        for range in ranges.drain(..) {
+            let initial = image.get_prefix(range.clone());
+            let (prefix, rest) = bytes[range].split_at_mut(initial.len());
+            prefix.copy_from_slice(initial);
+            rest.fill(0);
+        }
+        let (grown_end, retained_end) = (self.size_bytes, self.image.size_bytes + RETAINED_GROWN_BYTES);
+        self.set_size(self.image.size_bytes)?;
+        if grown_end > retained_end {
+            // SAFETY: The range is an inaccessible, zeroed part of the mapping, and is replaced by the same.
+            unsafe {
+                let (start, flags) = (self.base.add(retained_end).as_ptr().cast(), MapFlags::PRIVATE | MapFlags::FIXED);
+                mm::mmap_anonymous(start, grown_end - retained_end, ProtFlags::empty(), flags)
+            }
+            .map_err(|error| RuntimeError::Engine(format!("cannot release grown memory: {error}")))?;
+        }
+        Ok(())
+    }
+}

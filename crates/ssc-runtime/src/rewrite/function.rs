@@ -1,0 +1,237 @@
+//! Rewrites one function: fuel charges, the stack check, write barriers and canonical NaNs.
+
+use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, MemArg, ValType};
+use wasmparser::Operator;
+
+use super::barrier::{Barrier, BarrierTracker, KnownValue};
+use super::{DIRTY_MAP_MEMORY, Layout, convert_type, metering};
+use crate::memory::LINE_BYTES;
+use crate::validate::ParsedFunction;
+use crate::{ModuleError, PAGE_BYTES, fuel};
+
+const CANONICAL_F32_NAN: u32 = 0x7fc0_0000;
+const CANONICAL_F64_NAN: u64 = 0x7ff8_0000_0000_0000;
+
+/// The locals that the rewrite appends to a function, on first use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InjectedLocal {
+    /// The stack that remains below this function's frame.
+    Stack,
+    /// The address of a store.
+    Address,
+    /// The value of a store, or the result of a float instruction.
+    Value(ValType),
+}
+
+struct FunctionRewriter {
+    layout: Layout,
+    guest_local_count: u32,
+    injected_locals: Vec<InjectedLocal>,
+    barriers: BarrierTracker,
+    code: Vec<u8>,
+}
+
+/// Returns what a call of `function` counts against [`crate::MAX_STACK_BYTES`].
+///
+/// The instructions count, because an optimizing compiler may keep the result of each in a stack slot.
+fn compute_frame_bytes(function: &ParsedFunction) -> i64 {
+    i64::from(64 + 8 * (function.local_count + function.max_operand_count) + function.instruction_count / 4)
+}
+
+pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Function, ModuleError> {
+    let mut reader = function.body.get_operators_reader()?;
+    let mut instructions = Vec::with_capacity(function.instruction_count as usize);
+    while !reader.eof() {
+        let (operator, start) = reader.read_with_offset()?;
+        let body_start = function.body.range().start;
+        instructions
+            .push((operator, &function.body.as_bytes()[start - body_start..reader.original_position() - body_start]));
+    }
+    let entry_cost = fuel::compute_entry_cost(function.local_count);
+    let mut charges =
+        metering::compute_charges(instructions.iter().map(|(operator, _)| operator), entry_cost).into_iter();
+    let mut get_next_charge = || charges.next().expect("each region has a charge");
+
+    let mut rewriter = FunctionRewriter {
+        layout,
+        guest_local_count: function.local_count,
+        injected_locals: Vec::new(),
+        barriers: BarrierTracker::new(function.local_count),
+        code: Vec::new(),
+    };
+    rewriter.emit_prologue(compute_frame_bytes(function), get_next_charge());
+    for (operator, encoding) in &instructions {
+        rewriter.emit_instruction(operator, encoding);
+        if metering::starts_region(operator) {
+            rewriter.emit_charge(get_next_charge());
+        }
+    }
+
+    let mut locals = Vec::new();
+    for declaration in function.body.get_locals_reader()? {
+        let (count, value_type) = declaration?;
+        locals.push((count, convert_type(value_type)));
+    }
+    locals.extend(rewriter.injected_locals.iter().map(|local| match *local {
+        InjectedLocal::Stack => (1, ValType::I64),
+        InjectedLocal::Address => (1, ValType::I32),
+        InjectedLocal::Value(value_type) => (1, value_type),
+    }));
+    let mut rewritten = Function::new(locals);
+    rewritten.raw(rewriter.code);
+    Ok(rewritten)
+}
+
+impl FunctionRewriter {
+    fn get_sink(&mut self) -> InstructionSink<'_> {
+        InstructionSink::new(&mut self.code)
+    }
+
+    fn get_local(&mut self, local: InjectedLocal) -> u32 {
+        let position = self.injected_locals.iter().position(|&other| other == local).unwrap_or_else(|| {
+            self.injected_locals.push(local);
+            self.injected_locals.len() - 1
+        });
+        self.guest_local_count + position as u32
+    }
+
+    /// Charges the first region and the frame, with one branch for both checks.
+    fn emit_prologue(&mut self, frame_bytes: i64, cost: u64) {
+        let (Layout { fuel_global, stack_global, .. }, stack) = (self.layout, self.get_local(InjectedLocal::Stack));
+        let mut sink = self.get_sink();
+        sink.global_get(fuel_global).i64_const(cost as i64).i64_sub().global_set(fuel_global).global_get(fuel_global);
+        sink.global_get(stack_global).i64_const(frame_bytes).i64_sub().local_tee(stack);
+        sink.i64_or().i64_const(0).i64_lt_s().if_(BlockType::Empty);
+        sink.local_get(stack).global_set(stack_global).unreachable().end();
+    }
+
+    fn emit_charge(&mut self, cost: u64) {
+        if cost > 0 {
+            let fuel_global = self.layout.fuel_global;
+            let mut sink = self.get_sink();
+            sink.global_get(fuel_global).i64_const(cost as i64).i64_sub();
+            emit_fuel_check(&mut sink, fuel_global);
+        }
+    }
+
+    fn emit_instruction(&mut self, operator: &Operator, encoding: &[u8]) {
+        if let Some((value_type, offset)) = get_store_type_and_offset(operator) {
+            return self.emit_store(value_type, offset, encoding);
+        }
+        self.barriers.handle_operator(operator);
+        let layout = self.layout;
+        match *operator {
+            Operator::Call { function_index } => {
+                if !layout.is_import(function_index) {
+                    self.emit_stack_handover();
+                }
+                self.get_sink().call(layout.map_function(function_index));
+            }
+            Operator::CallIndirect { type_index, table_index } => {
+                self.emit_stack_handover();
+                self.get_sink().call_indirect(table_index, type_index);
+            }
+            Operator::MemoryGrow { .. } => _ = self.get_sink().call(layout.grow_function),
+            Operator::MemoryCopy { .. } => _ = self.get_sink().call(layout.copy_function),
+            Operator::MemoryFill { .. } => _ = self.get_sink().call(layout.fill_function),
+            Operator::MemorySize { .. } => {
+                let mut sink = self.get_sink();
+                sink.global_get(layout.memory_bytes_global).i64_const(PAGE_BYTES.ilog2().into()).i64_shr_u();
+                sink.i32_wrap_i64();
+            }
+            _ => {
+                self.code.extend_from_slice(encoding);
+                if let Some(value_type) = get_nondeterministic_nan_type(operator) {
+                    self.emit_nan_canonicalization(value_type);
+                }
+            }
+        }
+    }
+
+    /// Tells the callee how much stack remains. Nothing needs to be restored when it returns.
+    fn emit_stack_handover(&mut self) {
+        let (stack_global, stack) = (self.layout.stack_global, self.get_local(InjectedLocal::Stack));
+        self.get_sink().local_get(stack).global_set(stack_global);
+    }
+
+    /// The barrier follows the store, so its address is known to be within the memory.
+    fn emit_store(&mut self, value_type: ValType, offset: u32, encoding: &[u8]) {
+        let Barrier::Required { address, window } = self.barriers.handle_store(offset) else {
+            return self.code.extend_from_slice(encoding);
+        };
+        let address = address.unwrap_or_else(|| {
+            let (index, value) =
+                (self.get_local(InjectedLocal::Address), self.get_local(InjectedLocal::Value(value_type)));
+            self.get_sink().local_set(value).local_tee(index).local_get(value);
+            KnownValue::Local { index, version: 0 }
+        });
+        self.code.extend_from_slice(encoding);
+        let mut sink = self.get_sink();
+        match address {
+            KnownValue::Constant(address) => {
+                sink.i32_const(((address as u32).wrapping_add(window) / LINE_BYTES as u32) as i32);
+            }
+            KnownValue::Local { index, .. } => {
+                sink.local_get(index);
+                if window > 0 {
+                    sink.i32_const(window as i32).i32_add();
+                }
+                emit_line_index(&mut sink);
+            }
+        }
+        emit_mark(&mut sink);
+    }
+
+    fn emit_nan_canonicalization(&mut self, value_type: ValType) {
+        let value = self.get_local(InjectedLocal::Value(value_type));
+        let mut sink = self.get_sink();
+        sink.local_tee(value);
+        if value_type == ValType::F32 {
+            sink.f32_const(Ieee32::new(CANONICAL_F32_NAN)).local_get(value).local_get(value).f32_eq().select();
+        } else {
+            sink.f64_const(Ieee64::new(CANONICAL_F64_NAN)).local_get(value).local_get(value).f64_eq().select();
+        }
+    }
+}
+
+/// Stores the top operand as the remaining fuel, and traps if it is negative.
+pub fn emit_fuel_check(sink: &mut InstructionSink, fuel_global: u32) {
+    sink.global_set(fuel_global).global_get(fuel_global).i64_const(0).i64_lt_s();
+    sink.if_(BlockType::Empty).unreachable().end();
+}
+
+/// Replaces the top operand, an address, by the index of its line.
+pub fn emit_line_index(sink: &mut InstructionSink) {
+    sink.i32_const(LINE_BYTES.ilog2() as i32).i32_shr_u();
+}
+
+/// Marks the line whose index is the top operand.
+pub fn emit_mark(sink: &mut InstructionSink) {
+    sink.i32_const(1).i32_store8(MemArg { offset: 0, align: 0, memory_index: DIRTY_MAP_MEMORY });
+}
+
+fn get_store_type_and_offset(operator: &Operator) -> Option<(ValType, u32)> {
+    use Operator::*;
+    let (value_type, memarg) = match operator {
+        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => (ValType::I32, memarg),
+        I64Store { memarg } | I64Store8 { memarg } | I64Store16 { memarg } | I64Store32 { memarg } => {
+            (ValType::I64, memarg)
+        }
+        F32Store { memarg } => (ValType::F32, memarg),
+        F64Store { memarg } => (ValType::F64, memarg),
+        _ => return None,
+    };
+    Some((value_type, memarg.offset as u32))
+}
+
+/// Returns the result type of an instruction for which the specification leaves the bits of a NaN open.
+fn get_nondeterministic_nan_type(operator: &Operator) -> Option<ValType> {
+    use Operator::*;
+    match operator {
+        F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max | F32Sqrt => Some(ValType::F32),
+        F32Ceil | F32Floor | F32Trunc | F32Nearest | F32DemoteF64 => Some(ValType::F32),
+        F64Add | F64Sub | F64Mul | F64Div | F64Min | F64Max | F64Sqrt => Some(ValType::F64),
+        F64Ceil | F64Floor | F64Trunc | F64Nearest | F64PromoteF32 => Some(ValType::F64),
+        _ => None,
+    }
+}

@@ -1,0 +1,182 @@
+//! The rewrite that makes a module meter itself and record its writes.
+//!
+//! The rewritten module has the guest's types, imports, functions and globals, and in addition:
+//!
+//! - the globals of [`Layout`]: the remaining fuel and stack, and the size of the guest's memory;
+//! - a second memory, the dirty map, with one byte per line of the guest's memory;
+//! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`.
+//!
+//! Validation precedes the rewrite, so guest code cannot name any of these. Data segments are dropped, because the
+//! runtime writes the initial memory itself.
+
+mod barrier;
+mod bulk;
+mod function;
+mod metering;
+
+use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
+use wasm_encoder::{
+    CodeSection, ConstExpr, ElementSection, Elements, EntityType, ExportKind, ExportSection, FunctionSection,
+    GlobalSection, GlobalType, Ieee32, Ieee64, ImportSection, MemorySection, MemoryType, RefType, TableSection,
+    TableType, TypeSection, ValType,
+};
+
+use crate::memory::DIRTY_MAP_BYTES;
+use crate::validate::ParsedModule;
+use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
+
+/// The import that replaces `memory.grow`. Guests cannot import it, since it is not in [`abi::IMPORTS`].
+pub const GROW_IMPORT: &str = "grow_memory";
+pub const MEMORY_EXPORT: &str = "memory";
+pub const DIRTY_MAP_EXPORT: &str = "dirty_map";
+pub const FUEL_EXPORT: &str = "fuel";
+pub const STACK_EXPORT: &str = "stack";
+pub const MEMORY_BYTES_EXPORT: &str = "memory_bytes";
+
+const DIRTY_MAP_MEMORY: u32 = 1;
+
+/// Returns the export name of the entry point at `index` of [`ParsedModule::entry_points`].
+pub fn format_entry_export(index: usize) -> String {
+    format!("entry_{index}")
+}
+
+/// Returns the export name of the guest's mutable global at `index`.
+pub fn format_global_export(index: usize) -> String {
+    format!("global_{index}")
+}
+
+/// The indices of the injected functions and globals. The globals are `i64`.
+#[derive(Clone, Copy)]
+struct Layout {
+    /// Follows the guest's imports.
+    grow_function: u32,
+    copy_function: u32,
+    fill_function: u32,
+    /// Negative once the fuel is exhausted.
+    fuel_global: u32,
+    /// The stack that remains for the callee of the next call. Negative after an overflow.
+    stack_global: u32,
+    memory_bytes_global: u32,
+}
+
+impl Layout {
+    fn new(module: &ParsedModule) -> Self {
+        let copy_function = (module.imports.len() + 1 + module.functions.len()) as u32;
+        let fuel_global = module.globals.len() as u32;
+        Self {
+            grow_function: module.imports.len() as u32,
+            copy_function,
+            fill_function: copy_function + 1,
+            fuel_global,
+            stack_global: fuel_global + 1,
+            memory_bytes_global: fuel_global + 2,
+        }
+    }
+
+    fn is_import(self, guest_index: u32) -> bool {
+        guest_index < self.grow_function
+    }
+
+    fn map_function(self, guest_index: u32) -> u32 {
+        if self.is_import(guest_index) { guest_index } else { guest_index + 1 }
+    }
+}
+
+/// Returns the rewritten binary of `module`.
+pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
+    let layout = Layout::new(module);
+    let (grow_type, bulk_type) = (module.types.len() as u32, module.types.len() as u32 + 1);
+
+    let mut imports = ImportSection::new();
+    for &(name, type_index) in module.imports.iter().chain([&(GROW_IMPORT, grow_type)]) {
+        imports.import(abi::IMPORT_MODULE, name, EntityType::Function(type_index));
+    }
+    let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
+    for parsed in &module.functions {
+        functions.function(parsed.type_index);
+        code.function(&function::rewrite_function(parsed, layout)?);
+    }
+    for body in [bulk::build_copy_function(layout), bulk::build_fill_function(layout)] {
+        functions.function(bulk_type);
+        code.function(&body);
+    }
+    let mut tables = TableSection::new();
+    if let Some(size) = module.table_size.map(u64::from) {
+        let element_type = RefType::FUNCREF;
+        tables.table(TableType { element_type, table64: false, minimum: size, maximum: Some(size), shared: false });
+    }
+    let mut elements = ElementSection::new();
+    for (offset, items) in &module.elements {
+        let items = items.iter().map(|&index| layout.map_function(index)).collect();
+        elements.active(None, &ConstExpr::i32_const(*offset as i32), Elements::Functions(items));
+    }
+
+    let mut output = wasm_encoder::Module::new();
+    output.section(&build_types(module)).section(&imports).section(&functions).section(&tables);
+    output.section(&build_memories(module)).section(&build_globals(module)).section(&build_exports(module, layout));
+    output.section(&elements).section(&code);
+    Ok(output.finish())
+}
+
+fn convert_type(value_type: wasmparser::ValType) -> ValType {
+    RoundtripReencoder.val_type(value_type).expect("a validated module has only number types")
+}
+
+fn build_types(module: &ParsedModule) -> TypeSection {
+    let mut types = TypeSection::new();
+    for function_type in &module.types {
+        let [parameters, results] =
+            [function_type.params(), function_type.results()].map(|list| list.iter().copied().map(convert_type));
+        types.ty().function(parameters, results);
+    }
+    types.ty().function([ValType::I32], [ValType::I32]);
+    types.ty().function([ValType::I32; 3], []);
+    types
+}
+
+fn build_memories(module: &ParsedModule) -> MemorySection {
+    let dirty_map_pages = DIRTY_MAP_BYTES.div_ceil(PAGE_BYTES);
+    let mut memories = MemorySection::new();
+    for (minimum, maximum) in
+        [(module.initial_pages as usize, MAX_MEMORY_BYTES / PAGE_BYTES), (dirty_map_pages, dirty_map_pages)]
+    {
+        let (minimum, maximum) = (minimum as u64, Some(maximum as u64));
+        memories.memory(MemoryType { minimum, maximum, memory64: false, shared: false, page_size_log2: None });
+    }
+    memories
+}
+
+fn build_globals(module: &ParsedModule) -> GlobalSection {
+    let mut globals = GlobalSection::new();
+    for global in &module.globals {
+        let (val_type, bits) = (convert_type(global.value_type), global.initial_bits);
+        let initial = match val_type {
+            ValType::I32 => ConstExpr::i32_const(bits as i32),
+            ValType::F32 => ConstExpr::f32_const(Ieee32::new(bits as u32)),
+            ValType::F64 => ConstExpr::f64_const(Ieee64::new(bits)),
+            _ => ConstExpr::i64_const(bits as i64),
+        };
+        globals.global(GlobalType { val_type, mutable: global.is_mutable, shared: false }, &initial);
+    }
+    let counter_type = GlobalType { val_type: ValType::I64, mutable: true, shared: false };
+    for initial in [0, 0, i64::from(module.initial_pages) * PAGE_BYTES as i64] {
+        globals.global(counter_type, &ConstExpr::i64_const(initial));
+    }
+    globals
+}
+
+fn build_exports(module: &ParsedModule, layout: Layout) -> ExportSection {
+    let mut exports = ExportSection::new();
+    exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
+    exports.export(DIRTY_MAP_EXPORT, ExportKind::Memory, DIRTY_MAP_MEMORY);
+    exports.export(FUEL_EXPORT, ExportKind::Global, layout.fuel_global);
+    exports.export(STACK_EXPORT, ExportKind::Global, layout.stack_global);
+    exports.export(MEMORY_BYTES_EXPORT, ExportKind::Global, layout.memory_bytes_global);
+    for (index, _) in module.globals.iter().enumerate().filter(|(_, global)| global.is_mutable) {
+        exports.export(&format_global_export(index), ExportKind::Global, index as u32);
+    }
+    for (index, (_, function)) in module.entry_points.iter().enumerate() {
+        exports.export(&format_entry_export(index), ExportKind::Func, layout.map_function(*function));
+    }
+    exports
+}

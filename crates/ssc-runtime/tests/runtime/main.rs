@@ -1,0 +1,7 @@
+//! Tests of the runtime through its public interface, with guests written in WAT.
+
+mod abi;
+mod continuations;
+mod metering;
+mod reset;
+mod support;

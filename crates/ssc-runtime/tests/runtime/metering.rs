@@ -1,0 +1,146 @@
+//! Fuel, stack and memory limits, traps, NaNs and tiering.
+
+use ssc_runtime::{Compiler, End};
+use ssc_types::FailureReason::{LimitExceeded, OutOfFuel, Trapped};
+
+use crate::support::*;
+
+const STACK_MESSAGE: &str = "the call stack exceeded its limit of 524288 bytes";
+
+fn load_body(body: &str) -> TestGuest {
+    TestGuest::load_fields(&format!(
+        r#"(table 2 funcref) (elem (i32.const 0) $log) (func (export "ssc_update_run") {body})"#
+    ))
+}
+
+#[test]
+fn an_endless_loop_uses_exactly_the_limit() {
+    for body in [
+        "(loop (br 0))",
+        "(loop (br_table 0 0 (i32.const 1)))",
+        "(loop (memory.fill (i32.const 0) (i32.const 1) (i32.const 65536)) (br 0))",
+        "(loop (memory.copy (i32.const 0) (i32.const 1) (i32.const 65535)) (br 0))",
+        "(loop (drop (call $storage_get (i32.const 0) (i32.const 1) (i32.const 0) (i32.const 0))) (br 0))",
+    ] {
+        let mut guest = load_body(body);
+        for fuel_limit in [0, 1_000_000] {
+            guest.fuel_limit = fuel_limit;
+            let transaction = guest.run_method("run");
+            assert_eq!(transaction.fuel_used, fuel_limit);
+            assert_failure(transaction, OutOfFuel, &format!("the transaction exceeded its fuel limit of {fuel_limit}"));
+        }
+    }
+}
+
+#[test]
+fn fuel_is_pinned_and_the_limit_is_exact() {
+    let mut guest = load_body(
+        "(local $count i32)
+         (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 100))))
+         (memory.fill (i32.const 1024) (i32.const 1) (i32.const 800))
+         (call $reply (i32.const 0) (i32.const 10) (i32.const 0))",
+    );
+    let (start, instructions, fill, reply, dirty_lines) = (200 + 8, 2 + 1 + 100 * 7 + 4 + 7, 12 + 100, 40 + 20, 4 * 24);
+    let expected = start + instructions + fill + reply + dirty_lines;
+    for fuel_limit in [u64::MAX, expected, expected - 1] {
+        guest.fuel_limit = fuel_limit;
+        let transaction = guest.run_method("run");
+        assert_eq!(transaction.fuel_used, expected.min(fuel_limit));
+        assert_eq!(matches!(transaction.end, End::Replied { .. }), fuel_limit >= expected);
+    }
+}
+
+#[test]
+fn endless_recursion_fails_on_a_thread_with_a_small_stack() {
+    let many_locals = format!("(local {})", "f64 ".repeat(1900));
+    // Cranelift keeps each quotient alive across the call, although the function has no local for it.
+    let quotients: String =
+        (1..1500).map(|n| format!("(global.set $sink (f64.div (local.get 0) (f64.const {n})))")).collect();
+    let recurse = "(call $recurse (f64.add (local.get 0) (f64.const 1)))";
+    for body in [
+        recurse.into(),
+        "(call_indirect (param f64) (local.get 0) (i32.const 0))".into(),
+        format!("{many_locals} {recurse}"),
+        format!("{quotients} {recurse} {quotients}"),
+    ] {
+        let mut guest = TestGuest::load_fields(&format!(
+            r#"(global $sink (mut f64) (f64.const 0)) (table funcref (elem $recurse)) (func $recurse (param f64) {body})
+               (func (export "ssc_update_run") (call $recurse (f64.const 1)))"#
+        ));
+        let thread =
+            std::thread::Builder::new().stack_size(128 << 10).spawn(move || [(); 2].map(|()| guest.run_method("run")));
+        let [first, second] = thread.unwrap().join().unwrap();
+        assert_eq!(first, second);
+        assert_failure(first, LimitExceeded, STACK_MESSAGE);
+    }
+}
+
+#[test]
+fn returning_calls_release_their_stack() {
+    let mut guest = TestGuest::load_fields(
+        r#"(func $fibonacci (param i32) (result i32)
+             (if (i32.lt_u (local.get 0) (i32.const 2)) (then (return (local.get 0))))
+             (i32.add (call $fibonacci (i32.sub (local.get 0) (i32.const 1)))
+                      (call $fibonacci (i32.sub (local.get 0) (i32.const 2)))))
+           (func (export "ssc_query_run") (call $reply_i32 (call $fibonacci (i32.const 25))))"#,
+    );
+    assert_eq!(get_i32_reply(guest.run_method("run")), 75_025);
+}
+
+#[test]
+fn endless_allocation_fails() {
+    let mut guest = load_body(
+        "(loop (memory.fill (i32.shl (memory.grow (i32.const 1)) (i32.const 16)) (i32.const 1) (i32.const 65536)) (br 0))",
+    );
+    let first = guest.run_method("run");
+    assert_eq!(guest.run_method("run"), first);
+    assert_failure(first, LimitExceeded, "the memory size in bytes is 33619968, above the limit of 33554432");
+    assert_eq!(get_i32_reply(load_body("(call $reply_i32 (memory.grow (i32.const -1)))").run_method("run")), -1);
+}
+
+#[test]
+fn traps_have_stable_messages() {
+    const ARITHMETIC: &str = "invalid integer division or conversion";
+    for (body, expected) in [
+        ("(drop (i32.div_u (i32.const 1) (i32.const 0)))", ARITHMETIC),
+        ("(drop (i32.div_s (i32.const 0x80000000) (i32.const -1)))", ARITHMETIC),
+        ("(drop (i32.trunc_f32_s (f32.const nan)))", ARITHMETIC),
+        ("(call_indirect (i32.const 0))", "invalid indirect call"),
+        ("(call_indirect (i32.const 1))", "invalid indirect call"),
+        ("(call_indirect (i32.const 2))", "invalid indirect call"),
+    ] {
+        assert_failure(load_body(body).run_method("run"), Trapped, expected);
+    }
+}
+
+#[test]
+fn arithmetic_returns_the_canonical_nan() {
+    for expression in [
+        "(f64.div (f64.const 0) (f64.const 0))",
+        "(f64.sqrt (f64.const -1))",
+        "(f64.add (f64.const -nan:0x123) (f64.const nan:0x456))",
+        "(f64.min (f64.const -nan:0x123) (f64.const 1))",
+        "(f64.promote_f32 (f32.const -nan:0x123))",
+    ] {
+        let transaction = load_body(&format!("(call $reply_i64 (i64.reinterpret_f64 {expression}))")).run_method("run");
+        assert_eq!(get_reply(transaction), 0x7ff8_0000_0000_0000u64.to_le_bytes(), "{expression}");
+    }
+}
+
+#[test]
+fn a_hot_module_moves_to_cranelift_with_the_same_results() {
+    let mut guest = load_body("(loop (br 0))");
+    guest.fuel_limit = 100_000;
+    assert!(guest.modules[0].take_compile_job().is_none());
+    let expected = guest.run_method("run");
+    let job = (0..1000).find_map(|_| {
+        guest.run_method("run");
+        guest.modules[0].take_compile_job()
+    });
+    assert!(guest.modules[0].take_compile_job().is_none());
+    let result = std::thread::spawn(|| job.unwrap().run()).join().unwrap();
+    assert_eq!((result.get_error(), guest.modules[0].get_compiler()), (None, Compiler::Winch));
+    guest.modules[0].install(result);
+    assert_eq!(guest.modules[0].get_compiler(), Compiler::Cranelift);
+    assert_eq!(guest.run_method("run"), expected);
+}
