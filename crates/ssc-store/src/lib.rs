@@ -3,10 +3,18 @@
 //! The crate starts no threads and reads no clock. Slow work is returned as `Send` jobs, which a node runs on
 //! threads and the simulator runs at times of its choice. All I/O goes through [`FileSystem`].
 
+mod blob;
+mod checkpoint;
 mod error;
 mod file_system;
+mod job_scope;
 mod log;
+mod sync;
+mod table;
+mod tree;
 
 pub use error::StoreError;
 pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
+pub use sync::{BlobPart, ServeJob, SyncRequest, SyncResponse};
+pub use tree::{BlockInfo, BlockSummary, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics};

@@ -1,0 +1,151 @@
+//! Manifests, which describe the whole state at one height, and the pointer to the durable one.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use ssc_types::{CheckpointId, Digest, Height, Timestamp, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::StoreError;
+use crate::blob::{BlobWriter, TEMPORARY_PREFIX, format_blob_name, read_blob};
+use crate::file_system::Directory;
+use crate::table::{Geometry, Run, Table, find_table};
+
+/// The version of the formats of manifests and tables, and of the flush and compaction plan.
+/// A change to any of them changes checkpoint roots, so a group must activate it at an agreed height.
+const FORMAT_VERSION: u32 = 1;
+
+const POINTER_NAME: &str = "checkpoint";
+
+/// A merge in progress. It advances by one step per checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Merge {
+    /// Keys below this one have been merged. Their entries in `inputs` are obsolete.
+    pub next_key: Bytes,
+    /// Newest first.
+    pub inputs: Vec<Run>,
+}
+
+/// The writes of one range of heights.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Level {
+    /// All entries of the level, or during a merge its output so far.
+    pub run: Run,
+    pub merge: Option<Merge>,
+}
+
+impl Level {
+    /// Yields the tables that may hold a current entry for `key`, newest first.
+    pub fn iter_candidates<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = &'a Table> {
+        let runs = match &self.merge {
+            Some(merge) if key >= &merge.next_key[..] => &merge.inputs[..],
+            _ => std::slice::from_ref(&self.run),
+        };
+        runs.iter().filter_map(move |run| find_table(run, key))
+    }
+
+    pub fn iter_runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
+        self.merge.iter().flat_map(|merge| &merge.inputs).chain([&self.run])
+    }
+}
+
+/// The part of a checkpoint that is known as soon as its block has been executed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChainState {
+    pub height: Height,
+    pub time: Timestamp,
+    pub state_digest: Digest,
+    /// The checkpoint that the header at `height` names.
+    pub named_checkpoint: CheckpointId,
+}
+
+/// The default is the empty state at height 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub chain: ChainState,
+    pub annotation: Bytes,
+    /// The input bytes that the next step of each merge consumes.
+    pub step_bytes: u64,
+    /// Newest first.
+    pub levels: Vec<Level>,
+}
+
+impl Manifest {
+    /// Yields all tables, those of the deepest level first.
+    pub fn iter_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.levels.iter().rev().flat_map(|level| level.iter_runs().rev()).flatten()
+    }
+
+    pub fn compute_table_bytes(&self) -> u64 {
+        self.iter_tables().map(|table| table.get_length()).sum()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Checkpoint {
+    pub id: CheckpointId,
+    pub manifest: Manifest,
+}
+
+impl Checkpoint {
+    /// Reads and verifies the manifest of `id`.
+    pub fn read(directory: &Directory, id: CheckpointId) -> Result<Self, StoreError> {
+        if id == CheckpointId::default() {
+            return Ok(Self::default());
+        }
+        let content = read_blob(directory, id.root)?;
+        let body = strip_version(&format_blob_name(id.root), &content)?;
+        let manifest = codec::decode::<Manifest>(body).ok().filter(|manifest| manifest.chain.height == id.height);
+        Ok(Self { id, manifest: manifest.ok_or(StoreError::CorruptFile(id.root))? })
+    }
+
+    /// Stores `manifest` as a blob, whose name is durable after the next sync of `directory`.
+    pub fn write(directory: &Directory, manifest: Manifest, geometry: Geometry) -> Result<Self, StoreError> {
+        let mut writer = BlobWriter::create(directory, "manifest", geometry.chunk_bytes)?;
+        writer.append(&encode_with_version(&manifest))?;
+        let blob = writer.finish()?;
+        blob.install(directory)?;
+        Ok(Self { id: CheckpointId { height: manifest.chain.height, root: blob.digest }, manifest })
+    }
+
+    /// Yields the digests of the manifest and of all tables.
+    pub fn iter_blobs(&self) -> impl Iterator<Item = Digest> {
+        self.manifest.iter_tables().map(|table| table.digest).chain([self.id.root])
+    }
+}
+
+fn encode_with_version(value: &impl Serialize) -> Vec<u8> {
+    let mut buffer = FORMAT_VERSION.to_le_bytes().to_vec();
+    codec::encode_into(value, &mut buffer);
+    buffer
+}
+
+fn strip_version<'a>(name: &str, content: &'a [u8]) -> Result<&'a [u8], StoreError> {
+    match content.split_first_chunk().map_or((0, content), |(version, body)| (u32::from_le_bytes(*version), body)) {
+        (FORMAT_VERSION, body) => Ok(body),
+        (version, _) => Err(StoreError::UnsupportedVersion { name: name.to_owned(), version }),
+    }
+}
+
+/// Returns the checkpoint that a restart opens.
+pub(crate) fn read_pointer(directory: &Directory) -> Result<CheckpointId, StoreError> {
+    let Some(file) = directory.open_file(POINTER_NAME)? else { return Ok(CheckpointId::default()) };
+    match file.read_all()?.split_last_chunk() {
+        Some((content, checksum)) if xxh3_64(content).to_le_bytes() == *checksum => {
+            codec::decode(strip_version(POINTER_NAME, content)?).map_err(|_| StoreError::CorruptPointer)
+        }
+        _ => Err(StoreError::CorruptPointer),
+    }
+}
+
+/// Atomically and durably makes `id` the checkpoint that a restart opens. Its blobs must be durable.
+pub(crate) fn write_pointer(directory: &Directory, id: CheckpointId) -> Result<(), StoreError> {
+    let mut content = encode_with_version(&id);
+    content.put_u64_le(xxh3_64(&content));
+    let file = directory.create_file(&format!("{TEMPORARY_PREFIX}{POINTER_NAME}"))?;
+    file.write_at(0, &content)?;
+    file.sync()?;
+    file.rename_to(directory, POINTER_NAME)?;
+    directory.sync()
+}

@@ -1,0 +1,5 @@
+//! State sync.
+
+mod protocol;
+
+pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};

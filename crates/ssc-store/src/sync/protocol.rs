@@ -1,0 +1,71 @@
+//! The messages of state sync, and the serving side.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use ssc_types::{CheckpointId, Digest};
+
+use crate::StoreError;
+use crate::blob::{MAX_PART_BYTES, format_blob_name, open_blob};
+use crate::file_system::Directory;
+
+/// A part of a state file that the requester can verify on arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BlobPart {
+    /// The hashes of the chunks of the file with this digest.
+    ChunkList(Digest),
+    /// One chunk.
+    Chunk {
+        /// The digest of the file.
+        blob: Digest,
+        /// The offset of the chunk in bytes.
+        offset: u64,
+        /// The length of the chunk in bytes.
+        length: u32,
+    },
+}
+
+/// Asks a member of the same group for a part of a state file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRequest {
+    /// The requested part.
+    pub part: BlobPart,
+    /// The checkpoint whose files and following log the peer is asked to keep.
+    pub lease: Option<CheckpointId>,
+}
+
+/// Answers a [`SyncRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncResponse {
+    /// The requested part.
+    pub part: BlobPart,
+    /// Its bytes, or `None` if the peer does not have them.
+    pub data: Option<Bytes>,
+}
+
+/// Reads the response to a [`SyncRequest`].
+pub struct ServeJob {
+    directory: Directory,
+    part: BlobPart,
+}
+
+impl ServeJob {
+    pub(crate) fn new(directory: Directory, part: BlobPart) -> Self {
+        Self { directory, part }
+    }
+
+    /// Reads the part. If that fails, the response says that it is missing and the requester asks another peer.
+    pub fn run(self) -> SyncResponse {
+        SyncResponse { part: self.part, data: self.read_part().ok().flatten() }
+    }
+
+    fn read_part(&self) -> Result<Option<Bytes>, StoreError> {
+        match self.part {
+            BlobPart::ChunkList(blob) => Ok(Some(open_blob(&self.directory, blob)?.1.get_encoding().clone())),
+            BlobPart::Chunk { length, .. } if length as usize > MAX_PART_BYTES => Ok(None),
+            BlobPart::Chunk { blob, offset, length } => {
+                let Some(file) = self.directory.open_file(&format_blob_name(blob))? else { return Ok(None) };
+                Ok(file.read_range(offset, length as usize)?.map(Bytes::from))
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Writes the tables of flushes and merge steps. Their bytes depend only on a manifest and a memtable.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ssc_types::{Direction, Timestamp};
+
+use super::memtable::Memtable;
+use super::merging_cursor::{MergingCursor, Source};
+use crate::StoreError;
+use crate::blob::StagedBlob;
+use crate::checkpoint::{Level, Manifest};
+use crate::file_system::Directory;
+use crate::table::{Entry, Geometry, Run, RunCursor, Table, TableReader, TableWriter};
+
+/// The tables that a flush or a merge step adds to a run.
+#[derive(Default)]
+pub(super) struct RunExtension {
+    pub tables: Run,
+    pub staged_blobs: Vec<StagedBlob>,
+    /// The key at which the merge continues, or `None` if the run is complete.
+    pub next_key: Option<Bytes>,
+}
+
+struct RunWriter<'a> {
+    directory: &'a Directory,
+    geometry: Geometry,
+    label: String,
+    time: Timestamp,
+    older_levels: &'a [Level],
+    table: Option<TableWriter>,
+    extension: RunExtension,
+}
+
+impl<'a> RunWriter<'a> {
+    fn new(
+        directory: &'a Directory,
+        geometry: Geometry,
+        label: String,
+        time: Timestamp,
+        older_levels: &'a [Level],
+    ) -> Self {
+        Self { directory, geometry, label, time, older_levels, table: None, extension: RunExtension::default() }
+    }
+
+    /// Tables below this size are not worth a file of their own.
+    fn get_min_table_bytes(&self) -> u64 {
+        self.geometry.table_bytes / 8
+    }
+
+    fn add_entry(&mut self, key: &[u8], mut entry: Entry) -> Result<(), StoreError> {
+        if entry.get_live_value(self.time).is_none() {
+            if self.older_levels.iter().all(|level| level.iter_candidates(key).next().is_none()) {
+                return Ok(());
+            }
+            entry = Entry::TOMBSTONE;
+        }
+        if let Some(table) = &self.table {
+            // The first byte of a key names its kind. Kinds whose keys increase over time then get tables that
+            // overlap nothing older, so they need neither rewriting nor tombstones.
+            let is_same_kind = table.get_last_key().first() == key.first();
+            if table.get_length() >= if is_same_kind { self.geometry.table_bytes } else { self.get_min_table_bytes() } {
+                self.finish_table()?;
+            }
+        }
+        let table = match &mut self.table {
+            Some(table) => table,
+            None => {
+                let label = format!("{}-{}", self.label, self.extension.tables.len());
+                self.table.insert(TableWriter::create(self.directory, &label, self.geometry)?)
+            }
+        };
+        table.add_entry(key, entry)
+    }
+
+    fn finish_table(&mut self) -> Result<(), StoreError> {
+        if let Some(writer) = self.table.take() {
+            let (table, blob) = writer.finish()?;
+            self.extension.tables.push(Arc::new(table));
+            self.extension.staged_blobs.push(blob);
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, next_key: Option<Bytes>) -> Result<RunExtension, StoreError> {
+        self.finish_table()?;
+        Ok(RunExtension { next_key, ..self.extension })
+    }
+}
+
+/// Writes `memtable`, which holds the writes after `manifest` up to block time `time`.
+pub(super) fn flush_memtable(
+    directory: &Directory,
+    geometry: Geometry,
+    manifest: &Manifest,
+    memtable: &Memtable,
+    time: Timestamp,
+) -> Result<RunExtension, StoreError> {
+    let mut writer = RunWriter::new(directory, geometry, "flush".to_owned(), time, &manifest.levels);
+    memtable.iter_entries().try_for_each(|(key, entry)| writer.add_entry(key, entry))?;
+    writer.finish(None)
+}
+
+/// Runs the step that `manifest` lists for the merge of level `level_index`.
+pub(super) fn run_merge_step(
+    directory: &Directory,
+    geometry: Geometry,
+    manifest: &Manifest,
+    level_index: usize,
+) -> Result<RunExtension, StoreError> {
+    let merge = manifest.levels[level_index].merge.as_ref().expect("steps are planned only for merges");
+    let reader = TableReader::new(directory.clone(), 0, 2 * merge.inputs.len());
+    let mut sources = Vec::new();
+    for run in &merge.inputs {
+        let cursor = RunCursor::seek(&reader, run, &merge.next_key, Direction::Forward)?;
+        sources.extend(cursor.map(|cursor| Source::Run { cursor, lower_bound: &merge.next_key }));
+    }
+    let mut cursor = MergingCursor::new(sources, Direction::Forward);
+    let (time, older_levels) = (manifest.chain.time, &manifest.levels[level_index + 1..]);
+    let mut writer = RunWriter::new(directory, geometry, format!("merge-{level_index}"), time, older_levels);
+    let min_table_bytes = writer.get_min_table_bytes();
+    let is_reusable = |table: &Table| table.get_length() >= min_table_bytes && table.earliest_garbage_time > time;
+    let mut consumed_bytes = 0;
+    loop {
+        if let Some(table) = cursor.take_whole_table(is_reusable)? {
+            writer.finish_table()?;
+            writer.extension.tables.push(table.clone());
+            continue;
+        }
+        let Some((key, entry)) = cursor.get_current() else { return writer.finish(None) };
+        if consumed_bytes as u64 >= manifest.step_bytes {
+            return writer.finish(Some(Bytes::copy_from_slice(key)));
+        }
+        writer.add_entry(key, entry)?;
+        consumed_bytes += key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
+        consumed_bytes += cursor.advance()?;
+    }
+}
+
+/// What an entry takes in a table beyond its key and value, on average.
+const ENTRY_OVERHEAD_BYTES: usize = 8;

@@ -1,0 +1,361 @@
+//! The state tree: an LSM tree whose files are byte-identical on all replicas of a group.
+//!
+//! A checkpoint goes through these stages:
+//!
+//! 1. **Taken.** After a block that [`schedule`] picks, the memtable is frozen. A rollback reverts this.
+//! 2. **Sealed.** Once that block is committed, jobs write the tables and the manifest. Reads switch to them at
+//!    once, which changes no result.
+//! 3. **Named.** A later block that [`schedule`] picks has the manifest's hash in its summary. This is the only
+//!    point at which execution can wait for a job.
+//! 4. **Durable.** Once that block is committed, a job points restarts at the checkpoint and deletes old files.
+//!
+//! So summaries and files are functions of the blocks alone, not of job timing, cache contents, rollbacks or
+//! restarts. Replay from any checkpoint reproduces all later summaries.
+
+mod access;
+mod checkpointer;
+mod compaction;
+mod job;
+mod memtable;
+mod merging_cursor;
+mod plan;
+mod retention;
+mod schedule;
+mod write_digest;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use checkpointer::Checkpointer;
+use job::Task;
+pub use job::{TreeJob, TreeJobResult};
+use memtable::{Memtable, Undo};
+use retention::Retention;
+use schedule::Schedule;
+use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
+use write_digest::WriteHasher;
+
+use crate::blob::{BLOB_PREFIX, TEMPORARY_PREFIX, parse_digest};
+use crate::checkpoint::{ChainState, Checkpoint, read_pointer};
+use crate::file_system::Directory;
+use crate::job_scope::JobScope;
+use crate::table::{Geometry, TableReader};
+use crate::{FileSystem, ServeJob, StoreError, SyncRequest};
+
+/// The local settings of a state tree. They affect no summary and no file.
+#[derive(Clone, Debug)]
+pub struct TreeSettings {
+    /// The capacity of the cache of data blocks, index blocks and filter pages.
+    pub cache_bytes: u64,
+    /// The number of tables that are kept open.
+    pub max_open_files: usize,
+    /// How long a lease lasts after the peer's last request.
+    pub lease_timeout: Duration,
+    /// The number of newer checkpoints that a lease survives, plus one per `flush_log_bytes` of leased state.
+    pub min_lease_checkpoints: u64,
+}
+
+impl Default for TreeSettings {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 256 << 20,
+            max_open_files: 512,
+            lease_timeout: Duration::from_secs(30),
+            min_lease_checkpoints: 64,
+        }
+    }
+}
+
+/// What the tree needs to know about a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockInfo {
+    /// The height, which is that of the previous block plus one.
+    pub height: Height,
+    /// The block time.
+    pub time: Timestamp,
+    /// The size of the block and its batches, on which all replicas agree.
+    pub log_bytes: u64,
+    /// Such a block neither takes nor names a checkpoint, so it never waits for a job.
+    pub executes_nothing: bool,
+}
+
+/// The tree's contribution to the header of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockSummary {
+    /// The running digest of all write sets up to this block.
+    pub state_digest: Digest,
+    /// The newest named checkpoint.
+    pub checkpoint: CheckpointId,
+}
+
+/// Sizes and counters of a state tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TreeStatistics {
+    /// The size of the tables of the newest checkpoint.
+    pub table_bytes: u64,
+    /// The number of those tables.
+    pub table_count: usize,
+    /// The number of runs that they form.
+    pub run_count: usize,
+    /// The size of the writes that are not in tables yet.
+    pub memtable_bytes: u64,
+    /// The size of the cached blocks.
+    pub cached_bytes: u64,
+    /// The number of blocks that reads have fetched from files since the start.
+    pub block_read_count: u64,
+    /// The size of the tables that have been written since the start.
+    pub written_bytes: u64,
+}
+
+/// What a rollback of a block restores.
+struct UncommittedBlock {
+    previous_chain: ChainState,
+    previous_schedule: Schedule,
+    /// The number of writes that preceded the block since the start.
+    first_write_index: usize,
+    has_frozen_memtable: bool,
+}
+
+/// The replicated key-value state of a group.
+pub struct StateTree {
+    directory: Directory,
+    limits: Limits,
+    reader: TableReader,
+    checkpointer: Checkpointer,
+    job_scope: JobScope,
+    open_error: Option<StoreError>,
+    open_annotation: Option<Bytes>,
+    memtable: Memtable,
+    chain: ChainState,
+    schedule: Schedule,
+    open_block: Option<BlockInfo>,
+    write_hasher: WriteHasher,
+    /// Oldest first. The last one is the open block, if there is one.
+    uncommitted_blocks: VecDeque<UncommittedBlock>,
+    /// One element per write of the uncommitted blocks.
+    undo_log: VecDeque<Undo>,
+    committed_write_count: usize,
+}
+
+impl StateTree {
+    /// Opens the tree at its durable checkpoint, or empty at height 0 if there is none.
+    ///
+    /// If that checkpoint is damaged or incomplete, the tree opens empty, [`Self::get_open_error`] names the
+    /// cause, and the files stay for a state sync to reuse.
+    pub fn open(file_system: Arc<dyn FileSystem>, settings: TreeSettings, limits: &Limits) -> Result<Self, StoreError> {
+        let directory = Directory(file_system);
+        let (checkpoint, open_error) = match load_durable_checkpoint(&directory) {
+            Ok(checkpoint) => (checkpoint, None),
+            Err(error @ (StoreError::CorruptFile(_) | StoreError::CorruptPointer)) => {
+                (Checkpoint::default(), Some(error))
+            }
+            Err(error) => return Err(error),
+        };
+        let has_checkpoint = checkpoint.id.height > 0;
+        Ok(Self {
+            reader: TableReader::new(directory.clone(), settings.cache_bytes, settings.max_open_files),
+            directory,
+            limits: limits.clone(),
+            job_scope: JobScope::default(),
+            open_error,
+            open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
+            memtable: Memtable::default(),
+            chain: checkpoint.manifest.chain,
+            schedule: if has_checkpoint { Schedule::after_checkpoint() } else { Schedule::default() },
+            checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings, limits.flush_log_bytes)),
+            open_block: None,
+            write_hasher: WriteHasher::default(),
+            uncommitted_blocks: VecDeque::new(),
+            undo_log: VecDeque::new(),
+            committed_write_count: 0,
+        })
+    }
+
+    /// Returns why the tree opened empty although the directory names a checkpoint.
+    pub fn get_open_error(&self) -> Option<&StoreError> {
+        self.open_error.as_ref()
+    }
+
+    /// Returns the annotation of the checkpoint at which the tree opened, or `None` if it opened empty.
+    pub fn get_checkpoint_annotation(&self) -> Option<Bytes> {
+        self.open_annotation.clone()
+    }
+
+    /// Returns the height of the newest block that has begun.
+    pub fn get_height(&self) -> Height {
+        self.chain.height
+    }
+
+    /// Returns the height of the newest committed block.
+    pub fn get_committed_height(&self) -> Height {
+        self.chain.height - self.uncommitted_blocks.len() as u64
+    }
+
+    /// Returns the checkpoint that a restart opens. A committed header names it.
+    pub fn get_durable_checkpoint(&self) -> CheckpointId {
+        self.checkpointer.durable
+    }
+
+    /// Returns false while the next executing block has to wait for jobs.
+    pub fn is_ready_for_block(&self) -> bool {
+        self.checkpointer.get_frozen_memtable().is_none() || !self.schedule.is_naming_due(&self.limits)
+    }
+
+    /// Begins the next block. Unless it executes nothing, [`Self::is_ready_for_block`] must be true.
+    pub fn begin_block(&mut self, block: BlockInfo) {
+        assert!(self.open_block.is_none(), "{block:?} begins before {:?} has finished", self.open_block);
+        assert_eq!(block.height, self.chain.height + 1, "blocks must be consecutive");
+        assert!(block.executes_nothing || self.is_ready_for_block(), "{block:?} names a checkpoint that is not sealed");
+        self.uncommitted_blocks.push_back(UncommittedBlock {
+            previous_chain: self.chain,
+            previous_schedule: self.schedule,
+            first_write_index: self.committed_write_count + self.undo_log.len(),
+            has_frozen_memtable: false,
+        });
+        if !block.executes_nothing && self.schedule.is_naming_due(&self.limits) {
+            self.chain.named_checkpoint = self.checkpointer.newest.id;
+            self.schedule.has_unnamed_checkpoint = false;
+        }
+        self.chain.height = block.height;
+        self.chain.time = self.chain.time.max(block.time);
+        self.write_hasher.reset();
+        self.open_block = Some(block);
+    }
+
+    /// Finishes the block that has begun.
+    pub fn finish_block(&mut self) -> BlockSummary {
+        let block = self.open_block.take().expect("a block has begun");
+        self.chain.state_digest = self.write_hasher.extend_digest(self.chain.state_digest);
+        self.schedule.add_block(block.log_bytes, self.memtable.get_size());
+        self.schedule.executing_block_count += u64::from(!block.executes_nothing);
+        if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
+            self.checkpointer.freeze(std::mem::take(&mut self.memtable), self.chain);
+            self.schedule = Schedule::after_checkpoint();
+            self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
+        }
+        BlockSummary { state_digest: self.chain.state_digest, checkpoint: self.chain.named_checkpoint }
+    }
+
+    /// Makes the oldest uncommitted block final. If a checkpoint was taken at `height`, `annotation` becomes part
+    /// of its manifest, so it must be the same on all replicas.
+    pub fn commit_block(&mut self, height: Height, annotation: Bytes) {
+        assert_eq!(height, self.get_committed_height() + 1, "blocks must be committed in order");
+        let finished_height = self.chain.height - u64::from(self.open_block.is_some());
+        assert!(
+            height <= finished_height,
+            "block {height} is committed, but only block {finished_height} has finished"
+        );
+        self.uncommitted_blocks.pop_front();
+        let next_block = self.uncommitted_blocks.front();
+        let write_count =
+            next_block.map_or(self.undo_log.len(), |next| next.first_write_index - self.committed_write_count);
+        self.undo_log.drain(..write_count);
+        self.committed_write_count += write_count;
+        self.checkpointer.handle_commit(next_block.map_or(&self.chain, |next| &next.previous_chain), annotation);
+    }
+
+    /// Discards the blocks above `height`, which must be uncommitted, and an unfinished block.
+    pub fn roll_back(&mut self, height: Height) {
+        let committed_height = self.get_committed_height();
+        assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
+        while self.open_block.take().is_some() || self.chain.height > height {
+            let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
+            if block.has_frozen_memtable {
+                self.memtable = self.checkpointer.unfreeze();
+            }
+            for undo in self.undo_log.drain(block.first_write_index - self.committed_write_count..).rev() {
+                self.memtable.apply_undo(undo);
+            }
+            (self.chain, self.schedule) = (block.previous_chain, block.previous_schedule);
+        }
+    }
+
+    /// Returns the next job that can start. Jobs may run concurrently and finish in any order.
+    pub fn poll_job(&mut self) -> Option<TreeJob> {
+        let task = self.checkpointer.poll_task().filter(|_| !self.job_scope.is_cancelled())?;
+        if let Task::Publish { live_blobs, .. } = &task {
+            // The job's thread, not this one, then pays for freeing the space.
+            self.reader.retain_files(|digest| live_blobs.contains(digest));
+        }
+        Some(TreeJob {
+            token: self.job_scope.create_token(),
+            directory: self.directory.clone(),
+            geometry: Geometry::new(&self.limits),
+            base: self.checkpointer.newest.clone(),
+            task,
+        })
+    }
+
+    /// Handles the result of a job. Results of another tree's jobs are ignored.
+    ///
+    /// After [`StoreError::CorruptFile`], repair the file and call [`Self::handle_file_repaired`].
+    /// After any other error the process must stop.
+    pub fn handle_job_result(&mut self, result: TreeJobResult) -> Result<(), StoreError> {
+        self.job_scope.accept_result(result.0).map_or(Ok(()), |output| self.checkpointer.handle_output(output?))
+    }
+
+    /// Reopens the files, and retries the jobs that found a corrupt one.
+    pub fn handle_file_repaired(&mut self) {
+        self.reader.close_files();
+        self.checkpointer.retry_steps();
+    }
+
+    /// Waits for the running jobs and disables all others, so that a state sync can own the directory.
+    /// Dropping the tree does the same.
+    pub fn cancel_jobs(&mut self) {
+        self.job_scope.cancel();
+    }
+
+    /// Takes or renews the lease that `request` asks for, and returns a job that reads the response.
+    pub fn serve_sync_request(&mut self, now: MonotonicTime, peer: MemberIndex, request: SyncRequest) -> ServeJob {
+        if let Some(id) = request.lease {
+            self.checkpointer.retention.acquire_lease(now, peer, id);
+        }
+        ServeJob::new(self.directory.clone(), request.part)
+    }
+
+    /// Renews the lease of `peer`, if it has one. Call it while the peer fetches the log after its checkpoint.
+    pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex) {
+        self.checkpointer.retention.renew_lease(now, peer);
+    }
+
+    /// Ends the lease of `peer` before its timeout, once the peer has caught up.
+    pub fn release_lease(&mut self, peer: MemberIndex) {
+        self.checkpointer.retention.release_lease(peer);
+    }
+
+    /// Expires leases, and returns the height above which the log must keep all blocks, for a restart and for
+    /// syncing peers. It is never above the durable checkpoint.
+    pub fn get_log_retention_height(&mut self, now: MonotonicTime) -> Height {
+        self.checkpointer.retention.get_oldest_height(now).min(self.checkpointer.durable.height)
+    }
+
+    /// Returns sizes and counters. The cost is linear in the number of tables.
+    pub fn get_statistics(&self) -> TreeStatistics {
+        let manifest = &self.checkpointer.newest.manifest;
+        TreeStatistics {
+            table_bytes: manifest.compute_table_bytes(),
+            table_count: manifest.iter_tables().count(),
+            run_count: manifest.levels.iter().flat_map(|level| level.iter_runs()).filter(|run| !run.is_empty()).count(),
+            memtable_bytes: self.memtable.get_size()
+                + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
+            cached_bytes: self.reader.get_cached_bytes(),
+            block_read_count: self.reader.get_read_count(),
+            written_bytes: self.checkpointer.written_bytes,
+        }
+    }
+}
+
+fn load_durable_checkpoint(directory: &Directory) -> Result<Checkpoint, StoreError> {
+    let names = directory.list_files()?;
+    names.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)).try_for_each(|name| directory.remove_file(name))?;
+    // The previous process may have stopped between renaming the pointer and syncing the directory.
+    directory.sync()?;
+    let checkpoint = Checkpoint::read(directory, read_pointer(directory)?)?;
+    let local_blobs: BTreeSet<Digest> = names.iter().filter_map(|name| parse_digest(name, BLOB_PREFIX)).collect();
+    let missing_table =
+        checkpoint.manifest.iter_tables().map(|table| table.digest).find(|digest| !local_blobs.contains(digest));
+    missing_table.map_or(Ok(checkpoint), |digest| Err(StoreError::CorruptFile(digest)))
+}

@@ -1,0 +1,50 @@
+//! The running digest of all write sets.
+
+use bytes::BufMut;
+use ssc_types::Digest;
+
+use crate::table::{Entry, NO_EXPIRY};
+
+/// BLAKE3 is several times faster on inputs of this size than on single entries.
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// Hashes the writes of one block in order.
+#[derive(Default)]
+pub(super) struct WriteHasher {
+    hasher: blake3::Hasher,
+    buffer: Vec<u8>,
+}
+
+impl WriteHasher {
+    pub fn add_write(&mut self, key: &[u8], entry: Entry, is_new: bool) {
+        let (value, is_expiring) = (entry.value.unwrap_or_default(), entry.expiry != NO_EXPIRY);
+        self.buffer.put_u8(u8::from(entry.value.is_some()) | u8::from(is_expiring) << 1 | u8::from(is_new) << 2);
+        self.buffer.put_u32_le(key.len() as u32);
+        self.buffer.put_u32_le(value.len() as u32);
+        if is_expiring {
+            self.buffer.put_u64_le(entry.expiry.0);
+        }
+        self.buffer.extend_from_slice(key);
+        self.buffer.extend_from_slice(value);
+        if self.buffer.len() >= BUFFER_BYTES {
+            // Updates of whole multiples keep the input aligned with the subtrees that BLAKE3 hashes in parallel.
+            let length = self.buffer.len() / BUFFER_BYTES * BUFFER_BYTES;
+            self.hasher.update(&self.buffer[..length]);
+            self.buffer.drain(..length);
+        }
+    }
+
+    /// Returns `previous` extended by the writes since the last reset, or unchanged if there are none.
+    pub fn extend_digest(&mut self, previous: Digest) -> Digest {
+        if self.buffer.is_empty() && self.hasher.count() == 0 {
+            return previous;
+        }
+        self.buffer.extend_from_slice(&previous.0);
+        Digest(self.hasher.update(&self.buffer).finalize().into())
+    }
+
+    pub fn reset(&mut self) {
+        self.hasher.reset();
+        self.buffer.clear();
+    }
+}

@@ -1,0 +1,4 @@
+//! The state tree and state sync, checked against an in-memory oracle with tiny limits.
+
+mod determinism;
+mod harness;
