@@ -140,11 +140,14 @@ impl Session {
             return;
         }
         if age >= self.settings.timeout {
-            if operation.open_attempt_count == 0 && !operation.has_lost_attempt {
+            if operation.attempt_count == 0 {
                 return self.finish_as_unavailable(id);
             }
-            return self
-                .finish_as_unknown(id, format!("no certified outcome arrived within {:?}", self.settings.timeout));
+            let mut cause = format!("no certified outcome arrived within {:?}", self.settings.timeout);
+            if operation.open_attempt_count == 0 {
+                cause = format!("{cause}; last error: {}", self.last_failure);
+            }
+            return self.finish_as_unknown(id, cause);
         }
         match operation.phase {
             Phase::Sent { member, tag } => {

@@ -1,0 +1,44 @@
+//! The command line of `ssc node run`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use ssc_types::{GroupId, ReplicaId};
+
+/// Runs one replica until SIGINT or SIGTERM.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArguments {
+    /// The cluster file
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
+    pub cluster: PathBuf,
+    /// The replica to run
+    #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
+    pub replica: ReplicaId,
+    /// Its data directory [default: data/GROUP.MEMBER beside the cluster file]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_dir: Option<PathBuf>,
+    /// Its key file [default: keys/GROUP.MEMBER.key beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// The address to listen at [default: its address in the cluster file, which is loopback in a generated cluster]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// The size of the state cache
+    #[arg(long, value_name = "BYTES")]
+    pub cache_bytes: Option<usize>,
+    /// Dial other replicas through the relay of a local cluster
+    #[arg(long, hide = true)]
+    pub relay: Option<SocketAddr>,
+    /// Exit when the parent process, which has this ID, exits
+    #[arg(long, hide = true)]
+    pub parent_pid: Option<u32>,
+}
+
+/// Parses `GROUP.MEMBER`.
+pub fn parse_replica_id(text: &str) -> Result<ReplicaId, String> {
+    let parse_parts = |(group, member): (&str, &str)| {
+        Some(ReplicaId { group: GroupId(group.parse().ok()?), member: member.parse().ok()? })
+    };
+    let replica = text.split_once('.').and_then(parse_parts);
+    replica.ok_or_else(|| format!("invalid replica {text:?}: expected GROUP.MEMBER, such as 0.3"))
+}

@@ -1,0 +1,174 @@
+//! The files of a cluster on one host.
+//!
+//! ```text
+//! cluster.toml     the registry, written last, so that it marks a complete directory
+//! developer.key    owns the namespaces `dev` and `beryl`
+//! keys/G.M.key     the secret keys of each replica
+//! data/G.M/        its data directory
+//! logs/G.M.log     its standard error
+//! ```
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ssc_client::{FileError, load_registry, load_signing_key, save_registry, save_secret_file, save_signing_key};
+use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
+use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, Registry, RegistryError, ReplicaId};
+
+use crate::ClusterError;
+use crate::ports::PortReservation;
+
+/// The namespaces in which the developer key may deploy.
+pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
+
+const CLUSTER_FILE: &str = "cluster.toml";
+const DEVELOPER_KEY_FILE: &str = "developer.key";
+/// Creation waits for `fsync` most of the time, and concurrent calls share journal commits.
+const CREATION_THREAD_COUNT: usize = 32;
+
+/// The directory of a cluster on one host. Its ports stay reserved while a clone exists.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+    registry: Arc<Registry>,
+    _port_reservation: Arc<PortReservation>,
+}
+
+impl ClusterDirectory {
+    /// Deals the keys of a new cluster on loopback, and initializes all its replicas under `path`.
+    ///
+    /// The replicas get consecutive ports from `base_port`, or any free ports if it is 0.
+    pub fn create(
+        path: impl AsRef<Path>,
+        group_sizes: &[usize],
+        base_port: u16,
+        limits: Limits,
+    ) -> Result<Self, ClusterError> {
+        let path = convert_to_absolute(path.as_ref())?;
+        validate_group_sizes(group_sizes)?;
+        let mut entries = [CLUSTER_FILE, DEVELOPER_KEY_FILE, "keys", "data"].into_iter().map(|name| path.join(name));
+        if let Some(entry) = entries.find(|entry| entry.exists()) {
+            return Err(ClusterError::AlreadyExists(entry));
+        }
+        let (reservation, ports) = PortReservation::allocate_ports(base_port, group_sizes.iter().sum())?;
+        let get_address = |replica: ReplicaId| {
+            let index = group_sizes[..replica.group.to_index()].iter().sum::<usize>() + usize::from(replica.member);
+            format!("127.0.0.1:{}", ports[index])
+        };
+        let (mut registry, keys) = deal_cluster(group_sizes, get_address, rand::random());
+        let developer_key = SigningKey::generate();
+        registry.namespaces =
+            DEVELOPER_NAMESPACES.map(|name| (name.into(), vec![developer_key.get_public_key()])).into();
+        registry.limits = limits;
+        registry.validate()?;
+
+        let directory = Self { path, registry: registry.into(), _port_reservation: reservation.into() };
+        for (path, mode) in [
+            (directory.path.clone(), 0o777),
+            (directory.path.join("keys"), 0o700),
+            (directory.path.join("data"), 0o700),
+        ] {
+            let result = DirBuilder::new().recursive(true).mode(mode).create(&path);
+            result.map_err(|error| FileError::new(&path, format_args!("cannot create the directory: {error}")))?;
+        }
+        save_signing_key(directory.get_developer_key_path(), &developer_key)?;
+        directory.initialize_replicas(&keys)?;
+        save_registry(directory.get_cluster_path(), &directory.registry)?;
+        Ok(directory)
+    }
+
+    /// Opens the cluster under `path`.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, ClusterError> {
+        let path = convert_to_absolute(path.as_ref())?;
+        let registry = load_registry(path.join(CLUSTER_FILE))?;
+        let ports = registry.iter_replicas().filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse().ok());
+        let reservation = PortReservation::reserve_ports(&Vec::from_iter(ports));
+        Ok(Self { path, registry: registry.into(), _port_reservation: reservation.into() })
+    }
+
+    /// Returns whether `path` holds a completely created cluster.
+    pub fn contains_cluster(path: impl AsRef<Path>) -> bool {
+        path.as_ref().join(CLUSTER_FILE).exists()
+    }
+
+    /// Returns the registry.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    /// Returns the absolute path of the directory.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the path of the cluster file.
+    pub fn get_cluster_path(&self) -> PathBuf {
+        self.path.join(CLUSTER_FILE)
+    }
+
+    /// Returns the path of the developer key.
+    pub fn get_developer_key_path(&self) -> PathBuf {
+        self.path.join(DEVELOPER_KEY_FILE)
+    }
+
+    /// Reads the developer key.
+    pub fn load_developer_key(&self) -> Result<SigningKey, FileError> {
+        load_signing_key(self.get_developer_key_path())
+    }
+
+    /// Returns the path of the key file of `replica`.
+    pub fn get_key_path(&self, replica: ReplicaId) -> PathBuf {
+        build_key_path(&self.path, replica)
+    }
+
+    /// Returns the data directory of `replica`.
+    pub fn get_data_path(&self, replica: ReplicaId) -> PathBuf {
+        build_data_path(&self.path, replica)
+    }
+
+    /// Returns the file that receives the standard error of `replica`.
+    pub fn get_log_path(&self, replica: ReplicaId) -> PathBuf {
+        self.path.join(format!("logs/{replica}.log"))
+    }
+
+    fn initialize_replicas(&self, keys: &[Vec<ReplicaKeys>]) -> Result<(), FileError> {
+        let replicas = Vec::from_iter(self.registry.iter_replicas().map(|(id, _)| id).zip(keys.iter().flatten()));
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(replicas.chunks(replicas.len().div_ceil(CREATION_THREAD_COUNT)).map(|chunk| {
+                    scope.spawn(move || chunk.iter().try_for_each(|(id, keys)| self.initialize_replica(*id, keys)))
+                }));
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
+    fn initialize_replica(&self, id: ReplicaId, keys: &ReplicaKeys) -> Result<(), FileError> {
+        save_secret_file(&self.get_key_path(id), keys)
+    }
+}
+
+pub(crate) fn build_key_path(directory: &Path, replica: ReplicaId) -> PathBuf {
+    directory.join(format!("keys/{replica}.key"))
+}
+
+pub(crate) fn build_data_path(directory: &Path, replica: ReplicaId) -> PathBuf {
+    directory.join(format!("data/{replica}"))
+}
+
+fn convert_to_absolute(path: &Path) -> Result<PathBuf, FileError> {
+    std::path::absolute(path).map_err(|error| FileError::new(path, error))
+}
+
+fn validate_group_sizes(group_sizes: &[usize]) -> Result<(), RegistryError> {
+    if !(1..=MAX_GROUP_COUNT).contains(&group_sizes.len()) {
+        return Err(RegistryError::GroupCount(group_sizes.len()));
+    }
+    match group_sizes.iter().position(|size| !GROUP_SIZES.contains(size)) {
+        Some(index) => Err(RegistryError::GroupSize(GroupId(index as u16), group_sizes[index])),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,273 @@
+//! A cluster of replica processes on one host, with fault injection.
+
+mod launcher;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use ssc_client::{Client, ClientSettings, FileError};
+use ssc_types::{Registry, ReplicaId, ReplicaPhase};
+use tokio::task::JoinSet;
+
+use self::launcher::Launcher;
+use self::relay::Relay;
+use crate::{ClusterDirectory, ClusterError, raise_descriptor_limit};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long [`LocalCluster::stop`] waits after SIGTERM before it sends SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const LOG_TAIL_BYTES: u64 = 2000;
+
+/// How the replicas of a [`LocalCluster`] run.
+#[derive(Clone, Debug, Default)]
+pub struct LocalClusterOptions {
+    /// The cores to which all replicas are confined. Empty means those of the caller.
+    pub cores: Vec<usize>,
+    /// Cores of single replicas, instead of `cores`, which must then not be empty.
+    pub replica_cores: BTreeMap<ReplicaId, Vec<usize>>,
+    /// The size of the state cache of each replica.
+    pub cache_bytes: Option<usize>,
+    /// Allows [`LocalCluster::partition`]. It is off by default, because all traffic between replicas then passes a
+    /// relay in this process, which costs a hop and two descriptors per connection; see `journal/node-event-loop.md`.
+    pub enable_partitions: bool,
+}
+
+/// One process per replica of a [`ClusterDirectory`]. They end when this value is dropped or this process dies.
+///
+/// Any thread may inject faults.
+pub struct LocalCluster {
+    executable: PathBuf,
+    directory: ClusterDirectory,
+    options: LocalClusterOptions,
+    /// `None` for a replica that was killed or stopped. A child is reaped only under its lock, so its ID stays valid.
+    processes: BTreeMap<ReplicaId, Mutex<Option<Process>>>,
+    launcher: Launcher,
+    relay: Option<Relay>,
+}
+
+struct Process {
+    child: Child,
+    is_paused: bool,
+}
+
+impl Process {
+    fn send_signal(&mut self, signal: Signal) -> std::io::Result<()> {
+        if self.child.try_wait()?.is_none() {
+            kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+impl LocalCluster {
+    /// Starts `executable node run ...` for every replica. It does not wait for them to serve.
+    pub fn start(
+        executable: impl Into<PathBuf>,
+        directory: ClusterDirectory,
+        options: LocalClusterOptions,
+    ) -> Result<Self, ClusterError> {
+        raise_descriptor_limit();
+        let registry = directory.get_registry().clone();
+        let relay = options.enable_partitions.then(|| Relay::start(registry.clone())).transpose();
+        let cluster = Self {
+            executable: executable.into(),
+            directory,
+            options,
+            processes: registry.iter_replicas().map(|(id, _)| (id, Mutex::default())).collect(),
+            launcher: Launcher::start().map_err(|cause| ClusterError::from_system("start a thread", cause))?,
+            relay: relay.map_err(|cause| ClusterError::from_system("start the relay", cause))?,
+        };
+        cluster.processes.keys().try_for_each(|replica| cluster.restart(*replica))?;
+        Ok(cluster)
+    }
+
+    /// Returns the directory of the cluster.
+    pub fn get_directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    /// Returns the registry.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        self.directory.get_registry()
+    }
+
+    /// Returns the process ID of `replica`, unless it was killed or stopped.
+    pub fn get_process_id(&self, replica: ReplicaId) -> Option<u32> {
+        self.lock_process(replica).ok()?.as_ref().map(|process| process.child.id())
+    }
+
+    /// Waits until every replica that is not killed or paused is serving. It needs a Tokio runtime with timers.
+    pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), ClusterError> {
+        let client = Client::new(self.get_registry().clone(), ClientSettings::default())?;
+        let is_running = |replica: &ReplicaId| {
+            self.lock_process(*replica).is_ok_and(|process| process.as_ref().is_some_and(|process| !process.is_paused))
+        };
+        let mut pending_replicas = Vec::from_iter(self.processes.keys().copied().filter(is_running));
+        let start_time = Instant::now();
+        loop {
+            let probes =
+                JoinSet::from_iter(pending_replicas.iter().map(|&replica| probe_replica(client.clone(), replica)));
+            let mut failures = Vec::from_iter(probes.join_all().await.into_iter().filter_map(Result::err));
+            self.check_processes()?;
+            pending_replicas = failures.iter().map(|(replica, _)| *replica).collect();
+            let Some((_, example)) = failures.pop() else { return Ok(()) };
+            if start_time.elapsed() >= timeout {
+                return Err(ClusterError::NotReady { count: pending_replicas.len(), timeout, example });
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns an error with the end of the log if a process has exited although nobody stopped it.
+    pub fn check_processes(&self) -> Result<(), ClusterError> {
+        for &replica in self.processes.keys() {
+            if let Some(process) = self.lock_process(replica)?.as_mut()
+                && let Ok(Some(status)) = process.child.try_wait()
+            {
+                let log_path = self.directory.get_log_path(replica);
+                let log_tail = read_log_tail(&log_path).unwrap_or_else(|error| format!("cannot read it: {error}"));
+                return Err(ClusterError::Exited { replica, status, log_path, log_tail });
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends `replica` with SIGKILL if it is running, and waits until the process is gone.
+    pub fn kill(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        *self.lock_process(replica)? = None;
+        Ok(())
+    }
+
+    /// Starts `replica` on its data directory, after killing it if it is running.
+    pub fn restart(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        let mut process = self.lock_process(replica)?;
+        *process = None;
+        let cores = self.options.replica_cores.get(&replica).unwrap_or(&self.options.cores);
+        let child =
+            self.launcher.spawn_process(self.build_command(replica)?, (!cores.is_empty()).then(|| cores.clone()));
+        let child = child.map_err(|cause| {
+            let core_text = if cores.is_empty() { String::new() } else { format!(" on cores {cores:?}") };
+            ClusterError::from_system(format!("start {}{core_text}", self.executable.display()), cause)
+        })?;
+        *process = Some(Process { child, is_paused: false });
+        Ok(())
+    }
+
+    /// Kills `replica` and deletes its data directory. After [`Self::restart`] it recovers from its peers.
+    pub fn wipe(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        let mut process = self.lock_process(replica)?;
+        *process = None;
+        let path = self.directory.get_data_path(replica);
+        match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(FileError::new(&path, error).into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Suspends `replica` with SIGSTOP.
+    pub fn pause(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        self.set_paused(replica, true)
+    }
+
+    /// Continues `replica` after [`Self::pause`].
+    pub fn resume(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        self.set_paused(replica, false)
+    }
+
+    /// Silently drops all traffic between `replica` and every other replica. Clients still reach it.
+    pub fn partition(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        self.set_partitioned(replica, true)
+    }
+
+    /// Ends the partition of `replica`.
+    pub fn heal(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        self.set_partitioned(replica, false)
+    }
+
+    /// Ends all replicas with SIGTERM, or with SIGKILL after 5 s, and waits until the processes are gone.
+    pub fn stop(&self) {
+        let slots = self.processes.values();
+        let mut processes =
+            Vec::from_iter(slots.filter_map(|slot| slot.lock().unwrap_or_else(PoisonError::into_inner).take()));
+        for process in &mut processes {
+            let _ = process.send_signal(Signal::TERM).and_then(|()| process.send_signal(Signal::CONT));
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while !processes.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(POLL_INTERVAL);
+            processes.retain_mut(|process| matches!(process.child.try_wait(), Ok(None)));
+        }
+    }
+
+    fn lock_process(&self, replica: ReplicaId) -> Result<MutexGuard<'_, Option<Process>>, ClusterError> {
+        let slot = self.processes.get(&replica).ok_or(ClusterError::UnknownReplica(replica))?;
+        Ok(slot.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    fn set_paused(&self, replica: ReplicaId, is_paused: bool) -> Result<(), ClusterError> {
+        let mut slot = self.lock_process(replica)?;
+        let process = slot.as_mut().ok_or(ClusterError::NotRunning(replica))?;
+        process.is_paused = is_paused;
+        let result = process.send_signal(if is_paused { Signal::STOP } else { Signal::CONT });
+        result.map_err(|cause| ClusterError::from_system(format!("signal replica {replica}"), cause))
+    }
+
+    fn set_partitioned(&self, replica: ReplicaId, is_partitioned: bool) -> Result<(), ClusterError> {
+        self.get_registry().get_member(replica).ok_or(ClusterError::UnknownReplica(replica))?;
+        self.relay.as_ref().ok_or(ClusterError::PartitionsDisabled)?.set_partitioned(replica, is_partitioned);
+        Ok(())
+    }
+
+    fn build_command(&self, replica: ReplicaId) -> Result<Command, FileError> {
+        let log_path = self.directory.get_log_path(replica);
+        let log_file = fs::create_dir_all(log_path.parent().expect("a log file is in a directory"))
+            .and_then(|()| File::options().create(true).append(true).open(&log_path))
+            .map_err(|error| FileError::new(&log_path, error))?;
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "run", "--cluster"]).arg(self.directory.get_cluster_path());
+        command.args([format!("--replica={replica}"), format!("--parent-pid={}", std::process::id())]);
+        command.args(self.options.cache_bytes.map(|cache_bytes| format!("--cache-bytes={cache_bytes}")));
+        command.args(self.relay.as_ref().map(|relay| format!("--relay={}", relay.get_address())));
+        // In a process group of its own, a replica does not see the terminal's Ctrl-C before its parent does.
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file).process_group(0);
+        Ok(command)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Fails with a description of `replica` unless it is serving.
+async fn probe_replica(client: Client, replica: ReplicaId) -> Result<(), (ReplicaId, String)> {
+    match client.get_status(replica).await {
+        Ok(status) if status.phase == ReplicaPhase::Serving => Ok(()),
+        Ok(status) => Err((replica, format!("replica {replica} is in phase {:?}", status.phase))),
+        Err(error) => Err((replica, error.to_string())),
+    }
+}
+
+fn read_log_tail(path: &Path) -> std::io::Result<String> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+    let mut tail = Vec::new();
+    file.read_to_end(&mut tail)?;
+    Ok(String::from_utf8_lossy(&tail).trim_end().into())
+}
