@@ -1,0 +1,127 @@
+//! Liveness and cost of the exchange, in simulated time.
+
+use ssc_messaging::ExchangeSettings;
+use ssc_types::{GroupId, ReplicaId};
+
+use crate::network::{Fault, Network};
+
+/// Returns the member of `rank` for the pair of groups 0 and 1.
+fn get_ranked_member(group: u16, group_size: usize, rank: usize) -> ReplicaId {
+    ReplicaId { group: GroupId(group), member: ((1 + rank) % group_size) as u8 }
+}
+
+/// Sends one message from group 0 to group 1, and returns the simulated time until its induction.
+fn measure_delivery_ms(network: &mut Network) -> u64 {
+    let (start_ms, message_count) = (network.time_ms, network.count_inducted(0, 1));
+    network.push_message(0, 1, b"payment");
+    while network.count_inducted(0, 1) == message_count && network.time_ms < start_ms + 10_000 {
+        network.run_for(10);
+    }
+    assert_eq!(network.inducted[&(0, 1)][message_count..], [&b"payment"[..]]);
+    network.time_ms - start_ms
+}
+
+#[test]
+fn steady_state_uses_one_connection_per_pair_and_one_packet_per_slice() {
+    let mut network = Network::new(&[4, 7, 1, 4], ExchangeSettings::default());
+    assert_eq!((network.connections.len(), network.packet_count), (6, 12));
+    for _ in 0..50 {
+        network.push_message(0, 1, b"call");
+        network.push_message(1, 0, b"response");
+        network.run_for(30);
+    }
+    network.run_for(1000);
+    assert!(network.is_drained());
+    assert_eq!((network.count_inducted(0, 1), network.count_inducted(1, 0)), (50, 50));
+    assert_eq!(
+        (network.packet_count - 12, network.batched_slice_count),
+        (102, 102),
+        "100 slices and 2 acknowledgements"
+    );
+    assert_eq!(network.connections.len(), 6);
+    assert!(network.exchanges.values().all(|exchange| exchange.get_next_deadline().is_none()));
+}
+
+#[test]
+fn faulty_replicas_on_both_sides_stall_an_idle_stream_for_less_than_2_s() {
+    use Fault::*;
+    let faults = [Killed, Silent, Delaying, ForgingMessages, ForgingSignatures, LosingBatches];
+    for sizes in [[4, 4], [7, 7], [1, 7], [7, 1], [13, 13]] {
+        for (fault, first_side) in faults.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
+            let mut network = Network::new(&sizes, ExchangeSettings::default());
+            // Each faulty replica is on another link, and all links of low rank are faulty.
+            let faulty_sides = [first_side, 1 - first_side].map(|side| vec![side; (sizes[side] - 1) / 3]).concat();
+            for (rank, side) in faulty_sides.into_iter().enumerate() {
+                network.set_fault(get_ranked_member(side as u16, sizes[side], rank), fault);
+            }
+            for idle_ms in [0, 6000] {
+                network.run_for(idle_ms);
+                let delivery_ms = measure_delivery_ms(&mut network);
+                assert!(delivery_ms < 2000, "{sizes:?} {fault:?} first on side {first_side}: {delivery_ms} ms");
+            }
+            network.run_for(2500);
+            assert!(network.is_drained(), "{sizes:?} {fault:?} first on side {first_side}");
+        }
+    }
+}
+
+#[test]
+fn killed_server_or_puller_is_replaced_at_once() {
+    for side in [0, 1] {
+        let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+        let healthy_ms = measure_delivery_ms(&mut network);
+        for rank in [0, 1] {
+            network.set_fault(get_ranked_member(side, 7, rank), Fault::Killed);
+            let delivery_ms = measure_delivery_ms(&mut network);
+            assert!(delivery_ms <= healthy_ms + 30, "{delivery_ms} ms after a kill, {healthy_ms} ms before");
+        }
+    }
+}
+
+#[test]
+fn one_backup_takes_over_and_stops_when_the_first_puller_recovers() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let healthy_ms = measure_delivery_ms(&mut network);
+    let count_slices_per_message = |network: &mut Network| {
+        for _ in 0..10 {
+            measure_delivery_ms(network);
+            network.run_for(600);
+        }
+        let slice_count = network.batched_slice_count;
+        assert_eq!(measure_delivery_ms(network), healthy_ms);
+        network.batched_slice_count - slice_count
+    };
+    network.set_fault(get_ranked_member(1, 7, 0), Fault::Silent);
+    assert_eq!(count_slices_per_message(&mut network), 1);
+    network.faults.clear();
+    assert_eq!(count_slices_per_message(&mut network), 1);
+}
+
+#[test]
+fn lost_batch_is_pulled_again_from_the_certified_index() {
+    let mut network = Network::new(&[1, 1], ExchangeSettings::default());
+    network.set_fault(get_ranked_member(1, 1, 0), Fault::LosingBatches);
+    for index in 0..6 {
+        network.push_message(0, 1, &[index]);
+        network.run_for(50);
+        network.faults.clear();
+    }
+    network.run_for(2000);
+    assert_eq!(network.inducted[&(0, 1)].concat(), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn stalled_destination_holds_one_window_and_then_drains_the_backlog() {
+    let settings = ExchangeSettings { max_slice_bytes: 2000, window_bytes: 8000, ..ExchangeSettings::default() };
+    let mut network = Network::new(&[1, 4], settings);
+    network.stall_end_ms = network.time_ms + 700;
+    for index in 0..70 {
+        (0..10).for_each(|_| network.push_message(0, 1, &[index; 50]));
+        network.run_for(10);
+    }
+    assert!(network.packet_count <= 2 + 8000 / 510, "{} packets", network.packet_count);
+    network.run_for(3000);
+    assert!(network.is_drained());
+    assert_eq!(network.inducted[&(0, 1)].concat(), (0..70).flat_map(|index| [index; 500]).collect::<Vec<u8>>());
+    assert!(network.batched_slice_count <= 30, "{} slices: queued slices are merged", network.batched_slice_count);
+}

@@ -1,0 +1,159 @@
+//! Slices, induction and acknowledgements.
+
+use std::ops::ControlFlow;
+
+use proptest::prelude::*;
+use ssc_messaging::{MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, Streams};
+use ssc_types::{Bytes, Direction, GroupId, StateRead, Timestamp, codec};
+
+use crate::group::{TestGroup, create_groups};
+
+const SOURCE: GroupId = GroupId(0);
+const DESTINATION: GroupId = GroupId(1);
+
+fn create_three_groups() -> [TestGroup; 3] {
+    create_groups(&[1; 3]).try_into().ok().unwrap()
+}
+
+fn count_entries(group: &TestGroup) -> usize {
+    let mut entry_count = 0;
+    let mut count_entry = |_: &[u8], _: &[u8]| {
+        entry_count += 1;
+        ControlFlow::Continue(())
+    };
+    group.state.scan(&[], &[0xff], Direction::Forward, &mut count_entry).unwrap();
+    entry_count
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn any_prefix_is_verifiable_and_overlaps_deliver_once(
+        blocks in prop::collection::vec(prop::collection::vec(prop_oneof![9 => 0..40usize, 1 => 0..70_000usize], 0..30), 1..12),
+        max_bytes in 0..400usize,
+        overlap in 0..4u64,
+    ) {
+        let [mut source, mut destination, _] = create_three_groups();
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        for sizes in blocks {
+            for size in sizes {
+                expected.push(Bytes::from(vec![expected.len() as u8; size]));
+                source.streams.push_message(DESTINATION, expected.last().unwrap(), size % 2 == 0);
+            }
+            source.certify_block(0);
+        }
+        let loaded = Streams::load(&source.registry, SOURCE, &source.state).unwrap();
+        prop_assert_eq!(loaded.get_snapshot(), source.streams.get_snapshot());
+        prop_assert_eq!(
+            loaded.get_unacknowledged_response_bytes(DESTINATION),
+            source.streams.get_unacknowledged_response_bytes(DESTINATION)
+        );
+        while actual.len() < expected.len() {
+            for start_index in [(actual.len() as u64).saturating_sub(overlap), actual.len() as u64] {
+                let slice = source.build_slice(DESTINATION, start_index, max_bytes);
+                prop_assert!(slice.messages.0.len() <= max_bytes || slice.messages.count_messages() == Some(1));
+                prop_assert!(codec::encode(&slice).len() <= slice.get_size_bytes());
+                actual.extend(destination.induct_slice(&slice, 0).unwrap());
+                prop_assert_eq!(destination.induct_slice(&slice, 0), Ok(Vec::new()));
+            }
+        }
+        prop_assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn no_corrupted_byte_changes_what_is_inducted() {
+    let [mut source, mut destination, _] = create_three_groups();
+    (0..11u8).for_each(|index| source.streams.push_message(DESTINATION, [index; 3], false));
+    source.certify_block(0);
+    let slice = source.build_slice(DESTINATION, 0, 12);
+    let (encoding, initial_streams) = (codec::encode(&slice), destination.streams.clone());
+    assert!(destination.has_valid_signature(&slice) && !slice.range_proof.is_empty());
+    let expected = destination.induct_slice(&slice, 0).unwrap();
+    for (offset, mask) in (0..encoding.len()).flat_map(|offset| [(offset, 1), (offset, 0x80)]) {
+        let mut corrupted = encoding.to_vec();
+        corrupted[offset] ^= mask;
+        let Ok(forged) = codec::decode::<Slice>(&corrupted) else { continue };
+        destination.streams = initial_streams.clone();
+        if destination.has_valid_signature(&forged) {
+            match destination.induct_slice(&forged, 0) {
+                Ok(actual) => assert_eq!(actual, expected, "offset {offset}"),
+                Err(_) => assert_eq!(destination.induct_slice(&slice, 0), Ok(expected.clone()), "offset {offset}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn misaddressed_and_forged_slices_name_their_error() {
+    let [mut source, mut destination, mut third] = create_three_groups();
+    for group in [&mut source, &mut third] {
+        (0..3u8).for_each(|index| group.streams.push_message(DESTINATION, [index, group.id.0 as u8], false));
+        group.certify_block(0);
+    }
+    let slice = source.build_slice(DESTINATION, 0, 100);
+    assert!(!third.has_valid_signature(&slice));
+    assert_eq!(
+        third.induct_slice(&slice, 0),
+        Err(SliceError::WrongDestination { actual: DESTINATION, expected: third.id })
+    );
+    let foreign = third.build_slice(DESTINATION, 0, 100);
+    let cases = [
+        (Slice { source: SOURCE, ..foreign.clone() }, SliceError::WrongKey(SOURCE, 0)),
+        (Slice { epoch: 1, ..slice.clone() }, SliceError::WrongKey(SOURCE, 1)),
+        (Slice { source: GroupId(9), ..slice.clone() }, SliceError::InvalidSource(GroupId(9))),
+        (Slice { source: DESTINATION, ..slice.clone() }, SliceError::InvalidSource(DESTINATION)),
+        (Slice { messages: foreign.messages, ..slice.clone() }, SliceError::WrongAccumulator(0)),
+        (Slice { start_index: u64::MAX, ..slice.clone() }, SliceError::MalformedMessages(3)),
+        (Slice { messages: MessageList(vec![0; 2 << 20].into()), ..slice.clone() }, SliceError::TooLarge),
+        (source.build_slice(DESTINATION, 1, 100), SliceError::Gap { actual: 1, expected: 0 }),
+    ];
+    for (forged, expected) in cases {
+        assert_eq!(destination.induct_slice(&forged, 0), Err(expected));
+    }
+    destination.certify_block(0);
+    assert_eq!(count_entries(&destination), 0);
+}
+
+#[test]
+fn delayed_acknowledgement_frees_storage_and_is_not_acknowledged() {
+    let [mut source, mut destination, _] = create_three_groups();
+    for time_ms in [10, 20] {
+        source.streams.push_message(DESTINATION, [0; 100], true);
+        source.certify_block(time_ms);
+    }
+    assert_eq!(source.streams.get_oldest_unacknowledged_time(DESTINATION), Some(Timestamp(10)));
+    assert_eq!((source.streams.get_unacknowledged_response_bytes(DESTINATION), count_entries(&source)), (200, 3));
+    destination.induct_slice(&source.build_slice(DESTINATION, 0, 1000), 100).unwrap();
+    destination.certify_block(100);
+    destination.streams = Streams::load(&destination.registry, DESTINATION, &destination.state).unwrap();
+    assert_eq!(destination.streams.get_next_ack_deadline(), Some(Timestamp(350)));
+    destination.certify_block(349);
+    assert_eq!(destination.build_slice(SOURCE, 0, 0).head.ack_index, 0);
+    destination.certify_block(350);
+
+    let stream_root = source.certificate.header.stream_root;
+    source.induct_slice(&destination.build_slice(SOURCE, 0, 0), 400).unwrap();
+    source.certify_block(400);
+    assert_eq!(source.streams.get_oldest_unacknowledged_time(DESTINATION), None);
+    assert_eq!((source.streams.get_unacknowledged_response_bytes(DESTINATION), count_entries(&source)), (0, 2));
+    assert_eq!(source.certificate.header.stream_root, stream_root);
+    assert_eq!((source.streams.get_next_ack_deadline(), destination.streams.get_next_ack_deadline()), (None, None));
+}
+
+#[test]
+fn reverse_traffic_or_the_byte_threshold_publishes_the_acknowledgement_at_once() {
+    for (message_bytes, has_reverse_traffic) in [(10, true), (MAX_MESSAGE_BYTES, false)] {
+        let [mut source, mut destination, _] = create_three_groups();
+        source.streams.push_message(DESTINATION, vec![0; message_bytes], false);
+        source.certify_block(0);
+        destination.induct_slice(&source.build_slice(DESTINATION, 0, 0), 0).unwrap();
+        if has_reverse_traffic {
+            destination.streams.push_message(SOURCE, [], true);
+        }
+        destination.certify_block(0);
+        assert_eq!(destination.build_slice(SOURCE, 0, 0).head.ack_index, 1);
+        assert_eq!(destination.streams.get_next_ack_deadline(), None);
+    }
+}

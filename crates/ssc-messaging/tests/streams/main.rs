@@ -1,0 +1,6 @@
+//! Tests of both halves of streams, on groups whose consensus is a fixed delay.
+
+mod exchange;
+mod group;
+mod induction;
+mod network;

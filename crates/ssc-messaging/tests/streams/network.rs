@@ -1,0 +1,230 @@
+//! Exchanges of several groups, joined by a network with a delay of one tick.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ssc_messaging::{ExchangeAction, ExchangeSettings, MessageList, Slice, StreamExchange, StreamMessage};
+use ssc_types::{Bytes, GroupId, Now, ReplicaId, Timestamp};
+
+use crate::group::{TestGroup, create_groups};
+
+const TICK_MS: u64 = 10;
+/// The time from a batch to its certified block.
+const COMMIT_MS: u64 = 30;
+
+/// How a faulty replica deviates. It stays connected unless it is killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Killed,
+    /// Sends nothing and batches nothing.
+    Silent,
+    /// Serves and batches slices 3 s late.
+    Delaying,
+    /// Serves and batches slices whose messages are replaced.
+    ForgingMessages,
+    /// Serves slices with an invalid signature, and batches nothing.
+    ForgingSignatures,
+    /// Its peers see its batches, which are never ordered.
+    LosingBatches,
+}
+
+pub struct Network {
+    pub groups: Vec<TestGroup>,
+    pub exchanges: BTreeMap<ReplicaId, StreamExchange>,
+    pub faults: BTreeMap<ReplicaId, Fault>,
+    /// The inducted messages by (source, destination).
+    pub inducted: BTreeMap<(u16, u16), Vec<Bytes>>,
+    /// Connections between groups, with the lower replica first.
+    pub connections: BTreeSet<(ReplicaId, ReplicaId)>,
+    pub packet_count: usize,
+    pub batched_slice_count: usize,
+    pub time_ms: u64,
+    /// No slices are taken into batches before this time.
+    pub stall_end_ms: u64,
+    dials: BTreeSet<(ReplicaId, ReplicaId)>,
+    packets: VecDeque<(u64, ReplicaId, ReplicaId, StreamMessage)>,
+    batches: Vec<(u64, GroupId, Slice)>,
+    changed_groups: BTreeSet<GroupId>,
+}
+
+impl Network {
+    pub fn new(group_sizes: &[usize], settings: ExchangeSettings) -> Self {
+        let groups = create_groups(group_sizes);
+        let (registry, now) = (groups[0].registry.clone(), Now::default());
+        let create_exchange = |(id, _): (ReplicaId, _)| {
+            let mut exchange = StreamExchange::new(registry.clone(), id, settings.clone(), now);
+            for member in (0..group_sizes[id.group.to_index()] as u8).filter(|&member| member != id.member) {
+                exchange.handle_peer_connected(now, ReplicaId { member, ..id });
+            }
+            exchange.set_active(now, true);
+            (id, exchange)
+        };
+        let mut network = Self {
+            exchanges: registry.iter_replicas().map(create_exchange).collect(),
+            groups,
+            faults: BTreeMap::new(),
+            inducted: BTreeMap::new(),
+            connections: BTreeSet::new(),
+            packet_count: 0,
+            batched_slice_count: 0,
+            time_ms: 0,
+            stall_end_ms: 0,
+            dials: BTreeSet::new(),
+            packets: VecDeque::new(),
+            batches: Vec::new(),
+            changed_groups: BTreeSet::new(),
+        };
+        network.run_for(600);
+        network
+    }
+
+    fn get_now(&self) -> Now {
+        Now { monotonic: Duration::from_millis(self.time_ms), wall: Timestamp(self.time_ms) }
+    }
+
+    pub fn push_message(&mut self, source: u16, destination: u16, message: &[u8]) {
+        self.groups[usize::from(source)].streams.push_message(GroupId(destination), message, false);
+        self.changed_groups.insert(GroupId(source));
+    }
+
+    pub fn count_inducted(&self, source: u16, destination: u16) -> usize {
+        self.inducted.get(&(source, destination)).map_or(0, Vec::len)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.groups.iter().all(|group| group.streams.get_snapshot().count_unacknowledged_messages() == 0)
+    }
+
+    pub fn set_fault(&mut self, replica: ReplicaId, fault: Fault) {
+        self.faults.insert(replica, fault);
+        if fault == Fault::Killed {
+            let now = self.get_now();
+            self.exchanges.remove(&replica);
+            for (_, exchange) in self.exchanges.iter_mut().filter(|(id, _)| id.group == replica.group) {
+                exchange.handle_peer_disconnected(now, replica);
+            }
+        }
+    }
+
+    /// Runs for `duration_ms` of simulated time.
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.time_ms += TICK_MS;
+            self.update_connections();
+            self.deliver_packets();
+            self.certify_blocks();
+            for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+                self.run_exchange(id);
+                self.create_batch(id);
+            }
+        }
+    }
+
+    fn update_connections(&mut self) {
+        let now = self.get_now();
+        let is_running = |replica| self.exchanges.contains_key(replica);
+        let dials = self.dials.iter().filter(|(from, to)| is_running(from) && is_running(to));
+        let connections: BTreeSet<_> = dials.map(|&(from, to)| (from.min(to), from.max(to))).collect();
+        for &(low, high) in connections.symmetric_difference(&self.connections) {
+            for (replica, peer) in [(low, high), (high, low)] {
+                match self.exchanges.get_mut(&replica) {
+                    Some(exchange) if connections.contains(&(low, high)) => exchange.handle_peer_connected(now, peer),
+                    Some(exchange) => exchange.handle_peer_disconnected(now, peer),
+                    None => {}
+                }
+            }
+        }
+        self.connections = connections;
+    }
+
+    fn deliver_packets(&mut self) {
+        let now = self.get_now();
+        for (time_ms, from, to, message) in std::mem::take(&mut self.packets) {
+            if time_ms > self.time_ms {
+                self.packets.push_back((time_ms, from, to, message));
+            } else if self.connections.contains(&(from.min(to), from.max(to))) {
+                let result = self.exchanges.get_mut(&to).unwrap().handle_message(now, from, message);
+                assert!(result.is_ok() || self.faults.contains_key(&from), "honest {from} caused {result:?}");
+            }
+        }
+    }
+
+    fn certify_blocks(&mut self) {
+        let now = self.get_now();
+        for (_, id, slice) in self.batches.extract_if(.., |(time_ms, ..)| *time_ms <= self.time_ms) {
+            let messages = self.groups[id.to_index()].induct_slice(&slice, self.time_ms).unwrap_or_default();
+            self.inducted.entry((slice.source.0, id.0)).or_default().extend(messages);
+            self.changed_groups.insert(id);
+        }
+        for group in &mut self.groups {
+            if self.changed_groups.remove(&group.id)
+                || group.streams.get_next_ack_deadline().is_some_and(|time| time <= now.wall)
+            {
+                group.certify_block(self.time_ms);
+                for (_, exchange) in self.exchanges.iter_mut().filter(|(id, _)| id.group == group.id) {
+                    exchange.handle_certified(now, &group.certificate, group.streams.get_snapshot());
+                }
+            }
+        }
+    }
+
+    fn run_exchange(&mut self, id: ReplicaId) {
+        let (now, fault) = (self.get_now(), self.faults.get(&id).copied());
+        let exchange = self.exchanges.get_mut(&id).unwrap();
+        if exchange.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            exchange.advance(now, &self.groups[id.group.to_index()].state).unwrap();
+        }
+        while let Some(action) = exchange.poll_action() {
+            match action {
+                ExchangeAction::Connect(peer) => assert!(self.dials.insert((id, peer))),
+                ExchangeAction::Disconnect(peer) => assert!(self.dials.remove(&(id, peer))),
+                ExchangeAction::Send(..) if fault == Some(Fault::Silent) => {}
+                ExchangeAction::Send(peer, mut message) => {
+                    if let StreamMessage::Slice { slice, .. } = &mut message {
+                        forge_slice(fault, slice);
+                    }
+                    self.packet_count += 1;
+                    self.packets.push_back((self.time_ms + get_delay_ms(fault), id, peer, message));
+                }
+            }
+        }
+    }
+
+    fn create_batch(&mut self, id: ReplicaId) {
+        let (now, fault) = (self.get_now(), self.faults.get(&id).copied());
+        let exchange = self.exchanges.get_mut(&id).unwrap();
+        if self.time_ms < self.stall_end_ms || !exchange.has_slices() {
+            return;
+        }
+        for mut slice in exchange.take_slices(1 << 20) {
+            if !self.groups[id.group.to_index()].has_valid_signature(&slice) {
+                self.exchanges.get_mut(&id).unwrap().handle_invalid_slice(now, &slice);
+            } else if !matches!(fault, Some(Fault::Silent | Fault::ForgingSignatures)) {
+                forge_slice(fault, &mut slice);
+                for (_, peer) in self.exchanges.iter_mut().filter(|(peer, _)| peer.group == id.group) {
+                    peer.observe_slice(now, id.member, &slice);
+                }
+                self.batched_slice_count += 1;
+                if fault != Some(Fault::LosingBatches) {
+                    self.batches.push((self.time_ms + COMMIT_MS + get_delay_ms(fault), id.group, slice));
+                }
+            }
+        }
+    }
+}
+
+fn get_delay_ms(fault: Option<Fault>) -> u64 {
+    if fault == Some(Fault::Delaying) { 3000 } else { 0 }
+}
+
+fn forge_slice(fault: Option<Fault>, slice: &mut Slice) {
+    match fault {
+        Some(Fault::ForgingMessages) if !slice.messages.0.is_empty() => {
+            let mut messages = slice.messages.0.to_vec();
+            *messages.last_mut().unwrap() ^= 1;
+            slice.messages = MessageList(messages.into());
+        }
+        Some(Fault::ForgingSignatures) => slice.signature = [3; 64].into(),
+        _ => {}
+    }
+}
