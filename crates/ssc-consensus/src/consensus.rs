@@ -1,0 +1,400 @@
+//! The state machine of one replica: its inputs, its outputs and the order in which it takes its steps.
+//!
+//! An input only records a fact. [`Consensus::advance`] then takes every step that the facts allow, so the order in
+//! which blocks, certificates, payloads and headers arrive does not matter.
+
+mod certification;
+mod dissemination;
+mod ordering;
+mod recovery;
+mod view_change;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use ssc_crypto::SigningKey;
+use ssc_types::{Certificate, Digest, Header, Height, MemberIndex, MonotonicTime, Now, Signature, View};
+
+use self::dissemination::ResponseBudget;
+use self::ordering::PendingProposal;
+use self::recovery::Recovery;
+use crate::block_tree::{BlockTree, PayloadState};
+use crate::coordinator::Coordinator;
+use crate::proof::Verifier;
+use crate::rejoin_pool::RejoinPool;
+use crate::signer::Signer;
+use crate::view_timer::ViewTimer;
+use crate::{
+    Action, Block, BlockId, ConsensusConfig, ConsensusSettings, Message, MessageError, Rank, Recipient, SafetyRecord,
+    SignedTimeout, Vote,
+};
+
+/// How far a replica is in its start-up. It signs proposals, votes, shares and timeouts only while it is active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It waits for 2f peers to answer its probe (R2).
+    Starting,
+    /// It has not yet applied the highest certificate that they reported (R4).
+    CatchingUp,
+    /// It waits for its rejoin to be certified (R3).
+    Recovering,
+    /// It takes part in consensus.
+    Active,
+}
+
+/// A snapshot of the state of consensus.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConsensusStatus {
+    /// The current view.
+    pub view: View,
+    /// The leader of that view.
+    pub leader: MemberIndex,
+    /// The start-up phase.
+    pub phase: Phase,
+    /// The height of the newest committed block.
+    pub committed_height: Height,
+    /// The current wait for a certificate after which the leader is suspected.
+    pub view_timeout: Duration,
+    /// The number of blocks that are held above the newest committed block.
+    pub uncommitted_block_count: usize,
+}
+
+/// The block that the leader may propose now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProposalSlot {
+    /// The digest of the parent.
+    pub parent_digest: Digest,
+    /// The height of the parent.
+    pub parent_height: Height,
+    /// Whether this is the first block of a view, whose payload must be empty.
+    pub must_execute_nothing: bool,
+    /// Whether the block is needed even without work: to start a view, to order a rejoin or as a heartbeat.
+    pub is_required: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Connection {
+    #[default]
+    NeverOpened,
+    Open,
+    Closed,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    connection: Connection,
+    /// The highest vote of this member that was seen, for its next start (R2). It may be unverified.
+    highest_vote: Option<Vote>,
+    has_answered_probe: bool,
+    response_budget: ResponseBudget,
+}
+
+/// The volatile state that ends with the view.
+#[derive(Default)]
+struct ViewState {
+    /// The accepted proposal that is not yet prepared.
+    proposal: Option<PendingProposal>,
+    /// The rank of the last proposal that was accepted or made since the start.
+    proposal_rank: Option<Rank>,
+    /// The leader's votes for `proposal` in order of arrival. `None` marks an invalid signature.
+    votes: Vec<(MemberIndex, Option<Signature>)>,
+    /// The peers that suspect the leader, with the time at which each suspicion expires.
+    suspicions: Vec<(MemberIndex, MonotonicTime)>,
+    /// Verified timeouts, by increasing member index.
+    timeouts: Vec<SignedTimeout>,
+    /// Until this time, this replica suspects the leader because of its behaviour.
+    misbehaviour_expiry: MonotonicTime,
+    has_sent_suspicion: bool,
+    has_sent_timeout: bool,
+}
+
+/// The consensus state machine of one replica.
+pub struct Consensus {
+    member: MemberIndex,
+    identity: SigningKey,
+    verifier: Verifier,
+    settings: ConsensusSettings,
+    now: Now,
+    start_time: MonotonicTime,
+    actions: VecDeque<Action>,
+    peers: Vec<Peer>,
+
+    safety: SafetyRecord,
+    /// Whether `safety` differs from the last [`Action::Persist`].
+    is_safety_dirty: bool,
+    recovery: Recovery,
+    rejoins: RejoinPool,
+
+    tree: BlockTree,
+    highest_certificate: Option<Certificate>,
+    last_certificate_time: MonotonicTime,
+    applied_height: Height,
+    /// The height of the last [`Action::CatchUp`].
+    catch_up_height: Height,
+    /// The tip of the last [`Action::Execute`].
+    executed_tip: Option<Digest>,
+    /// The blocks that were requested from peers since the last resend.
+    requested_blocks: Vec<BlockId>,
+
+    view_state: ViewState,
+    view_timer: ViewTimer,
+    resend_time: Option<MonotonicTime>,
+    has_work: bool,
+    last_vote: Option<Vote>,
+    signer: Signer,
+    coordinator: Coordinator,
+}
+
+impl Consensus {
+    /// Starts a replica.
+    ///
+    /// `root` is the newest certified block that the replica has applied, and `certificate` the highest one that it
+    /// knows. `safety` is `None` if the record is lost. `stored_blocks` are the logged blocks above `root` whose
+    /// payloads are present. `seed` must be secret and fresh at every start, because nonces derive from it (K1).
+    pub fn new(
+        config: ConsensusConfig,
+        root: &Header,
+        certificate: Option<Certificate>,
+        safety: Option<SafetyRecord>,
+        stored_blocks: Vec<Arc<Block>>,
+        seed: [u8; 32],
+        now: Now,
+    ) -> Self {
+        let ConsensusConfig { scope, member, group, keys, settings } = config;
+        let key_share = keys.group_share;
+        assert_eq!(
+            (key_share.get_member(), key_share.get_member_count(), key_share.get_group_key()),
+            (member, group.members.len(), group.key),
+            "the key share must belong to this member of this group"
+        );
+        let mut generator = ChaCha20Rng::from_seed(seed);
+        let mut tree = BlockTree::new(root);
+        stored_blocks.into_iter().for_each(|block| tree.insert(block, PayloadState::Stored));
+        let safety = recovery::restore_safety_record(safety, scope.epoch);
+        let mut consensus = Self {
+            member,
+            identity: keys.identity,
+            now,
+            start_time: now.monotonic,
+            actions: VecDeque::new(),
+            peers: vec![Peer::default(); group.members.len()],
+            is_safety_dirty: safety.is_recovering,
+            recovery: Recovery::new(ChaCha20Rng::from_rng(&mut generator), safety.highest_vote),
+            safety,
+            rejoins: RejoinPool::new(group.members.len()),
+            tree,
+            highest_certificate: None,
+            last_certificate_time: now.monotonic,
+            applied_height: root.height,
+            catch_up_height: 0,
+            executed_tip: None,
+            requested_blocks: Vec::new(),
+            view_state: ViewState::default(),
+            view_timer: ViewTimer::new(&settings),
+            resend_time: None,
+            has_work: false,
+            last_vote: None,
+            coordinator: Coordinator::new(&key_share, settings.min_share_timeout),
+            signer: Signer::new(key_share, generator),
+            verifier: Verifier { scope, group },
+            settings,
+        };
+        consensus.peers[usize::from(member)].connection = Connection::Open;
+        consensus.persist_safety_record();
+        consensus.record_votes(&consensus.safety.lock.clone());
+        if let Some(certificate) = certificate {
+            consensus.adopt_certificate(certificate);
+        }
+        consensus.advance();
+        consensus
+    }
+
+    /// Handles a message from the authenticated member `from`. An error shows that `from` is faulty.
+    pub fn handle_message(&mut self, now: Now, from: MemberIndex, message: Message) -> Result<(), MessageError> {
+        self.now = now;
+        let result = self.verifier.check_member(from).and_then(|()| self.dispatch_message(from, message));
+        self.advance();
+        result
+    }
+
+    /// Handles a new connection to `member`. Messages on an earlier connection may have been lost.
+    pub fn handle_peer_connected(&mut self, now: Now, member: MemberIndex) {
+        self.set_connection(now, member, Connection::Open);
+        self.resend_to_new_connection(member);
+        self.advance();
+    }
+
+    /// Handles the loss of the connection to `member`.
+    pub fn handle_peer_disconnected(&mut self, now: Now, member: MemberIndex) {
+        self.set_connection(now, member, Connection::Closed);
+        self.advance();
+    }
+
+    /// Handles the passing of time. Call it at [`Self::get_next_deadline`]; an early call is harmless.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        self.advance();
+    }
+
+    /// Returns the time at which [`Self::handle_timeout`] must be called, which is after that of the last input.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let deadlines = [
+            self.view_timer.get_deadline(),
+            self.resend_time,
+            Some(self.get_heartbeat_time()),
+            self.get_connection_deadline(),
+        ];
+        let deadlines = deadlines.into_iter().flatten().chain(self.coordinator.iter_deadlines());
+        deadlines.filter(|deadline| *deadline > self.now.monotonic).min()
+    }
+
+    /// States whether unordered batches or runnable work exist. While they do, the view timer runs.
+    pub fn set_has_work(&mut self, now: Now, has_work: bool) {
+        if self.has_work != has_work {
+            self.has_work = has_work;
+            self.handle_timeout(now);
+        }
+    }
+
+    /// States that the replica has executed all commits up to `height`.
+    pub fn set_applied_height(&mut self, now: Now, height: Height) {
+        if self.applied_height != height {
+            self.applied_height = height;
+            self.handle_timeout(now);
+        }
+    }
+
+    /// Draws the nonces of the next shares, which takes that work off the critical path of a block. Calling it is
+    /// optional. It is cheap when there is nothing to draw, and best called while the replica waits for I/O.
+    pub fn precompute_nonces(&mut self) {
+        self.signer.precompute_nonces();
+    }
+
+    /// Returns the next action. Poll until `None` after every input.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the current safety record, which is at least as restrictive as the last [`Action::Persist`].
+    pub fn get_safety_record(&self) -> &SafetyRecord {
+        &self.safety
+    }
+
+    /// Returns the highest known certificate, whose block may not be committed yet.
+    pub fn get_highest_certificate(&self) -> Option<&Certificate> {
+        self.highest_certificate.as_ref()
+    }
+
+    /// Returns the view, the leader and the phase.
+    pub fn get_status(&self) -> ConsensusStatus {
+        ConsensusStatus {
+            view: self.safety.view,
+            leader: self.get_leader(),
+            phase: self.get_phase(),
+            committed_height: self.tree.get_root().rank.height,
+            view_timeout: self.view_timer.get_timeout(),
+            uncommitted_block_count: self.tree.get_block_count(),
+        }
+    }
+
+    fn dispatch_message(&mut self, from: MemberIndex, message: Message) -> Result<(), MessageError> {
+        match message {
+            Message::Proposal { block, justification } => self.handle_proposal(from, block, justification),
+            Message::Vote { vote, commitments } => self.handle_vote(from, vote, &commitments),
+            Message::Prepared { certificate, request } => self.handle_prepared(from, certificate, request),
+            Message::SignRequest(request) => self.handle_sign_request(from, request),
+            Message::Share { view, attempt_id, share, commitment } => {
+                self.handle_share(from, view, attempt_id, share, commitment)
+            }
+            Message::Certified(certificate) => self.handle_certificate(*certificate),
+            Message::CommitmentRequest { view } => self.handle_commitment_request(from, view),
+            Message::Commitments { view, commitments } => self.handle_commitments(from, view, &commitments),
+            Message::Suspicion { view } => self.handle_suspicion(from, view),
+            Message::Timeout { view, lock, signature } => self.handle_peer_timeout(from, view, lock, signature),
+            Message::Progress { progress, expects_response } => self.handle_progress(from, *progress, expects_response),
+            Message::BlockRequest { block, certified_height } => {
+                self.handle_block_request(from, block, certified_height)
+            }
+            Message::Blocks(blocks) => self.handle_blocks(blocks),
+            Message::Probe { nonce } => self.handle_probe(from, nonce),
+            Message::ProbeResponse { nonce, progress, vote } => {
+                self.handle_probe_response(from, nonce, *progress, vote)
+            }
+            Message::Rejoin(rejoin) => self.handle_rejoin(from, rejoin),
+        }
+    }
+
+    /// Takes every step that the current state allows.
+    fn advance(&mut self) {
+        self.resend_due_messages();
+        self.aggregate_shares();
+        self.commit_certified_chain();
+        self.advance_recovery();
+        self.advance_view_change();
+        self.vote_for_proposal();
+        self.start_signing_attempts();
+        self.execute_locked_chain();
+        self.answer_sign_requests();
+        self.start_resend_timer();
+    }
+
+    fn set_connection(&mut self, now: Now, member: MemberIndex, connection: Connection) {
+        assert_ne!(member, self.member, "a replica has no connection to itself");
+        self.now = now;
+        self.peers[usize::from(member)].connection = connection;
+        self.coordinator.reset_signer(member);
+    }
+
+    /// Leaders rotate from a different member in each group, which spreads them over hosts.
+    fn compute_leader(&self, view: View) -> MemberIndex {
+        let member_count = self.peers.len() as u64;
+        ((view % member_count + u64::from(self.verifier.scope.group.0)) % member_count) as MemberIndex
+    }
+
+    fn get_leader(&self) -> MemberIndex {
+        self.compute_leader(self.safety.view)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.get_leader() == self.member
+    }
+
+    fn check_leader(&self, member: MemberIndex, view: View) -> Result<(), MessageError> {
+        if self.compute_leader(view) == member { Ok(()) } else { Err(MessageError::NotLeader { member, view }) }
+    }
+
+    /// Returns whether this replica may propose, vote and sign shares in the current view.
+    fn is_participating(&self) -> bool {
+        self.get_phase() == Phase::Active && !self.safety.has_timed_out
+    }
+
+    fn get_certified_height(&self) -> Height {
+        let height = self.highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
+        height.max(self.tree.get_root().rank.height)
+    }
+
+    fn get_heartbeat_time(&self) -> MonotonicTime {
+        self.last_certificate_time + self.settings.heartbeat_interval
+    }
+
+    fn persist_safety_record(&mut self) {
+        if std::mem::take(&mut self.is_safety_dirty) {
+            self.actions.push_back(Action::Persist(self.safety.clone()));
+        }
+    }
+
+    fn send(&mut self, to: Recipient, message: Message) {
+        if self.peers.len() > 1 || to != Recipient::AllPeers {
+            self.actions.push_back(Action::Send { to, message, after_persist: false });
+        }
+    }
+
+    /// Sends a message whose signature the safety record must cover after a crash.
+    fn send_after_persist(&mut self, to: Recipient, message: Message) {
+        self.persist_safety_record();
+        self.actions.push_back(Action::Send { to, message, after_persist: true });
+    }
+}

@@ -1,0 +1,211 @@
+//! The start-up probe, the detection of a rolled-back disk, and the rejoin (R2 to R4).
+//!
+//! A block that carries a rejoin was prepared after the nonce was drawn, by a quorum that had not timed out of its
+//! view. So no later view existed when the replica lost its record, and no forgotten lock ranks above that block.
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::RngCore;
+use ssc_types::{Epoch, Height, MemberIndex};
+
+use super::{Connection, Consensus, Phase};
+use crate::{
+    Block, BlockId, Lock, Message, MessageError, Progress, Rank, Recipient, Rejoin, SafetyRecord, Vote,
+    build_rejoin_statement,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Probing,
+    CatchingUp { target_height: Height },
+    CaughtUp,
+}
+
+pub(super) struct Recovery {
+    stage: Stage,
+    generator: ChaCha20Rng,
+    probe_nonce: [u8; 16],
+    /// Drawn once the replica is recovering and caught up. It is never persisted.
+    rejoin_nonce: Option<[u8; 16]>,
+    has_sent_rejoin: bool,
+    /// The highest vote in the safety record at the start, or after the last rejoin.
+    restored_vote: Rank,
+    /// The first vote after `restored_vote`. This replica has signed none between the two unless it was rolled back.
+    first_vote: Option<BlockId>,
+}
+
+impl Recovery {
+    pub fn new(mut generator: ChaCha20Rng, restored_vote: Rank) -> Self {
+        let probe_nonce = draw_nonce(&mut generator);
+        let stage = Stage::Probing;
+        Self {
+            stage,
+            generator,
+            probe_nonce,
+            rejoin_nonce: None,
+            has_sent_rejoin: false,
+            restored_vote,
+            first_vote: None,
+        }
+    }
+
+    pub fn record_own_vote(&mut self, block: BlockId) {
+        self.first_vote.get_or_insert(block);
+    }
+
+    pub fn handle_view_change(&mut self) {
+        self.has_sent_rejoin = false;
+    }
+}
+
+fn draw_nonce(generator: &mut ChaCha20Rng) -> [u8; 16] {
+    let mut nonce = [0; 16];
+    generator.fill_bytes(&mut nonce);
+    nonce
+}
+
+/// A record that is lost, or that has been used in another epoch, says nothing about the signatures of `epoch`.
+pub(super) fn restore_safety_record(record: Option<SafetyRecord>, epoch: Epoch) -> SafetyRecord {
+    let initial = SafetyRecord::create_initial();
+    match record {
+        Some(record) if record.epoch == epoch => record,
+        record => SafetyRecord { epoch, is_recovering: record.as_ref() != Some(&initial), ..initial },
+    }
+}
+
+impl Consensus {
+    pub(super) fn get_phase(&self) -> Phase {
+        match self.recovery.stage {
+            Stage::Probing => Phase::Starting,
+            Stage::CatchingUp { .. } => Phase::CatchingUp,
+            Stage::CaughtUp if self.safety.is_recovering => Phase::Recovering,
+            Stage::CaughtUp => Phase::Active,
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if self.recovery.stage == Stage::Probing {
+            let response_count = self.peers.iter().filter(|peer| peer.has_answered_probe).count();
+            if response_count >= 2 * self.verifier.group.get_fault_tolerance() {
+                self.recovery.stage = Stage::CatchingUp { target_height: self.get_certified_height() };
+                self.last_certificate_time = self.now.monotonic;
+            }
+        }
+        if matches!(self.recovery.stage, Stage::CatchingUp { target_height } if self.applied_height >= target_height) {
+            self.recovery.stage = Stage::CaughtUp;
+        }
+        if !self.recovery.has_sent_rejoin {
+            self.send_rejoin(Recipient::AllPeers);
+        }
+    }
+
+    /// Probes the connected peers that have not answered. A late answer may still prove a rollback (R4).
+    pub(super) fn send_probe(&mut self, member: MemberIndex) {
+        let peer = &self.peers[usize::from(member)];
+        if member != self.member && peer.connection == Connection::Open && !peer.has_answered_probe {
+            self.send(Recipient::Member(member), Message::Probe { nonce: self.recovery.probe_nonce });
+        }
+    }
+
+    pub(super) fn handle_probe(&mut self, from: MemberIndex, nonce: [u8; 16]) -> Result<(), MessageError> {
+        if self.consume_response_budget(from) {
+            let vote = self.peers[usize::from(from)].highest_vote;
+            self.send(Recipient::Member(from), Message::ProbeResponse { nonce, progress: self.build_progress(), vote });
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_probe_response(
+        &mut self,
+        from: MemberIndex,
+        nonce: [u8; 16],
+        progress: Progress,
+        vote: Option<Vote>,
+    ) -> Result<(), MessageError> {
+        if nonce != self.recovery.probe_nonce {
+            return Ok(());
+        }
+        // An honest peer may hold an invalid vote, because it does not verify those that arrive after the quorum.
+        if let Some(vote) = vote.filter(|vote| self.verifier.verify_vote(self.member, vote)) {
+            self.detect_rollback(vote.block);
+        }
+        self.handle_progress(from, progress, false)?;
+        self.peers[usize::from(from)].has_answered_probe = true;
+        Ok(())
+    }
+
+    /// Records the votes in the verified `lock`.
+    pub(super) fn record_votes(&mut self, lock: &Lock) {
+        let Lock::Prepared(certificate) = lock else { return };
+        for &(member, signature) in &certificate.signatures {
+            self.record_peer_vote(member, Vote { block: certificate.block, signature });
+            if member == self.member {
+                self.detect_rollback(certificate.block);
+            }
+        }
+    }
+
+    pub(super) fn record_peer_vote(&mut self, member: MemberIndex, vote: Vote) {
+        let highest_vote = &mut self.peers[usize::from(member)].highest_vote;
+        if highest_vote.is_none_or(|highest| vote.block.rank > highest.block.rank) {
+            *highest_vote = Some(vote);
+        }
+    }
+
+    /// Starts to recover if this replica's verified vote for `block` is not covered by its safety record (R2).
+    fn detect_rollback(&mut self, block: BlockId) {
+        let Recovery { restored_vote, first_vote, .. } = self.recovery;
+        let precedes_first_vote = first_vote.is_some_and(|first| block.rank <= first.rank && block != first);
+        let is_forgotten = block.rank > self.safety.highest_vote || (block.rank > restored_vote && precedes_first_vote);
+        if is_forgotten && !self.safety.is_recovering {
+            self.safety.is_recovering = true;
+            self.is_safety_dirty = true;
+            // The probe only serves to make the flag durable at once.
+            self.send_after_persist(Recipient::AllPeers, Message::Probe { nonce: self.recovery.probe_nonce });
+        }
+    }
+
+    pub(super) fn send_rejoin(&mut self, to: Recipient) {
+        if self.get_phase() != Phase::Recovering {
+            return;
+        }
+        let nonce = *self.recovery.rejoin_nonce.get_or_insert_with(|| draw_nonce(&mut self.recovery.generator));
+        let height = self.tree.get_root().rank.height;
+        let signature = self.identity.sign(&build_rejoin_statement(&self.verifier.scope, &nonce, height));
+        self.recovery.has_sent_rejoin = true;
+        self.send_after_persist(to, Message::Rejoin(Rejoin { member: self.member, nonce, height, signature }));
+    }
+
+    /// Followers hold a rejoin too, and suspect a leader that does not order it after they have forwarded it.
+    pub(super) fn handle_rejoin(&mut self, from: MemberIndex, rejoin: Rejoin) -> Result<(), MessageError> {
+        let is_forwarded = from != rejoin.member;
+        if (is_forwarded && !self.is_leader()) || rejoin.height > self.safety.lock.get_rank().height {
+            return Ok(());
+        }
+        self.verifier.verify_rejoin(&rejoin)?;
+        self.rejoins.insert(self.now.monotonic, rejoin, is_forwarded);
+        Ok(())
+    }
+
+    /// Applies the rejoins of a committed block (R3). They end its view, so that the rejoined replicas can vote.
+    pub(super) fn apply_rejoins(&mut self, block: &Block) {
+        for rejoin in &block.rejoins {
+            self.rejoins.handle_ordered(
+                rejoin.member,
+                block.height,
+                self.now.monotonic + self.settings.rejoin_interval,
+            );
+            if rejoin.member == self.member && self.recovery.rejoin_nonce == Some(rejoin.nonce) {
+                self.safety.finish_recovery(block.get_rank());
+                self.recovery.rejoin_nonce = None;
+                self.recovery.has_sent_rejoin = false;
+                self.recovery.restored_vote = self.safety.highest_vote;
+                self.recovery.first_vote = None;
+                self.is_safety_dirty = true;
+                self.persist_safety_record();
+            }
+        }
+        if self.safety.is_open_view(block.view) {
+            self.time_out();
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Suspicions, timeouts and timeout certificates (C5).
+//!
+//! A suspicion is not binding, so a replica that was paused or cut off keeps voting in the current view. It times out
+//! only together with f others. Suspicions and timeouts are held for the current view only; a replica that sends one
+//! for another view is told, or asked for, the certificates that prove the later view.
+
+use ssc_types::{Height, MemberIndex, MonotonicTime, Now, Signature, View};
+
+use super::{Connection, Consensus, Phase, ViewState};
+use crate::{Lock, Message, MessageError, Recipient, SignedTimeout, TimeoutCertificate, build_timeout_statement};
+
+/// A suspicion expires after this many resend intervals.
+const SUSPICION_LIFETIME_MULTIPLE: u32 = 3;
+/// A leader that would have to apply more certified blocks than this before its own resigns.
+const MAX_LEADER_LAG_BLOCKS: Height = 32;
+
+impl Consensus {
+    /// Suspects the leader of censorship or slowness. The suspicion expires unless the call is repeated.
+    pub fn suspect_leader(&mut self, now: Now) {
+        self.now = now;
+        self.view_state.misbehaviour_expiry = self.compute_suspicion_expiry();
+        self.advance();
+    }
+
+    fn compute_suspicion_expiry(&self) -> MonotonicTime {
+        self.now.monotonic + self.settings.resend_interval * SUSPICION_LIFETIME_MULTIPLE
+    }
+
+    pub(super) fn handle_suspicion(&mut self, from: MemberIndex, view: View) -> Result<(), MessageError> {
+        if self.reconcile_view(from, view) {
+            let expiry = self.compute_suspicion_expiry();
+            self.view_state.suspicions.retain(|(member, _)| *member != from);
+            self.view_state.suspicions.push((from, expiry));
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_peer_timeout(
+        &mut self,
+        from: MemberIndex,
+        view: View,
+        lock: Lock,
+        signature: Signature,
+    ) -> Result<(), MessageError> {
+        let timeout = SignedTimeout { member: from, lock_rank: lock.get_rank(), signature };
+        if timeout.lock_rank.view > view {
+            return Err(MessageError::LockAfterTimeout { view, lock_view: timeout.lock_rank.view });
+        }
+        // The own lock then ranks at least as high as every lock in the timeout certificate, as C1 requires.
+        self.handle_lock(lock)?;
+        if !self.reconcile_view(from, view) {
+            return Ok(());
+        }
+        let timeouts = &mut self.view_state.timeouts;
+        let Err(index) = timeouts.binary_search_by_key(&from, |timeout| timeout.member) else { return Ok(()) };
+        if from != self.member {
+            self.verifier.verify_timeout(view, &timeout)?;
+        }
+        timeouts.insert(index, timeout);
+        self.coordinator.reset_signer(from);
+        if timeouts.len() == self.verifier.group.get_quorum_size() {
+            let certificate = TimeoutCertificate { view, timeouts: std::mem::take(timeouts) };
+            self.enter_view(view + 1, Some(certificate));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `view` is the current one. If not, starts an exchange of certificates with `peer`.
+    fn reconcile_view(&mut self, peer: MemberIndex, view: View) -> bool {
+        if view < self.safety.view {
+            self.answer_with_progress(peer);
+        } else if view > self.safety.view {
+            self.request_progress(peer);
+        }
+        view == self.safety.view
+    }
+
+    pub(super) fn enter_view(&mut self, view: View, timeout_certificate: Option<TimeoutCertificate>) {
+        let has_timeout_certificate = timeout_certificate.is_some();
+        self.view_timer.handle_view_change(has_timeout_certificate && !self.is_leader_absent());
+        self.safety.enter_view(view, timeout_certificate);
+        self.is_safety_dirty = true;
+        self.view_state = ViewState::default();
+        self.signer.handle_view_change();
+        self.coordinator.handle_view_change();
+        self.rejoins.clear_pending();
+        self.recovery.handle_view_change();
+        if has_timeout_certificate {
+            // Peers thus reach the view before any message of it from this replica.
+            self.send_progress(Recipient::AllPeers, false);
+        }
+    }
+
+    /// Runs the view timer, and sends the suspicion and the timeout that are due.
+    pub(super) fn advance_view_change(&mut self) {
+        self.view_timer.update(self.now.monotonic, self.expects_certificate());
+        let is_suspecting = self.is_suspecting();
+        if self.is_participating() {
+            let members = (0..self.peers.len() as MemberIndex).filter(|member| *member != self.member);
+            let suspicion_count = members.filter(|member| self.has_suspicion_from(*member)).count();
+            if suspicion_count + usize::from(is_suspecting) > self.verifier.group.get_fault_tolerance() {
+                self.time_out();
+            }
+        }
+        if self.safety.has_timed_out && self.get_phase() == Phase::Active {
+            if !std::mem::replace(&mut self.view_state.has_sent_timeout, true) {
+                self.send_timeout(Recipient::Member(self.member));
+                self.send_timeout(Recipient::AllPeers);
+            }
+        } else if is_suspecting && !self.view_state.has_sent_suspicion {
+            self.send(Recipient::AllPeers, Message::Suspicion { view: self.safety.view });
+        }
+        self.view_state.has_sent_suspicion = is_suspecting;
+    }
+
+    pub(super) fn time_out(&mut self) {
+        self.safety.has_timed_out = true;
+        self.is_safety_dirty = true;
+    }
+
+    fn send_timeout(&mut self, to: Recipient) {
+        let (view, lock) = (self.safety.view, self.safety.lock.clone());
+        let signature = self.identity.sign(&build_timeout_statement(&self.verifier.scope, view, lock.get_rank()));
+        self.send_after_persist(to, Message::Timeout { view, lock, signature });
+    }
+
+    pub(super) fn resend_suspicion_or_timeout(&mut self, to: Recipient) {
+        if self.view_state.has_sent_timeout && self.get_phase() == Phase::Active {
+            self.send_timeout(to);
+        } else if self.is_suspecting() {
+            self.send(to, Message::Suspicion { view: self.safety.view });
+        }
+    }
+
+    fn expects_certificate(&self) -> bool {
+        let certified_height = self.get_certified_height();
+        let certified_view = self.highest_certificate.as_ref().map_or(0, |certificate| certificate.header.view);
+        self.get_phase() != Phase::Starting
+            && (self.has_work
+                || self.view_state.proposal.is_some()
+                || self.safety.lock.get_rank().height > certified_height
+                || certified_view < self.safety.view
+                || self.get_heartbeat_time() <= self.now.monotonic)
+    }
+
+    /// A leader suspects itself only to resign.
+    pub(super) fn is_suspecting(&self) -> bool {
+        if self.is_leader() {
+            return self.must_resign();
+        }
+        let now = self.now.monotonic;
+        self.is_leader_absent()
+            || self.view_timer.has_expired(now)
+            || self.view_state.misbehaviour_expiry > now
+            || self.rejoins.iter_due(now, 4 * self.view_timer.get_timeout()).next().is_some()
+    }
+
+    /// Returns whether the leader is disconnected or has resigned.
+    fn is_leader_absent(&self) -> bool {
+        let leader = self.get_leader();
+        if leader == self.member {
+            return self.must_resign();
+        }
+        self.peers[usize::from(leader)].connection == Connection::Closed
+            || self.get_connection_deadline().is_some_and(|deadline| deadline <= self.now.monotonic)
+            || self.has_suspicion_from(leader)
+    }
+
+    /// Returns the time until which a leader that has not connected since the start is assumed to be starting too.
+    pub(super) fn get_connection_deadline(&self) -> Option<MonotonicTime> {
+        let is_unconnected = self.peers[usize::from(self.get_leader())].connection == Connection::NeverOpened;
+        is_unconnected.then(|| self.start_time + 2 * self.settings.min_view_timeout)
+    }
+
+    pub(super) fn has_suspicion_from(&self, member: MemberIndex) -> bool {
+        self.view_state.timeouts.iter().any(|timeout| timeout.member == member)
+            || self.view_state.suspicions.iter().any(|&(peer, expiry)| peer == member && expiry > self.now.monotonic)
+    }
+
+    /// Returns whether this replica cannot lead the current view: it lags, recovers, or led it before a restart.
+    pub(super) fn must_resign(&self) -> bool {
+        let lock = self.safety.lock.get_rank();
+        let highest = lock.max(self.safety.highest_vote);
+        let view = self.safety.view;
+        let has_led_before = highest.view == view && highest > self.view_state.proposal_rank.unwrap_or_default();
+        match self.get_phase() {
+            Phase::Starting => false,
+            Phase::CatchingUp | Phase::Recovering => true,
+            Phase::Active => {
+                has_led_before
+                    || (lock.view < view && self.safety.timeout_certificate.is_none())
+                    || self.get_certified_height() > self.applied_height + MAX_LEADER_LAG_BLOCKS
+            }
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The leader's signing attempts in one view, after ROAST (K3).
+//!
+//! An attempt needs a share from each of its 2f + 1 signers. A signer whose share is overdue joins no further
+//! attempt until it answers, so faulty signers that stay silent stall at most f attempts in a row. A faulty signer
+//! may also answer late or decline. It is then penalized: it is chosen only after a timeout, and after all others.
+//! The timeout doubles per attempt, so eventually all honest signers are free at once and form an attempt.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ssc_crypto::{GroupKeyShare, NonceCommitment, SignatureShare, SigningPackage, ThresholdError};
+use ssc_types::{Certificate, Header, Height, MemberIndex, MonotonicTime, Scope};
+
+use crate::proof::build_header_statement;
+use crate::signer::COMMITMENT_BATCH_SIZE;
+use crate::{BlockId, SignRequest};
+
+const MAX_ATTEMPTS_PER_BLOCK: usize = 16;
+const MAX_DEBT_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
+/// The share timeout is at least this multiple of the mean duration of an attempt.
+const DURATION_MULTIPLE: u32 = 4;
+/// A penalty lasts this many share timeouts, which bounds the share of time that a faulty signer can waste.
+const PENALTY_MULTIPLE: u32 = 100;
+
+#[derive(Clone, Default)]
+struct SignerState {
+    /// Oldest first.
+    commitments: VecDeque<NonceCommitment>,
+    /// The attempts that the signer has not answered, with the time at which each answer is overdue.
+    debts: Vec<(u64, MonotonicTime)>,
+    penalty_end: MonotonicTime,
+    is_excluded: bool,
+}
+
+struct Attempt {
+    request: SignRequest,
+    start: MonotonicTime,
+    /// In the order of `request.commitments`.
+    shares: Vec<Option<SignatureShare>>,
+    package: Option<SigningPackage>,
+}
+
+/// A prepared block without a certificate.
+struct Target {
+    block: BlockId,
+    /// In order of arrival.
+    voters: Vec<MemberIndex>,
+    /// The attempts that can still complete, oldest first.
+    attempts: Vec<Attempt>,
+    attempt_count: u32,
+    retry_time: MonotonicTime,
+}
+
+pub(crate) struct Coordinator {
+    own_member: MemberIndex,
+    quorum_size: usize,
+    min_share_timeout: Duration,
+    mean_duration: Duration,
+    signers: Vec<SignerState>,
+    targets: Vec<Target>,
+    next_attempt_id: u64,
+}
+
+impl Coordinator {
+    pub fn new(key_share: &GroupKeyShare, min_share_timeout: Duration) -> Self {
+        Self {
+            own_member: key_share.get_member(),
+            quorum_size: key_share.get_threshold(),
+            min_share_timeout,
+            mean_duration: Duration::ZERO,
+            signers: vec![SignerState::default(); key_share.get_member_count()],
+            targets: Vec::new(),
+            next_attempt_id: 0,
+        }
+    }
+
+    /// Debts, penalties and exclusions end with the view.
+    pub fn handle_view_change(&mut self) {
+        self.signers.fill(SignerState::default());
+        self.targets.clear();
+    }
+
+    pub fn add_target(&mut self, block: BlockId, voters: Vec<MemberIndex>) {
+        self.targets.push(Target { block, voters, attempts: Vec::new(), attempt_count: 0, retry_time: Duration::ZERO });
+    }
+
+    pub fn remove_targets(&mut self, certified_height: Height) {
+        self.targets.retain(|target| target.block.rank.height > certified_height);
+    }
+
+    pub fn add_commitments(&mut self, member: MemberIndex, commitments: &[NonceCommitment]) {
+        let queue = &mut self.signers[usize::from(member)].commitments;
+        queue.extend(commitments);
+        queue.drain(..queue.len().saturating_sub(2 * COMMITMENT_BATCH_SIZE));
+    }
+
+    /// Forgets the commitments and debts of a signer that has lost its connection or has timed out.
+    pub fn reset_signer(&mut self, member: MemberIndex) {
+        let signer = &mut self.signers[usize::from(member)];
+        signer.commitments.clear();
+        signer.debts.clear();
+        for target in &mut self.targets {
+            target.attempts.retain(|attempt| !attempt.awaits_share(member));
+        }
+    }
+
+    /// Iterates over the signers that have no commitment and from which no answer will bring one.
+    pub fn iter_signers_without_commitments(&self) -> impl Iterator<Item = MemberIndex> {
+        let signers = (0..).zip(&self.signers);
+        signers
+            .filter(|(_, signer)| signer.commitments.is_empty() && signer.debts.is_empty() && !signer.is_excluded)
+            .map(|(member, _)| member)
+    }
+
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = MonotonicTime> {
+        self.targets.iter().map(|target| target.retry_time)
+    }
+
+    pub fn cache_package(&mut self, attempt_id: u64, package: SigningPackage) {
+        let mut attempts = self.targets.iter_mut().flat_map(|target| &mut target.attempts);
+        if let Some(attempt) = attempts.find(|attempt| attempt.request.attempt_id == attempt_id) {
+            attempt.package = Some(package);
+        }
+    }
+
+    /// The leader has executed `block`. The other signers need about as long, so their timeouts restart.
+    pub fn handle_executed(&mut self, now: MonotonicTime, block: BlockId) {
+        let deadline = now + self.get_share_timeout();
+        for target in self.targets.iter_mut().filter(|target| target.block.rank >= block.rank) {
+            for attempt in &mut target.attempts {
+                attempt.start = now;
+                target.retry_time = target.retry_time.max(deadline);
+                let debts = self.signers.iter_mut().flat_map(|signer| &mut signer.debts);
+                for (_, due_time) in debts.filter(|(id, _)| *id == attempt.request.attempt_id) {
+                    *due_time = deadline.max(*due_time);
+                }
+            }
+        }
+    }
+
+    /// Records the answer of `member`. An answer without a share ends its attempt.
+    pub fn handle_share(
+        &mut self,
+        now: MonotonicTime,
+        member: MemberIndex,
+        attempt_id: u64,
+        share: Option<SignatureShare>,
+    ) {
+        let penalty_end = now + self.get_share_timeout() * PENALTY_MULTIPLE;
+        let signer = &mut self.signers[usize::from(member)];
+        let Some(debt_index) = signer.debts.iter().position(|(id, _)| *id == attempt_id) else { return };
+        if signer.debts.remove(debt_index).1 <= now {
+            signer.penalty_end = penalty_end;
+        }
+        for target in &mut self.targets {
+            let index = target.attempts.iter().position(|attempt| attempt.request.attempt_id == attempt_id);
+            match (index, share) {
+                (Some(index), Some(share)) => target.attempts[index].set_share(member, share),
+                (Some(index), None) => {
+                    target.attempts.remove(index);
+                    signer.penalty_end = penalty_end;
+                }
+                (None, _) => {}
+            }
+        }
+    }
+
+    /// Starts an attempt for the lowest block that needs one and for which signers are available.
+    pub fn start_attempt(&mut self, now: MonotonicTime) -> Option<SignRequest> {
+        let (target_index, members) = self
+            .targets
+            .iter()
+            .enumerate()
+            .find_map(|(index, target)| Some((index, self.choose_signers(now, target)?)))?;
+        let share_timeout = self.get_share_timeout();
+        let target = &mut self.targets[target_index];
+        let attempt_id = self.next_attempt_id;
+        self.next_attempt_id += 1;
+        target.retry_time = now + share_timeout * (1 << target.attempt_count.min(10));
+        target.attempt_count += 1;
+        let take_commitment = |member: MemberIndex| {
+            let signer = &mut self.signers[usize::from(member)];
+            signer.debts.push((attempt_id, target.retry_time));
+            (member, signer.commitments.pop_back().expect("a chosen signer has a commitment"))
+        };
+        let commitments = members.into_iter().map(take_commitment).collect();
+        let request = SignRequest { attempt_id, block: target.block, commitments };
+        if target.attempts.len() == MAX_ATTEMPTS_PER_BLOCK {
+            target.attempts.remove(0);
+        }
+        let shares = vec![None; self.quorum_size];
+        target.attempts.push(Attempt { request: request.clone(), start: now, shares, package: None });
+        Some(request)
+    }
+
+    /// Aggregates the attempts that have all their shares, and returns the first certificate that results.
+    pub fn aggregate_shares<'a>(
+        &mut self,
+        now: MonotonicTime,
+        scope: &Scope,
+        key_share: &GroupKeyShare,
+        get_header: impl Fn(&BlockId) -> Option<&'a Header>,
+    ) -> Option<Certificate> {
+        for target in &mut self.targets {
+            let Some(header) = get_header(&target.block) else { continue };
+            for attempt in target.attempts.extract_if(.., |attempt| attempt.shares.iter().all(Option::is_some)) {
+                let package = attempt.package.unwrap_or_else(|| {
+                    let statement = build_header_statement(scope, header);
+                    key_share.build_package(&statement, &attempt.request.commitments).expect("validated on arrival")
+                });
+                let shares: Vec<_> = attempt.shares.into_iter().flatten().collect();
+                match key_share.aggregate_shares(&package, &shares) {
+                    Ok(signature) => {
+                        self.mean_duration = (self.mean_duration * 7 + now.saturating_sub(attempt.start)) / 8;
+                        return Some(Certificate { header: header.clone(), signature });
+                    }
+                    Err(ThresholdError::InvalidShares(members)) => {
+                        members.into_iter().for_each(|member| self.signers[usize::from(member)].is_excluded = true);
+                    }
+                    Err(error) => unreachable!("aggregation fails only for invalid shares: {error}"),
+                }
+            }
+        }
+        None
+    }
+
+    fn get_share_timeout(&self) -> Duration {
+        self.min_share_timeout.max(self.mean_duration * DURATION_MULTIPLE)
+    }
+
+    /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.
+    fn choose_signers(&self, now: MonotonicTime, target: &Target) -> Option<Vec<MemberIndex>> {
+        let is_due = target.retry_time <= now;
+        if !is_due && !target.attempts.is_empty() {
+            return None;
+        }
+        let candidates = (0..).zip(&self.signers).filter(|(_, signer)| {
+            let is_overdue = signer.debts.len() >= MAX_DEBT_COUNT || signer.debts.iter().any(|debt| debt.1 <= now);
+            !signer.is_excluded
+                && !signer.commitments.is_empty()
+                && !is_overdue
+                && (is_due || signer.penalty_end <= now)
+        });
+        let mut members: Vec<MemberIndex> = candidates.map(|(member, _)| member).collect();
+        if members.len() < self.quorum_size {
+            return None;
+        }
+        members.sort_by_key(|&member| {
+            let vote_index = target.voters.iter().position(|voter| *voter == member).unwrap_or(usize::MAX);
+            (self.signers[usize::from(member)].penalty_end.max(now), member != self.own_member, vote_index)
+        });
+        members.truncate(self.quorum_size);
+        members.sort_unstable();
+        Some(members)
+    }
+}
+
+impl Attempt {
+    fn awaits_share(&self, member: MemberIndex) -> bool {
+        self.request.commitments.iter().zip(&self.shares).any(|(signer, share)| signer.0 == member && share.is_none())
+    }
+
+    fn set_share(&mut self, member: MemberIndex, share: SignatureShare) {
+        let index = self.request.commitments.iter().position(|signer| signer.0 == member);
+        self.shares[index.expect("only the signers of an attempt have a debt for it")] = Some(share);
+    }
+}

@@ -1,0 +1,54 @@
+//! The identity and the timing settings of one replica.
+
+use std::time::Duration;
+
+use ssc_crypto::ReplicaKeys;
+use ssc_types::{Group, MemberIndex, Scope};
+
+/// Timing settings. They affect liveness only, and members of one group may use different values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConsensusSettings {
+    /// The shortest wait for a certificate after which a follower suspects the leader.
+    pub min_view_timeout: Duration,
+    /// The limit of the view timeout under adaptation and backoff.
+    pub max_view_timeout: Duration,
+    /// The interval at which probes, suspicions, timeouts and unanswered requests are sent again.
+    pub resend_interval: Duration,
+    /// The shortest wait for shares after which the leader starts a further signing attempt.
+    pub min_share_timeout: Duration,
+    /// The interval between the blocks of an idle group.
+    pub heartbeat_interval: Duration,
+    /// The shortest interval between two ordered rejoins of one member, each of which ends a view.
+    pub rejoin_interval: Duration,
+    /// How far the time of a block may differ from a voter's clock. A late block may also use one view timeout.
+    pub max_clock_skew: Duration,
+}
+
+impl Default for ConsensusSettings {
+    fn default() -> Self {
+        Self {
+            min_view_timeout: Duration::from_secs(1),
+            max_view_timeout: Duration::from_secs(60),
+            resend_interval: Duration::from_millis(500),
+            min_share_timeout: Duration::from_millis(20),
+            heartbeat_interval: Duration::from_secs(10),
+            rejoin_interval: Duration::from_secs(5),
+            max_clock_skew: Duration::from_secs(5),
+        }
+    }
+}
+
+/// All that a replica knows about itself and its group.
+#[derive(Clone, Debug)]
+pub struct ConsensusConfig {
+    /// The cluster, group and epoch that every statement names.
+    pub scope: Scope,
+    /// The index of this replica.
+    pub member: MemberIndex,
+    /// The members and the group key.
+    pub group: Group,
+    /// The secret keys of this replica.
+    pub keys: ReplicaKeys,
+    /// The timing settings.
+    pub settings: ConsensusSettings,
+}

@@ -1,0 +1,83 @@
+//! The nonces that a replica has committed to in the current view, and its unanswered sign requests (K1, K2).
+
+use std::collections::VecDeque;
+
+use rand_chacha::ChaCha20Rng;
+use ssc_crypto::{GroupKeyShare, NonceCommitment, SigningNonce};
+
+use crate::{MAX_UNCERTIFIED_BLOCKS, SignRequest};
+
+/// The number of commitments that a signer gives a leader in advance: one per block in the pipeline.
+pub(crate) const COMMITMENT_BATCH_SIZE: usize = MAX_UNCERTIFIED_BLOCKS + 1;
+const MAX_NONCE_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
+const MAX_PENDING_REQUEST_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
+
+/// A request that waits for the header of its block. It owns its nonce, so no other request can use it.
+pub(crate) struct PendingRequest {
+    pub request: SignRequest,
+    pub nonce: SigningNonce,
+}
+
+pub(crate) struct Signer {
+    pub key_share: GroupKeyShare,
+    pub pending_requests: Vec<PendingRequest>,
+    /// Whether the leader has been sent commitments in this view and on this connection.
+    pub has_sent_commitments: bool,
+    generator: ChaCha20Rng,
+    /// Nonces whose commitments the leader has been sent, oldest first.
+    committed_nonces: VecDeque<SigningNonce>,
+    /// Nonces whose commitments have not left this replica.
+    spare_nonces: Vec<SigningNonce>,
+}
+
+impl Signer {
+    pub fn new(key_share: GroupKeyShare, generator: ChaCha20Rng) -> Self {
+        Self {
+            key_share,
+            pending_requests: Vec::new(),
+            has_sent_commitments: false,
+            generator,
+            committed_nonces: VecDeque::new(),
+            spare_nonces: Vec::new(),
+        }
+    }
+
+    pub fn handle_view_change(&mut self) {
+        self.pending_requests.clear();
+        self.committed_nonces.clear();
+        self.has_sent_commitments = false;
+    }
+
+    pub fn precompute_nonces(&mut self) {
+        while self.spare_nonces.len() < COMMITMENT_BATCH_SIZE {
+            self.spare_nonces.push(self.key_share.generate_nonce(&mut self.generator));
+        }
+    }
+
+    pub fn create_commitment(&mut self) -> NonceCommitment {
+        let nonce = self.spare_nonces.pop().unwrap_or_else(|| self.key_share.generate_nonce(&mut self.generator));
+        let commitment = nonce.get_commitment();
+        if self.committed_nonces.len() == MAX_NONCE_COUNT {
+            self.committed_nonces.pop_front();
+        }
+        self.committed_nonces.push_back(nonce);
+        commitment
+    }
+
+    pub fn create_commitment_batch(&mut self) -> Vec<NonceCommitment> {
+        self.has_sent_commitments = true;
+        (0..COMMITMENT_BATCH_SIZE).map(|_| self.create_commitment()).collect()
+    }
+
+    /// Queues `request` with the nonce of `commitment`. Returns false if that nonce is unknown or the queue is full.
+    pub fn queue_request(&mut self, request: SignRequest, commitment: &NonceCommitment) -> bool {
+        let index = self.committed_nonces.iter().position(|nonce| nonce.get_commitment() == *commitment);
+        match index.and_then(|index| self.committed_nonces.remove(index)) {
+            Some(nonce) if self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT => {
+                self.pending_requests.push(PendingRequest { request, nonce });
+                true
+            }
+            _ => false,
+        }
+    }
+}
