@@ -5,6 +5,8 @@
 //! [`StreamExchange`] is the local half, which moves slices between the replicas of different groups.
 
 mod accumulator;
+mod credit;
+mod credit_waiters;
 mod exchange;
 mod message_list;
 mod segment;
@@ -12,6 +14,8 @@ mod slice;
 mod snapshot;
 mod streams;
 
+pub use credit::*;
+pub use credit_waiters::*;
 pub use exchange::*;
 pub use message_list::{MAX_MESSAGE_BYTES, MessageIterator, MessageList};
 pub use slice::*;

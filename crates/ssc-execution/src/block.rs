@@ -1,0 +1,90 @@
+//! The input and the output of executing one block.
+
+use std::sync::Arc;
+
+use ssc_crypto::MerkleTree;
+use ssc_messaging::{Slice, StreamSnapshot};
+use ssc_types::{Digest, Epoch, Header, Height, Request, RequestId, RequestOutcome, ServiceName, Timestamp, View};
+
+/// The content of one batch. Its signatures are verified, and each ID is computed from its request.
+#[derive(Clone, Debug, Default)]
+pub struct Payload {
+    /// Requests of clients.
+    pub requests: Vec<(RequestId, Request)>,
+    /// Slices of the streams from other groups.
+    pub slices: Vec<Slice>,
+}
+
+/// A block to execute.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockInput<'a> {
+    /// The epoch of the block.
+    pub epoch: Epoch,
+    /// The view in which the block was proposed.
+    pub view: View,
+    /// The height of the parent plus one.
+    pub height: Height,
+    /// The block time, which is not before that of the parent.
+    pub time: Timestamp,
+    /// The digest of the block.
+    pub block_digest: Digest,
+    /// The size of the block and its batches in the log, which must be the same on all replicas.
+    pub log_bytes: u64,
+    /// Whether the block leaves the state as it is. `payloads` is then ignored.
+    pub executes_nothing: bool,
+    /// The batches, in order.
+    pub payloads: &'a [&'a Payload],
+}
+
+/// What a block did and what it left for later blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockStatistics {
+    /// Calls and responses that arrived from other groups.
+    pub inducted_message_count: u64,
+    /// Calls and waits for credit that were refused at the sender.
+    pub refused_call_count: u64,
+    /// One-way calls whose response was a rejection or a failure.
+    pub failed_one_way_call_count: u64,
+    /// Requests that were answered as overloaded.
+    pub overloaded_request_count: u64,
+    /// Transactions, queries included.
+    pub transaction_count: u64,
+    /// The fuel of updates, calls and timers.
+    pub fuel_used: u64,
+    /// The fuel of queries.
+    pub query_fuel_used: u64,
+    /// Services that still have queued work.
+    pub backlogged_service_count: u64,
+    /// The size of the accepted requests that have not started.
+    pub queued_request_bytes: u64,
+    /// Credits in use.
+    pub open_call_count: u64,
+    /// The size of the storage and the modules of all services.
+    pub storage_bytes: u64,
+}
+
+/// A line that a service logged. It is not part of the header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogLine {
+    /// The service.
+    pub service: ServiceName,
+    /// The text.
+    pub message: String,
+}
+
+/// The result of executing a block. None of it may leave the replica before a certificate covers the header.
+#[derive(Debug)]
+pub struct ExecutedBlock {
+    /// The header.
+    pub header: Header,
+    /// The outcomes in leaf order. A request ID occurs at most once.
+    pub replies: Vec<(RequestId, RequestOutcome)>,
+    /// The tree over `replies`.
+    pub reply_tree: MerkleTree,
+    /// The stream heads.
+    pub streams: Arc<StreamSnapshot>,
+    /// The statistics.
+    pub statistics: BlockStatistics,
+    /// The first lines that services logged.
+    pub logs: Vec<LogLine>,
+}

@@ -1,0 +1,91 @@
+//! The execution of one block. The other modules add the steps of its phases to [`BlockContext`].
+
+use ssc_store::StateTree;
+use ssc_types::{GroupId, Limits, Registry, Timestamp};
+
+use crate::cost::TASK_FUEL;
+use crate::group_state::{GroupState, is_group_blocked};
+use crate::modules::ModuleCache;
+use crate::requests::Replies;
+use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
+
+pub struct BlockContext<'a> {
+    pub registry: &'a Registry,
+    pub limits: &'a Limits,
+    pub group: GroupId,
+    pub time: Timestamp,
+    pub tree: &'a mut StateTree,
+    pub state: &'a mut GroupState,
+    pub modules: &'a mut ModuleCache,
+    pub output: &'a mut BlockOutput,
+}
+
+/// What a block produces beside its writes.
+#[derive(Default)]
+pub struct BlockOutput {
+    pub replies: Replies,
+    pub statistics: BlockStatistics,
+    pub logs: Vec<LogLine>,
+}
+
+impl BlockContext<'_> {
+    pub fn execute_payloads(&mut self, payloads: &[&Payload]) -> Result<(), ExecutionError> {
+        for slice in payloads.iter().flat_map(|payload| &payload.slices) {
+            self.induct_slice(slice)?;
+        }
+        self.state.update_unavailable_groups(self.registry, self.time);
+        self.reclaim_deleted_services()?;
+        self.grant_all_credits()?;
+        self.expire_credit_waits()?;
+        self.fire_timers()?;
+        let admission = self.admit_requests(payloads)?;
+        self.run_tasks()?;
+        self.record_pending_requests(&admission.accepted);
+        self.answer_reads(admission.reads)?;
+        self.state.write_changes(self.tree, self.limits);
+
+        let (statistics, state) = (&mut self.output.statistics, &self.state);
+        statistics.backlogged_service_count = state.scheduler.get_active_count();
+        statistics.queued_request_bytes = state.scheduler.get_request_bytes();
+        statistics.open_call_count = state.credits.count_open_calls();
+        statistics.storage_bytes = state.counters.storage_bytes;
+        Ok(())
+    }
+
+    /// Runs tasks until none is runnable or the block is full. Every block can run at least one.
+    fn run_tasks(&mut self) -> Result<(), ExecutionError> {
+        let max_reply_bytes = self.output.replies.get_bytes() + self.limits.max_block_reply_bytes.div_ceil(2);
+        let max_fuel = self.limits.max_block_fuel;
+        // Tasks keep half of the fuel, whatever uploads and aborts have used.
+        let max_fuel = max_fuel.max(self.output.statistics.fuel_used + max_fuel.div_ceil(2));
+        loop {
+            let has_room =
+                self.output.statistics.fuel_used < max_fuel && self.output.replies.get_bytes() < max_reply_bytes;
+            if has_room && self.run_next_task()? {
+                continue;
+            }
+            // No waiter may be left with available credit, because no event would wake it.
+            if !self.grant_all_credits()? || !has_room {
+                return Ok(());
+            }
+        }
+    }
+
+    fn run_next_task(&mut self) -> Result<bool, ExecutionError> {
+        let GroupState { scheduler, streams, .. } = &mut *self.state;
+        let is_blocked = |group| is_group_blocked(streams, self.limits, self.group, group);
+        let Some((queue_index, service, task)) = scheduler.pop_task(self.tree, is_blocked)? else {
+            return Ok(false);
+        };
+        let start_fuel = self.output.statistics.fuel_used;
+        self.charge_fuel(TASK_FUEL);
+        self.run_task(&service, task)?;
+        self.state.scheduler.charge_fuel(queue_index, self.output.statistics.fuel_used - start_fuel);
+        Ok(true)
+    }
+
+    /// Charges `fuel` to the block and to the running task.
+    pub fn charge_fuel(&mut self, fuel: u64) {
+        self.output.statistics.fuel_used += fuel;
+    }
+}

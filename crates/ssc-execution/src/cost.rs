@@ -1,0 +1,21 @@
+//! The fuel that the scheduler charges for work outside Wasm. One unit is at most about one nanosecond.
+//!
+//! These values determine which block runs a task, so they are part of the protocol.
+
+/// Taking a task from its queue and sending its outcome.
+pub const TASK_FUEL: u64 = 1_500;
+/// Sending a call and handling its response.
+pub const CALL_FUEL: u64 = 300;
+/// Rewriting one slot of a suspended invocation.
+pub const SLOT_FUEL: u64 = 40;
+/// Copying and hashing one byte of an argument or a module.
+pub const DATA_BYTE_FUEL: u64 = 1;
+/// Hashing, recording and sending one byte of an outcome.
+pub const OUTCOME_BYTE_FUEL: u64 = 2;
+/// Validating one byte of an uploaded module.
+pub const MODULE_BYTE_FUEL: u64 = 20;
+
+/// What a queued call, request or timer counts beside its argument, against credits and quotas.
+pub const TASK_OVERHEAD_BYTES: usize = 256;
+/// What a storage entry counts beside its key and value, against quotas.
+pub const ENTRY_OVERHEAD_BYTES: usize = 16;

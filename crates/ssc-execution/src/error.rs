@@ -1,0 +1,52 @@
+//! Errors of execution and of request validation.
+
+use ssc_runtime::RuntimeError;
+use ssc_types::{GroupId, ServiceName, StateError};
+
+/// A local failure. The block is rolled back, and no service observes the failure.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecutionError {
+    /// The state could not be read.
+    #[error(transparent)]
+    State(#[from] StateError),
+    /// The Wasm engine failed.
+    #[error(transparent)]
+    Runtime(RuntimeError),
+}
+
+impl From<RuntimeError> for ExecutionError {
+    fn from(error: RuntimeError) -> Self {
+        match error {
+            RuntimeError::State(error) => Self::State(error),
+            error => Self::Runtime(error),
+        }
+    }
+}
+
+/// Why a request is invalid in every state. The messages enter headers.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// A request other than a query has no signature.
+    #[error("only a query may be unsigned")]
+    MissingSignature,
+    /// The argument or the module is too large.
+    #[error("the {subject} has {actual_bytes} bytes; the maximum is {max_bytes}")]
+    TooLarge {
+        /// `argument` or `module`.
+        subject: &'static str,
+        /// Its size.
+        actual_bytes: usize,
+        /// The limit.
+        max_bytes: usize,
+    },
+    /// Another group hosts the service.
+    #[error("service {service} belongs to group {host_group}, not to group {group}")]
+    WrongGroup {
+        /// The service.
+        service: ServiceName,
+        /// The group that hosts it.
+        host_group: GroupId,
+        /// The group that received the request.
+        group: GroupId,
+    },
+}

@@ -1,0 +1,190 @@
+//! The interface of execution to the replica.
+
+use std::sync::Arc;
+
+use ssc_crypto::MerkleTree;
+use ssc_messaging::StreamSnapshot;
+use ssc_store::{BlockInfo, StateTree};
+use ssc_types::{Digest, Domain, GroupId, Header, Registry, ServiceName, Timestamp, codec};
+
+use crate::context::{BlockContext, BlockOutput};
+use crate::group_state::{FORMAT_VERSION, GroupState};
+use crate::keys::decode_record;
+use crate::modules::ModuleCache;
+use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
+
+/// How long the oldest queued request of a service may wait before replicas should decline further ones.
+const MAX_REQUEST_DELAY_MS: u64 = 500;
+
+/// Returns the header at height 0. It binds all of `registry` that determines execution, and no member.
+pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
+    let groups: Vec<_> = registry.groups.iter().map(|group| (group.first_slot, group.epoch, group.key)).collect();
+    let content = (FORMAT_VERSION, registry.cluster, group, &registry.namespaces, &registry.limits, groups);
+    let epoch = registry.get_scope(group).epoch;
+    Header { epoch, block_digest: Digest::hash_value(Domain::Genesis, &content), ..Header::default() }
+}
+
+/// Executes the blocks of one group on its state tree.
+pub struct Executor {
+    registry: Arc<Registry>,
+    group: GroupId,
+    tree: StateTree,
+    modules: ModuleCache,
+    header: Header,
+    /// `None` after a rollback that could not read the state. The next block tries again.
+    state: Option<GroupState>,
+    streams: Arc<StreamSnapshot>,
+    next_work_time: Option<Timestamp>,
+}
+
+impl Executor {
+    /// Continues from the checkpoint at which `tree` was opened, or from the genesis.
+    pub fn open(registry: Arc<Registry>, group: GroupId, tree: StateTree) -> Result<Self, ExecutionError> {
+        let header = match tree.get_checkpoint_annotation() {
+            Some(annotation) => decode_record(b"checkpoint annotation", &annotation)?,
+            None => compute_genesis_header(&registry, group),
+        };
+        assert_eq!(header.height, tree.get_height(), "the tree must be at its checkpoint");
+        let state = GroupState::load(&registry, group, &tree)?;
+        let streams = state.streams.get_snapshot();
+        let next_work_time = state.compute_next_work_time(&registry, group);
+        Ok(Self {
+            registry,
+            group,
+            tree,
+            modules: ModuleCache::new()?,
+            header,
+            state: Some(state),
+            streams,
+            next_work_time,
+        })
+    }
+
+    /// Returns the header of the newest executed block.
+    pub fn get_header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Returns the stream heads of the newest executed block.
+    pub fn get_stream_snapshot(&self) -> Arc<StreamSnapshot> {
+        self.streams.clone()
+    }
+
+    /// Returns `false` while the next block that executes must wait for a job of the state tree.
+    pub fn is_ready_for_block(&self) -> bool {
+        self.tree.is_ready_for_block()
+    }
+
+    /// Returns the state tree.
+    pub fn get_tree(&self) -> &StateTree {
+        &self.tree
+    }
+
+    /// Returns the state tree, for its jobs and for state sync. Only the executor may change its content.
+    pub fn get_tree_mut(&mut self) -> &mut StateTree {
+        &mut self.tree
+    }
+
+    /// Ends execution and returns the state tree.
+    pub fn into_tree(self) -> StateTree {
+        self.tree
+    }
+
+    /// Returns the block time from which a block without batches has work. A time in the past means now.
+    pub fn get_next_work_time(&self) -> Option<Timestamp> {
+        self.next_work_time
+    }
+
+    /// Returns whether further updates for `service` would wait long or be answered as overloaded.
+    pub fn is_service_backlogged(&self, service: &ServiceName) -> bool {
+        let Some(GroupState { scheduler, .. }) = &self.state else { return false };
+        !scheduler.has_request_capacity(service, self.registry.limits.max_queued_request_bytes)
+            || scheduler
+                .get_oldest_request_time(service)
+                .is_some_and(|time| self.header.time.get_ms_since(time) > MAX_REQUEST_DELAY_MS)
+    }
+
+    /// Executes the child of the newest executed block. After an error, the executor is as it was before.
+    pub fn execute_block(&mut self, input: &BlockInput) -> Result<ExecutedBlock, ExecutionError> {
+        let parent = &self.header;
+        assert_eq!(input.height, parent.height + 1, "blocks execute in order");
+        assert!(input.time >= parent.time, "block time {:?} is before the parent's {:?}", input.time, parent.time);
+        if self.state.is_none() {
+            self.load_state()?;
+        }
+        let BlockInput { height, time, log_bytes, executes_nothing, .. } = *input;
+        self.tree.begin_block(BlockInfo { height, time, log_bytes, executes_nothing });
+        let mut output = BlockOutput::default();
+        if !executes_nothing && let Err(error) = self.apply_block(input, &mut output) {
+            // The first error is the cause. If the reload fails too, the next block repeats it.
+            let _ = self.roll_back(&self.header.clone());
+            return Err(error);
+        }
+        let summary = self.tree.finish_block();
+        let BlockOutput { replies, statistics, logs } = output;
+        let (replies, leaves) = replies.into_parts();
+        let reply_tree = MerkleTree::new(leaves);
+        self.header = Header {
+            epoch: input.epoch,
+            view: input.view,
+            height,
+            time,
+            block_digest: input.block_digest,
+            parent_header_digest: self.header.compute_digest(),
+            state_digest: summary.state_digest,
+            checkpoint: summary.checkpoint,
+            reply_root: reply_tree.get_root(),
+            stream_root: self.streams.get_root(),
+        };
+        Ok(ExecutedBlock {
+            header: self.header.clone(),
+            replies,
+            reply_tree,
+            streams: self.streams.clone(),
+            statistics,
+            logs,
+        })
+    }
+
+    /// Makes an executed block final. Blocks are committed in order, once a certificate covers them.
+    pub fn commit_block(&mut self, header: &Header) {
+        self.tree.commit_block(header.height, codec::encode(header));
+    }
+
+    /// Discards the uncommitted blocks after `header`, which is the header of an executed block.
+    pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
+        self.tree.roll_back(header.height);
+        self.header = header.clone();
+        self.modules.clear_ids();
+        self.state = None;
+        self.load_state()
+    }
+
+    /// Returns a module to compile in the background, which makes its services faster.
+    pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
+        self.modules.poll_compile_job()
+    }
+
+    /// Installs the result of a [`CompileJob`], if its module is still loaded.
+    pub fn handle_compile_result(&mut self, result: CompileResult) {
+        self.modules.handle_compile_result(result);
+    }
+
+    fn load_state(&mut self) -> Result<(), ExecutionError> {
+        let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
+        self.streams = state.streams.get_snapshot();
+        self.next_work_time = state.compute_next_work_time(&self.registry, self.group);
+        Ok(())
+    }
+
+    fn apply_block(&mut self, input: &BlockInput, output: &mut BlockOutput) -> Result<(), ExecutionError> {
+        let Self { registry, group, tree, modules, state, .. } = self;
+        let state = state.as_mut().expect("the state is loaded before a block");
+        let (group, time) = (*group, input.time);
+        BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }
+            .execute_payloads(input.payloads)?;
+        self.streams = state.streams.finish_block(tree, time)?;
+        self.next_work_time = state.compute_next_work_time(registry, group);
+        Ok(())
+    }
+}

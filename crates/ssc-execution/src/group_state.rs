@@ -1,0 +1,156 @@
+//! The in-memory structures of a group. Between blocks they are a function of the state tree.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
+use ssc_store::StateTree;
+use ssc_types::{GroupId, Limits, Registry, StateError, StateWrite, Timestamp, codec};
+
+use crate::invocation::SlotState;
+use crate::invocation_table::InvocationTable;
+use crate::keys::{Table, build_record_error, read_record};
+use crate::scheduler::Scheduler;
+use crate::services::ServiceTable;
+use crate::task::InvocationKey;
+use crate::waits::TimerKey;
+use crate::wire::Outbox;
+
+/// The version of the keys, records, stream messages and costs of this crate.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The one record that every block rewrites.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    last_sequence: u64,
+    pub last_service_id: u64,
+    pub last_module_id: u64,
+    /// The size of all storage entries, timers and modules.
+    pub storage_bytes: u64,
+    /// Not after the first timer. `None` if there is no timer.
+    pub first_timer: Option<TimerKey>,
+    /// Deleted services that are not fully reclaimed.
+    pub deleted_service_count: u64,
+    /// The time of the last block that executed.
+    pub block_time: Timestamp,
+    /// The time of the last block that followed a gap in the blocks of this group.
+    pub gap_end_time: Timestamp,
+    /// The groups to which calls are refused.
+    pub unavailable_groups: BTreeSet<GroupId>,
+}
+
+impl Counters {
+    /// Returns a new number for an invocation, a timer or a wait.
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+}
+
+pub struct GroupState {
+    pub counters: Counters,
+    pub services: ServiceTable,
+    pub scheduler: Scheduler,
+    pub invocations: InvocationTable,
+    pub credits: Credits,
+    pub waiters: CreditWaiters,
+    pub streams: Streams,
+    pub outbox: Outbox,
+}
+
+impl GroupState {
+    /// Rebuilds all structures, in time proportional to the number of invocations and backlogged services.
+    pub fn load(registry: &Registry, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
+        let key = Table::Counters.build_key(&[]);
+        let (version, counters) = read_record(tree, &key)?.unwrap_or((FORMAT_VERSION, Counters::default()));
+        if version != FORMAT_VERSION {
+            return Err(build_record_error(&key, format!("format version {version}; expected {FORMAT_VERSION}")));
+        }
+        let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
+        InvocationTable::scan_invocations(tree, |key, invocation| {
+            let InvocationKey { service_id: caller, invocation_id } = key;
+            for slot in &invocation.slots.entries {
+                match slot.state {
+                    SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
+                        credits.acquire_credit(callee, caller, bytes);
+                    }
+                    SlotState::CreditWait(wait) => {
+                        waiters.insert_waiter(CreditWaiter {
+                            wait,
+                            caller,
+                            invocation: invocation_id,
+                            handle: slot.handle,
+                        });
+                    }
+                    _ => {}
+                }
+            }
+        })?;
+        Ok(Self {
+            counters,
+            services: ServiceTable::default(),
+            scheduler: Scheduler::load(tree)?,
+            invocations: InvocationTable::default(),
+            credits,
+            waiters,
+            streams: Streams::load(registry, group, tree)?,
+            outbox: Outbox::new(registry.groups.len()),
+        })
+    }
+
+    /// Writes everything that the block changed, except for the streams.
+    pub fn write_changes(&mut self, tree: &mut StateTree, limits: &Limits) {
+        self.outbox.finish_block(&mut self.streams);
+        self.scheduler.finish_block(tree, limits.max_block_fuel / 16);
+        self.invocations.finish_block(tree);
+        self.services.finish_block(tree);
+        tree.put(&Table::Counters.build_key(&[]), codec::encode(&(FORMAT_VERSION, &self.counters)));
+    }
+
+    /// Marks the groups that have left a message unacknowledged for too long, and clears the others.
+    ///
+    /// Acknowledgements cannot arrive while this group makes no blocks, so the timeout restarts after such a gap.
+    pub fn update_unavailable_groups(&mut self, registry: &Registry, time: Timestamp) {
+        let (counters, timeout_ms) = (&mut self.counters, registry.limits.acknowledgement_timeout_ms);
+        if time.get_ms_since(counters.block_time) > timeout_ms.div_ceil(2) {
+            counters.gap_end_time = time;
+        }
+        counters.block_time = time;
+        let streams = &self.streams;
+        let is_late = |group: &GroupId| {
+            streams.get_oldest_unacknowledged_time(*group).is_some_and(|oldest| time.get_ms_since(oldest) >= timeout_ms)
+        };
+        counters.unavailable_groups.retain(is_late);
+        if time.get_ms_since(counters.gap_end_time) >= timeout_ms {
+            counters.unavailable_groups.extend(registry.iter_groups().map(|(group, _)| group).filter(is_late));
+        }
+    }
+
+    /// Returns the block time at which a block without batches has work.
+    pub fn compute_next_work_time(&self, registry: &Registry, own_group: GroupId) -> Option<Timestamp> {
+        let (counters, limits) = (&self.counters, &registry.limits);
+        let is_blocked = |group| is_group_blocked(&self.streams, limits, own_group, group);
+        if counters.deleted_service_count > 0 || self.scheduler.has_runnable_task(is_blocked) {
+            return Some(counters.block_time);
+        }
+        // While an acknowledgement is outstanding, blocks must follow without a gap for its timeout to run.
+        let awaits_acknowledgement = registry.iter_groups().any(|(group, _)| {
+            self.streams.get_oldest_unacknowledged_time(group).is_some()
+                && !counters.unavailable_groups.contains(&group)
+        });
+        [
+            awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
+            counters.first_timer.map(|timer| timer.due_time),
+            self.waiters.get_next_deadline(),
+            self.streams.get_next_ack_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+}
+
+/// Returns whether so many responses to `group` are unacknowledged that none of its calls may start.
+pub fn is_group_blocked(streams: &Streams, limits: &Limits, own_group: GroupId, group: GroupId) -> bool {
+    group != own_group && streams.get_unacknowledged_response_bytes(group) >= limits.max_unacknowledged_response_bytes
+}

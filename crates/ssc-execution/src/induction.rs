@@ -1,0 +1,106 @@
+//! The delivery of calls and responses, from other groups and within the group.
+
+use ssc_messaging::{Callee, Slice};
+use ssc_runtime::Handle;
+use ssc_types::{Bytes, CallOutcome, GroupId, RejectionReason, StateError};
+
+use crate::context::BlockContext;
+use crate::cost::OUTCOME_BYTE_FUEL;
+use crate::invocation::SlotState;
+use crate::requests::{build_rejection, measure_outcome};
+use crate::task::{CallOrigin, InvocationKey, Origin, Task};
+use crate::wire::{Incoming, MessageReader};
+
+impl BlockContext<'_> {
+    /// Inducts the new messages of `slice`. A stale, forged or misaddressed slice changes nothing.
+    pub fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
+        let source = slice.get_source();
+        let Ok(messages) = self.state.streams.induct_slice(self.registry, slice, self.time) else {
+            return Ok(());
+        };
+        let mut verified_caller = None;
+        for message in messages {
+            for incoming in MessageReader::new(source, &message) {
+                self.output.statistics.inducted_message_count += 1;
+                match incoming {
+                    Incoming::Response { invocation, handle, outcome } => {
+                        self.deliver_response(source, invocation, handle, outcome)?;
+                    }
+                    Incoming::Call { callee, call } => {
+                        if verified_caller.as_ref() != Some(&call.caller) {
+                            if self.registry.route_service(&call.caller) != source {
+                                let message = format!("caller {} does not belong to group {source}", call.caller);
+                                self.send_response(
+                                    call.origin,
+                                    build_rejection(RejectionReason::InvalidRequest, message),
+                                )?;
+                                continue;
+                            }
+                            verified_caller = Some(call.caller.clone());
+                        }
+                        self.state.scheduler.push_task(&callee, Task::Call(call));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the one outcome of an invocation to where it came from.
+    pub fn send_outcome(&mut self, origin: Origin, outcome: CallOutcome) -> Result<(), StateError> {
+        self.charge_fuel(measure_outcome(&outcome) * OUTCOME_BYTE_FUEL);
+        match origin {
+            Origin::Request(origin) => self.complete_request(&origin, outcome),
+            Origin::Call(origin) => self.send_response(origin, outcome)?,
+            Origin::Timer => {}
+        }
+        Ok(())
+    }
+
+    fn send_response(&mut self, origin: CallOrigin, mut outcome: CallOutcome) -> Result<(), StateError> {
+        if origin.is_one_way {
+            match &mut outcome {
+                CallOutcome::Replied(value) => *value = Bytes::new(),
+                CallOutcome::Rejected(rejection) => rejection.message.clear(),
+                CallOutcome::Failed(failure) => failure.message.clear(),
+            }
+        }
+        if origin.group != self.group {
+            self.state.outbox.push_response(&mut self.state.streams, origin, outcome);
+        } else if let Some(callee) = self.deliver_response(self.group, origin.invocation, origin.handle, outcome)? {
+            self.grant_credits(callee)?;
+        }
+        Ok(())
+    }
+
+    /// Closes the call that a response from `source` answers and returns its callee. Ignores any other response.
+    fn deliver_response(
+        &mut self,
+        source: GroupId,
+        key: InvocationKey,
+        handle: Handle,
+        outcome: CallOutcome,
+    ) -> Result<Option<Callee>, StateError> {
+        let invocation = self.state.invocations.find_invocation(self.tree, key)?;
+        let Some(slot) = invocation.and_then(|invocation| invocation.slots.find_slot(handle)) else {
+            return Ok(None);
+        };
+        let SlotState::Call { callee, bytes } = slot.state else { return Ok(None) };
+        if callee.group != source {
+            return Ok(None);
+        }
+        if slot.is_dropped && !matches!(outcome, CallOutcome::Replied(_)) {
+            self.output.statistics.failed_one_way_call_count += 1;
+        }
+        self.state.credits.release_credit(callee, key.service_id, bytes);
+        self.complete_found_slot(key, handle, SlotState::Outcome(outcome));
+        Ok(Some(callee))
+    }
+
+    /// Completes a slot of an invocation that was found in this block, and queues the resume that this may cause.
+    pub fn complete_found_slot(&mut self, key: InvocationKey, handle: Handle, slot_state: SlotState) {
+        if let Some(service) = self.state.invocations.complete_slot(self.tree, key, handle, slot_state) {
+            self.state.scheduler.push_task(&service, Task::Resume(key));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The storage of invocations, behind a bounded write-back cache.
+//!
+//! A transaction rewrites the *base* record of its invocation. The responses of a later block are appended as one
+//! *delta*, so that a joined fan-out costs work linear in its size. Large continuations and outcomes are *blobs* under
+//! their own keys, so that handling a response never reads them.
+
+use foldhash::HashMap;
+use ssc_runtime::Handle;
+use ssc_types::{StateError, StateRead, StateWrite, codec};
+
+use crate::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
+use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
+use crate::task::InvocationKey;
+
+const MAX_INLINE_CONTINUATION_BYTES: usize = 4 << 10;
+const MAX_INLINE_OUTCOME_BYTES: usize = 128;
+/// The number of deltas at which the base is rewritten instead.
+const MAX_DELTA_COUNT: u64 = 64;
+const MAX_CACHE_BYTES: usize = 16 << 20;
+
+pub fn build_blob_key(key: InvocationKey, handle: Handle) -> Key {
+    Table::Blob.build_key(&[key.invocation_id, handle.into()])
+}
+
+fn build_base_key(key: InvocationKey) -> Key {
+    Table::Invocation.build_key(&[key.service_id, key.invocation_id])
+}
+
+/// An invocation and the state of its records.
+#[derive(Debug)]
+pub struct InvocationEntry {
+    pub invocation: Invocation,
+    deltas: std::ops::Range<u64>,
+    is_stored: bool,
+    is_base_changed: bool,
+    changed_handles: Vec<Handle>,
+    /// Its part of [`InvocationTable::cache_bytes`].
+    cache_bytes: usize,
+}
+
+impl InvocationEntry {
+    pub fn new(invocation: Invocation) -> Box<Self> {
+        let changed_handles = Vec::new();
+        Box::new(Self {
+            invocation,
+            deltas: 0..0,
+            is_stored: false,
+            is_base_changed: false,
+            changed_handles,
+            cache_bytes: 0,
+        })
+    }
+
+    fn read(state: &impl StateRead, key: InvocationKey, base: &[u8]) -> Result<Box<Self>, StateError> {
+        let (first_delta, invocation) = decode_record(&build_base_key(key), base)?;
+        let mut entry = Self::new(invocation);
+        entry.is_stored = true;
+        entry.deltas = first_delta..first_delta;
+        while let Some(delta) = read_record::<Vec<(Handle, SlotState)>>(
+            state,
+            &Table::Delta.build_key(&[key.invocation_id, entry.deltas.end]),
+        )? {
+            for (handle, slot_state) in delta {
+                entry.invocation.complete_slot(handle, slot_state);
+            }
+            entry.deltas.end += 1;
+        }
+        Ok(entry)
+    }
+
+    fn is_changed(&self) -> bool {
+        self.is_base_changed || !self.changed_handles.is_empty()
+    }
+
+    /// Returns an upper bound for the memory of the entry once its blobs are stored.
+    fn estimate_bytes(&self) -> usize {
+        let continuation = self.invocation.suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref());
+        size_of::<Self>()
+            + continuation.map_or(0, |continuation| continuation.len())
+            + self.invocation.slots.entries.capacity() * (64 + MAX_INLINE_OUTCOME_BYTES)
+    }
+
+    fn delete_deltas(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        for index in &mut self.deltas {
+            state.delete(&Table::Delta.build_key(&[key.invocation_id, index]));
+        }
+    }
+
+    fn write(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        let mut delta = Vec::new();
+        let writes_base = self.is_base_changed || self.deltas.end - self.deltas.start >= MAX_DELTA_COUNT;
+        for handle in std::mem::take(&mut self.changed_handles) {
+            let Some(slot) = self.invocation.slots.find_slot(handle) else { continue };
+            if let SlotState::Outcome(outcome) = &slot.state
+                && codec::compute_encoded_size(outcome) > MAX_INLINE_OUTCOME_BYTES
+            {
+                state.put_new(&build_blob_key(key, handle), codec::encode(outcome));
+                slot.state = SlotState::StoredOutcome;
+            }
+            if !writes_base {
+                delta.push((handle, slot.state.clone()));
+            }
+        }
+        if writes_base {
+            self.write_base(state, key);
+        } else {
+            state.put_new(&Table::Delta.build_key(&[key.invocation_id, self.deltas.end]), codec::encode(&delta));
+            self.deltas.end += 1;
+        }
+    }
+
+    fn write_base(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        if let Some(suspension) = &mut self.invocation.suspension
+            && let Some(continuation) =
+                suspension.continuation.take_if(|bytes| bytes.len() > MAX_INLINE_CONTINUATION_BYTES)
+        {
+            state.put_new(&build_blob_key(key, CONTINUATION_HANDLE), continuation);
+        }
+        self.delete_deltas(state, key);
+        let base = codec::encode(&(self.deltas.end, &self.invocation));
+        if self.is_stored {
+            state.put(&build_base_key(key), base)
+        } else {
+            state.put_new(&build_base_key(key), base)
+        }
+        self.is_stored = true;
+        self.is_base_changed = false;
+    }
+}
+
+/// The invocations of a group.
+#[derive(Debug, Default)]
+pub struct InvocationTable {
+    cache: HashMap<InvocationKey, Box<InvocationEntry>>,
+    cache_bytes: usize,
+    changed_keys: Vec<InvocationKey>,
+}
+
+impl InvocationTable {
+    /// Visits every stored invocation.
+    pub fn scan_invocations(
+        state: &impl StateRead,
+        mut visit: impl FnMut(InvocationKey, &Invocation),
+    ) -> Result<(), StateError> {
+        scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
+            let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
+            visit(key, &InvocationEntry::read(state, key, base)?.invocation);
+            Ok(true)
+        })
+    }
+
+    /// Returns an invocation for inspection. Changes must go through the other methods.
+    pub fn find_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<&mut Invocation>, StateError> {
+        use std::collections::hash_map::Entry;
+        let entry = match self.cache.entry(key) {
+            Entry::Occupied(occupied) => occupied.into_mut(),
+            Entry::Vacant(vacant) => {
+                let Some(base) = state.get(&build_base_key(key))? else { return Ok(None) };
+                let mut entry = InvocationEntry::read(state, key, &base)?;
+                entry.cache_bytes = entry.estimate_bytes();
+                self.cache_bytes += entry.cache_bytes;
+                vacant.insert(entry)
+            }
+        };
+        Ok(Some(&mut entry.invocation))
+    }
+
+    /// Completes a slot of an invocation that [`Self::find_invocation`] has returned in this block. Returns the
+    /// invocation if it has become runnable.
+    pub fn complete_slot(
+        &mut self,
+        state: &mut impl StateWrite,
+        key: InvocationKey,
+        handle: Handle,
+        slot_state: SlotState,
+    ) -> Option<ssc_types::ServiceName> {
+        let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
+        let is_runnable = entry.invocation.complete_slot(handle, slot_state);
+        if entry.invocation.is_finished() {
+            let entry = self.cache.remove(&key).expect("the invocation is cached");
+            self.put_entry(state, key, entry);
+            return None;
+        }
+        if !entry.is_changed() {
+            self.changed_keys.push(key);
+        }
+        entry.changed_handles.push(handle);
+        is_runnable.then(|| entry.invocation.service.clone())
+    }
+
+    /// Removes a suspended invocation for the duration of a transaction. [`Self::put_entry`] must follow.
+    pub fn take_suspended(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Box<InvocationEntry>>, StateError> {
+        let is_suspended = self.find_invocation(state, key)?.is_some_and(|invocation| invocation.suspension.is_some());
+        Ok(if is_suspended { self.cache.remove(&key) } else { None })
+    }
+
+    /// Inserts a new or changed invocation, or deletes its records if it is finished.
+    pub fn put_entry(&mut self, state: &mut impl StateWrite, key: InvocationKey, mut entry: Box<InvocationEntry>) {
+        if entry.invocation.is_finished() {
+            self.cache_bytes -= entry.cache_bytes;
+            if entry.is_stored {
+                entry.delete_deltas(state, key);
+                state.delete(&build_base_key(key));
+            }
+            return;
+        }
+        if !entry.is_changed() {
+            self.changed_keys.push(key);
+        }
+        entry.is_base_changed = true;
+        self.cache.insert(key, entry);
+    }
+
+    pub fn finish_block(&mut self, state: &mut impl StateWrite) {
+        for key in self.changed_keys.drain(..) {
+            let Some(entry) = self.cache.get_mut(&key) else { continue };
+            entry.write(state, key);
+            self.cache_bytes -= entry.cache_bytes;
+            entry.cache_bytes = entry.estimate_bytes();
+            self.cache_bytes += entry.cache_bytes;
+        }
+        if self.cache_bytes > MAX_CACHE_BYTES {
+            self.cache.clear();
+            self.cache_bytes = 0;
+        }
+    }
+}

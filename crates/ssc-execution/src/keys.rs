@@ -1,0 +1,150 @@
+//! The layout of the state tree. The prefixes 0x10 to 0x2f belong to `ssc-messaging`.
+//!
+//! Values are postcard encodings. Numbers in keys are big-endian, except for the service ID in a storage key.
+
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+use ssc_types::{Bytes, Digest, RequestId, ServiceName, StateError, StateRead, Timestamp, codec};
+
+/// A key that usually needs no allocation.
+pub type Key = SmallVec<[u8; 64]>;
+
+/// The first byte of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Table {
+    /// The counters of the group.
+    Counters = 0x01,
+    /// Name → service record.
+    Service = 0x02,
+    /// Digest → module ID.
+    ModuleId = 0x03,
+    /// Module ID → digest.
+    ModuleDigest = 0x04,
+    /// Module ID → Wasm.
+    ModuleCode = 0x05,
+    /// Expiry, request ID → request record.
+    Request = 0x06,
+    /// Expiry, request ID → an outcome that is too large for its request record.
+    LargeOutcome = 0x07,
+    /// Expiry, request ID → nothing, for a signed query or lookup that was answered.
+    AnsweredRead = 0x08,
+    /// The clock of the scheduler, while it has queues.
+    SchedulerClock = 0x30,
+    /// Name → the queue of a service.
+    Queue = 0x31,
+    /// Lane serial, segment index → tasks.
+    Segment = 0x32,
+    /// Service ID, invocation ID → invocation.
+    Invocation = 0x33,
+    /// Invocation ID, delta index → the slots that changed in one block.
+    Delta = 0x34,
+    /// Invocation ID, handle → a large outcome, or a large continuation for handle 0.
+    Blob = 0x35,
+    /// Due time, sequence → timer.
+    Timer = 0x36,
+    /// Service ID → the key of the next invocation of a deleted service to abort.
+    AbortingService = 0x37,
+    /// Service ID → the next storage key of a deleted service to delete.
+    ErasingService = 0x38,
+    /// Service ID as LEB128, key → value.
+    Storage = 0x40,
+}
+
+impl Table {
+    /// Returns the prefix followed by `numbers`.
+    pub fn build_key(self, numbers: &[u64]) -> Key {
+        let mut key = Key::from_slice(&[self as u8]);
+        for number in numbers {
+            key.extend_from_slice(&number.to_be_bytes());
+        }
+        key
+    }
+
+    /// Returns the exclusive end of all keys of this table.
+    pub fn get_end_key(self) -> [u8; 1] {
+        [self as u8 + 1]
+    }
+
+    /// Returns the prefix followed by `name`.
+    pub fn build_name_key(self, name: &ServiceName) -> Key {
+        join_key(&[self as u8], name.as_str().as_bytes())
+    }
+
+    /// Returns the prefix followed by `digest`.
+    pub fn build_digest_key(self, digest: &Digest) -> Key {
+        join_key(&[self as u8], &digest.0)
+    }
+
+    /// Returns the key of a request. Ordering by expiry keeps records that expire together in the same files.
+    pub fn build_request_key(self, expiry: Timestamp, id: &RequestId) -> Key {
+        let mut key = self.build_key(&[expiry.0]);
+        key.extend_from_slice(&id.0);
+        key
+    }
+}
+
+/// Returns `prefix` followed by `suffix`.
+pub fn join_key(prefix: &[u8], suffix: &[u8]) -> Key {
+    let mut key = Key::from_slice(prefix);
+    key.extend_from_slice(suffix);
+    key
+}
+
+/// Returns the number at `index` of a key from [`Table::build_key`].
+pub fn read_key_number(key: &[u8], index: usize) -> u64 {
+    u64::from_be_bytes(*key[1 + 8 * index..].first_chunk().expect("the key was built from numbers"))
+}
+
+/// Returns the prefix of all storage keys of a service.
+pub fn build_storage_prefix(mut service_id: u64) -> Key {
+    let mut key = Table::Storage.build_key(&[]);
+    while service_id >= 0x80 {
+        key.push(service_id as u8 | 0x80);
+        service_id >>= 7;
+    }
+    key.push(service_id as u8);
+    key
+}
+
+/// Returns the exclusive end of all storage keys of a service.
+pub fn build_storage_end(service_id: u64) -> Key {
+    let mut key = build_storage_prefix(service_id);
+    *key.last_mut().expect("a prefix is not empty") += 1;
+    key
+}
+
+/// Returns the error for a record that passed the store's checksum and is not what execution wrote.
+pub fn build_record_error(key: &[u8], cause: impl std::fmt::Display) -> StateError {
+    StateError::Io(format!("invalid record at key {key:02x?}: {cause}"))
+}
+
+/// Decodes the `value` of `key`.
+pub fn decode_record<T: DeserializeOwned>(key: &[u8], value: &[u8]) -> Result<T, StateError> {
+    codec::decode(value).map_err(|error| build_record_error(key, error))
+}
+
+/// Reads and decodes the value of `key`.
+pub fn read_record<T: DeserializeOwned>(state: &impl StateRead, key: &[u8]) -> Result<Option<T>, StateError> {
+    state.get(key)?.map(|value| decode_record(key, &value)).transpose()
+}
+
+/// Reads the value of `key`, to which another record refers.
+pub fn read_required(state: &impl StateRead, key: &[u8]) -> Result<Bytes, StateError> {
+    state.get(key)?.ok_or_else(|| build_record_error(key, "it is missing"))
+}
+
+/// Calls `visit` for each entry with `start <= key < end` until it returns `false` or an error.
+pub fn scan_records(
+    state: &impl StateRead,
+    start: &[u8],
+    end: &[u8],
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, StateError>,
+) -> Result<(), StateError> {
+    let mut result = Ok(true);
+    state.scan(start, end, ssc_types::Direction::Forward, &mut |key, value| {
+        result = visit(key, value);
+        if result == Ok(true) { std::ops::ControlFlow::Continue(()) } else { std::ops::ControlFlow::Break(()) }
+    })?;
+    result.map(drop)
+}

@@ -1,0 +1,85 @@
+//! One FIFO of tasks: stored segments, followed by the tasks of the current block.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Bytes, StateError, StateWrite, codec};
+
+use crate::keys::{Table, build_record_error, read_required};
+use crate::task::{LaneId, Task};
+
+/// The size at which a segment is closed.
+const SEGMENT_BYTES: usize = 16 << 10;
+
+/// A FIFO that is never empty between operations of the scheduler.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Lane {
+    pub id: LaneId,
+    /// Names the segments. It is assigned when the first one is written.
+    serial: u64,
+    first_segment: u64,
+    end_segment: u64,
+    /// The consumed part of the first segment.
+    offset_bytes: usize,
+    /// The first segment, if the current block has read it.
+    #[serde(skip)]
+    head: Option<Bytes>,
+    #[serde(skip)]
+    unstored: VecDeque<Task>,
+}
+
+impl Lane {
+    pub fn new(id: LaneId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.first_segment == self.end_segment && self.unstored.is_empty()
+    }
+
+    pub fn push_task(&mut self, task: Task) {
+        self.unstored.push_back(task);
+    }
+
+    pub fn pop_task(&mut self, state: &mut impl StateWrite) -> Result<Task, StateError> {
+        if self.first_segment == self.end_segment {
+            return Ok(self.unstored.pop_front().expect("a lane is not empty"));
+        }
+        let key = Table::Segment.build_key(&[self.serial, self.first_segment]);
+        let segment = match self.head.take() {
+            Some(segment) => segment,
+            None => read_required(state, &key)?,
+        };
+        let (task, remainder) = postcard::take_from_bytes(segment.get(self.offset_bytes..).unwrap_or_default())
+            .map_err(|error| build_record_error(&key, error))?;
+        if remainder.is_empty() {
+            state.delete(&key);
+            self.first_segment += 1;
+            self.offset_bytes = 0;
+        } else {
+            self.offset_bytes = segment.len() - remainder.len();
+            self.head = Some(segment);
+        }
+        Ok(task)
+    }
+
+    /// Stores the tasks of the current block and frees all memory.
+    pub fn write_segments(&mut self, state: &mut impl StateWrite, next_serial: &mut u64) {
+        self.head = None;
+        if self.end_segment == 0 {
+            self.serial = *next_serial;
+            *next_serial += 1;
+        }
+        let mut tasks = std::mem::take(&mut self.unstored).into_iter();
+        let mut buffer = Vec::new();
+        while let Some(task) = tasks.next() {
+            codec::encode_into(&task, &mut buffer);
+            if buffer.len() >= SEGMENT_BYTES || tasks.len() == 0 {
+                let key = Table::Segment.build_key(&[self.serial, self.end_segment]);
+                state.put_new(&key, Bytes::copy_from_slice(&buffer));
+                self.end_segment += 1;
+                buffer.clear();
+            }
+        }
+    }
+}

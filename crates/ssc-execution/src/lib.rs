@@ -1,0 +1,49 @@
+//! Everything that determines a header: (state, block) → (writes, header).
+//!
+//! # Phases of a block
+//!
+//! 1. Induct the slices: responses go to their invocations, calls to the scheduler.
+//! 2. Grant or expire waits for credit, fire due timers, and reclaim part of the deleted services.
+//! 3. Deduplicate the requests and queue the new ones.
+//! 4. Run transactions in the scheduler's order until the block's fuel is used.
+//! 5. Answer queries, lookups and duplicates.
+//! 6. Write what is still queued or suspended to the state tree.
+//!
+//! # Invariants
+//!
+//! - Between blocks, every in-memory structure is a function of the state tree. Caches affect neither results, fuel
+//!   nor writes, so a replica that restarts or rolls back computes the same headers.
+//! - Work that starts and finishes within one block is never stored.
+//! - No content of a block causes an error. Errors are local: a failed read, or a failure of the Wasm engine.
+
+mod block;
+mod commit;
+mod context;
+mod cost;
+mod error;
+mod executor;
+mod group_state;
+mod host;
+mod induction;
+mod invocation;
+mod invocation_table;
+mod keys;
+mod lane;
+mod management;
+mod modules;
+mod reads;
+mod reclaim;
+mod requests;
+mod scheduler;
+mod services;
+mod storage;
+mod task;
+mod transaction;
+mod waits;
+mod wire;
+
+pub use block::*;
+pub use error::*;
+pub use executor::{Executor, compute_genesis_header};
+pub use modules::{CompileJob, CompileResult};
+pub use requests::validate_request;

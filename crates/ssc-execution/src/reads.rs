@@ -1,0 +1,196 @@
+//! Queries, lookups and duplicates. They run after the block's tasks, and are answered in this block or not at all.
+//!
+//! Reads have their own fuel budget and share the block's reply bytes. So that no service can use up either, the first
+//! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs what was put
+//! off, with the full limit. A read that finds no budget is answered as overloaded.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use ssc_runtime::{End, Entry, MethodKind};
+use ssc_types::{
+    Action, Bytes, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
+    ServiceName, StateError, StateRead, StateWrite, UnknownReason,
+};
+
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
+use crate::host::{Effects, TransactionState};
+use crate::invocation::Slots;
+use crate::keys::Table;
+use crate::requests::{build_rejection, measure_outcome};
+use crate::task::{InvocationKey, RequestOrigin};
+use crate::transaction::{build_failure, reject_missing_service};
+
+/// In the first pass, a query gets this fraction of its fuel limit.
+const FIRST_PASS_FUEL_DIVISOR: u64 = 32;
+/// In the first pass, a service gets this fraction of the block's fuel and reply bytes.
+const FIRST_PASS_SHARE_DIVISOR: u64 = 8;
+
+#[derive(Default)]
+struct QueryPass<'a> {
+    is_first: bool,
+    /// The fuel and the reply bytes that each service has used in the first pass.
+    usages: HashMap<&'a ServiceName, (u64, u64)>,
+    /// The outcomes of public queries, which identical queries share.
+    outcomes: HashMap<&'a MethodCall, (CallOutcome, Digest)>,
+}
+
+impl BlockContext<'_> {
+    pub fn answer_reads(&mut self, reads: Vec<(RequestOrigin, &Request)>) -> Result<(), ExecutionError> {
+        // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
+        let half_bytes = self.limits.max_block_reply_bytes.div_ceil(2);
+        let max_bytes =
+            self.limits.max_block_reply_bytes.max(self.output.replies.get_bytes() + half_bytes.min(1 << 20));
+        let mut pass = QueryPass { is_first: true, ..QueryPass::default() };
+        let mut remaining = Vec::new();
+        for (origin, request) in reads {
+            if let Some(outcome) = self.check_freshness(&origin, request)? {
+                self.output.replies.push_reply(&origin, outcome);
+            } else if !self.answer_read(&origin, request, &mut pass, max_bytes)? {
+                remaining.push((origin, request));
+            }
+        }
+        pass.is_first = false;
+        for (origin, request) in remaining {
+            if !self.answer_read(&origin, request, &mut pass, max_bytes)? {
+                self.answer_overloaded(&origin);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the answer to a query or lookup that has expired or has been answered before.
+    fn check_freshness(&self, origin: &RequestOrigin, request: &Request) -> Result<Option<RequestOutcome>, StateError> {
+        let expired_outcome = match request.action {
+            Action::Query(_) => RequestOutcome::Expired,
+            Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
+            _ => return Ok(None),
+        };
+        if self.time > origin.expiry {
+            return Ok(Some(expired_outcome));
+        }
+        let is_replayed = request.authentication.is_some()
+            && self.tree.get(&Table::AnsweredRead.build_request_key(origin.expiry, &origin.id))?.is_some();
+        Ok(is_replayed.then_some(RequestOutcome::Unknown(UnknownReason::Replayed)))
+    }
+
+    /// Answers one read and returns `true`, unless the pass has no budget for it.
+    fn answer_read<'a>(
+        &mut self,
+        origin: &RequestOrigin,
+        request: &'a Request,
+        pass: &mut QueryPass<'a>,
+        max_bytes: u64,
+    ) -> Result<bool, ExecutionError> {
+        if self.output.replies.get_bytes() >= max_bytes {
+            return Ok(false);
+        }
+        match &request.action {
+            Action::Query(call) => {
+                let Some((outcome, digest)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
+                self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
+            }
+            _ if pass.is_first => return Ok(false),
+            Action::Lookup(reference) => {
+                let id = reference.compute_id(self.registry.cluster, self.group, request.get_sender());
+                let outcome = self.look_up_request(reference.expiry, &id)?;
+                self.output.replies.push_reply(origin, outcome);
+            }
+            _ => {
+                let outcome = self.look_up_request(origin.expiry, &origin.id)?;
+                self.output.replies.push_reply(origin, outcome);
+                return Ok(true);
+            }
+        }
+        if request.authentication.is_some() {
+            let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
+            self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
+        }
+        Ok(true)
+    }
+
+    fn evaluate_query<'a>(
+        &mut self,
+        request: &Request,
+        call: &'a MethodCall,
+        pass: &mut QueryPass<'a>,
+    ) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
+        let limits = self.limits;
+        let (used_fuel, used_bytes) = pass.usages.entry(&call.service).or_default();
+        if pass.is_first
+            && (*used_fuel > limits.max_block_fuel / FIRST_PASS_SHARE_DIVISOR
+                || *used_bytes > limits.max_block_reply_bytes / FIRST_PASS_SHARE_DIVISOR)
+        {
+            return Ok(None);
+        }
+        let caller = request.get_sender().map_or(Caller::Anonymous, |sender| Caller::User(*sender));
+        if caller == Caller::Anonymous
+            && let Some(shared) = pass.outcomes.get(call)
+        {
+            *used_bytes += measure_outcome(&shared.0);
+            return Ok(Some(shared.clone()));
+        }
+        // The first pass may not use the whole budget, or an expensive query could never run.
+        let max_fuel = if pass.is_first { limits.max_block_fuel.div_ceil(2) } else { limits.max_block_fuel };
+        let max_fuel = max_fuel + if pass.is_first { 0 } else { limits.max_query_fuel / FIRST_PASS_FUEL_DIVISOR };
+        if self.output.statistics.query_fuel_used >= max_fuel {
+            return Ok(None);
+        }
+        let fuel_limit = limits.max_query_fuel / if pass.is_first { FIRST_PASS_FUEL_DIVISOR } else { 1 };
+        let (outcome, guest_fuel) = self.run_query(call, &caller, fuel_limit)?;
+        let outcome_bytes = measure_outcome(&outcome);
+        let fuel =
+            guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
+        self.output.statistics.query_fuel_used += fuel;
+        *used_fuel += fuel;
+        *used_bytes += outcome_bytes;
+        if pass.is_first
+            && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
+        {
+            return Ok(None);
+        }
+        let digest = RequestOutcome::Completed(outcome.clone()).compute_digest();
+        if caller == Caller::Anonymous {
+            pass.outcomes.insert(call, (outcome.clone(), digest));
+        }
+        Ok(Some((outcome, digest)))
+    }
+
+    /// Returns the outcome of a query and the fuel of its guest.
+    fn run_query(
+        &mut self,
+        call: &MethodCall,
+        caller: &Caller,
+        fuel_limit: u64,
+    ) -> Result<(CallOutcome, u64), ExecutionError> {
+        let MethodCall { service: name, method, argument } = call;
+        let Some(service) = self.state.services.find_service(self.tree, name)? else {
+            return Ok((reject_missing_service(name), 0));
+        };
+        let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
+        let Some(query) = module.find_method(method.as_str()).filter(|method| method.kind == MethodKind::Query) else {
+            let message = format!("service {name} has no query method {method}");
+            return Ok((build_rejection(RejectionReason::NoSuchMethod, message), 0));
+        };
+        let mut transaction = TransactionState {
+            name,
+            service,
+            key: InvocationKey { service_id: service.id, invocation_id: 0 },
+            caller,
+            depth: 0,
+            argument,
+            slots: &mut Slots::default(),
+            reservations: BTreeMap::new(),
+            effects: Effects::new(service.id),
+        };
+        let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
+        let outcome = match result.end {
+            End::Replied { value, .. } => CallOutcome::Replied(value),
+            End::Failed { reason, message } => build_failure(reason, false, message),
+            End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
+        };
+        Ok((outcome, result.fuel_used))
+    }
+}

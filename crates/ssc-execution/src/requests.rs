@@ -1,0 +1,271 @@
+//! The admission of requests, their records, and the leaves of the reply tree.
+//!
+//! A request that changes state has a record from the block that accepts it until the retention period has passed
+//! after both its expiry and its completion. A request is accepted only up to its expiry and only without a record,
+//! so it runs at most once, and the absence of a record within the retention period proves that it never ran.
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use ssc_types::{
+    Action, Bytes, CallOutcome, Digest, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, PublicKey, Registry, Rejection,
+    RejectionReason, Request, RequestId, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnknownReason,
+    codec,
+};
+
+use crate::context::BlockContext;
+use crate::keys::{Table, decode_record, read_record, read_required};
+use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
+use crate::{Payload, RequestError};
+
+/// The size above which an outcome has its own key, so that deduplication never reads much.
+const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
+
+/// Checks all that does not depend on state or time, except for the signature itself.
+pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) -> Result<(), RequestError> {
+    if request.authentication.is_none() && !matches!(request.action, Action::Query(_)) {
+        return Err(RequestError::MissingSignature);
+    }
+    let (service, subject, actual_bytes, max_bytes) = match &request.action {
+        Action::Update(call) | Action::Query(call) => {
+            (Some(&call.service), "argument", call.argument.len(), MAX_PAYLOAD_BYTES)
+        }
+        Action::Deploy { service, argument, .. } => (Some(service), "argument", argument.len(), MAX_PAYLOAD_BYTES),
+        Action::Delete(service) => (Some(service), "argument", 0, 0),
+        Action::UploadModule(wasm) => (None, "module", wasm.len(), MAX_MODULE_BYTES),
+        Action::Lookup(_) => return Ok(()),
+    };
+    if actual_bytes > max_bytes {
+        return Err(RequestError::TooLarge { subject, actual_bytes, max_bytes });
+    }
+    match service.map(|service| (service, registry.route_service(service))) {
+        Some((service, host_group)) if host_group != group => {
+            Err(RequestError::WrongGroup { service: service.clone(), host_group, group })
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn build_rejection(reason: RejectionReason, message: String) -> CallOutcome {
+    CallOutcome::Rejected(Rejection { reason, message })
+}
+
+/// Returns the size of the value or the message of `outcome`.
+pub fn measure_outcome(outcome: &CallOutcome) -> u64 {
+    let bytes = match outcome {
+        CallOutcome::Replied(value) => value.len(),
+        CallOutcome::Rejected(rejection) => rejection.message.len(),
+        CallOutcome::Failed(failure) => failure.message.len(),
+    };
+    bytes as u64
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum RequestRecord {
+    Pending,
+    Completed(CallOutcome),
+    /// The outcome is in [`Table::LargeOutcome`].
+    CompletedLarge,
+}
+
+/// The leaves of the current block.
+#[derive(Debug, Default)]
+pub struct Replies {
+    outcomes: Vec<(RequestId, RequestOutcome)>,
+    leaves: Vec<Digest>,
+    bytes: u64,
+    /// The requests that the block has seen, each with whether it has completed them.
+    is_completed: HashMap<RequestId, bool>,
+}
+
+impl Replies {
+    pub fn get_bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn push_reply(&mut self, origin: &RequestOrigin, outcome: RequestOutcome) {
+        self.push_hashed_reply(origin, &outcome.compute_digest(), outcome);
+    }
+
+    pub fn push_hashed_reply(&mut self, origin: &RequestOrigin, outcome_digest: &Digest, outcome: RequestOutcome) {
+        if let RequestOutcome::Completed(outcome) = &outcome {
+            self.bytes += measure_outcome(outcome);
+        }
+        self.leaves.push(RequestOutcome::compute_leaf_from_digest(outcome_digest, &origin.id, &origin.nonce));
+        self.outcomes.push((origin.id, outcome));
+    }
+
+    pub fn into_parts(self) -> (Vec<(RequestId, RequestOutcome)>, Vec<Digest>) {
+        (self.outcomes, self.leaves)
+    }
+}
+
+/// The requests of a block that need more work after the tasks have run.
+#[derive(Default)]
+pub struct Admission<'a> {
+    /// The requests that were queued.
+    pub accepted: Vec<RequestOrigin>,
+    /// Queries, lookups and duplicates of completed requests.
+    pub reads: Vec<(RequestOrigin, &'a Request)>,
+}
+
+impl BlockContext<'_> {
+    pub fn admit_requests<'a>(&mut self, payloads: &[&'a Payload]) -> Result<Admission<'a>, StateError> {
+        let request_count = payloads.iter().map(|payload| payload.requests.len()).sum();
+        let replies = &mut self.output.replies;
+        replies.is_completed.reserve(request_count);
+        replies.outcomes.reserve(request_count);
+        replies.leaves.reserve(request_count);
+        let mut admission = Admission::default();
+        for (id, request) in payloads.iter().flat_map(|payload| &payload.requests) {
+            let std::collections::hash_map::Entry::Vacant(entry) = self.output.replies.is_completed.entry(*id) else {
+                continue;
+            };
+            entry.insert(false);
+            self.admit_request(
+                RequestOrigin { id: *id, nonce: request.nonce, expiry: request.expiry },
+                request,
+                &mut admission,
+            )?;
+        }
+        Ok(admission)
+    }
+
+    fn admit_request<'a>(
+        &mut self,
+        origin: RequestOrigin,
+        request: &'a Request,
+        admission: &mut Admission<'a>,
+    ) -> Result<(), StateError> {
+        // An invalid request is invalid in every block, so its rejection needs no record.
+        if let Err(error) = validate_request(self.registry, self.group, request) {
+            let outcome = build_rejection(RejectionReason::InvalidRequest, error.to_string());
+            let outcome = match request.action {
+                // Any other outcome would be read as that of the request which the lookup names.
+                Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::NotReceived),
+                _ => RequestOutcome::Completed(outcome),
+            };
+            self.output.replies.push_reply(&origin, outcome);
+            return Ok(());
+        }
+        if origin.expiry.get_ms_since(self.time) > self.limits.max_request_lifetime_ms {
+            self.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
+            return Ok(());
+        }
+        let (Some(sender), false) =
+            (request.get_sender(), matches!(request.action, Action::Query(_) | Action::Lookup(_)))
+        else {
+            admission.reads.push((origin, request));
+            return Ok(());
+        };
+        match read_record(self.tree, &Table::Request.build_request_key(origin.expiry, &origin.id))? {
+            Some(RequestRecord::Pending) => {}
+            Some(_) => admission.reads.push((origin, request)),
+            None if self.time > origin.expiry => {
+                self.output.replies.push_reply(&origin, self.explain_absence(origin.expiry))
+            }
+            None => {
+                if self.accept_request(origin, sender, &request.action)? {
+                    admission.accepted.push(origin);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues a new request and returns `true`, or answers it at once.
+    fn accept_request(
+        &mut self,
+        origin: RequestOrigin,
+        sender: &PublicKey,
+        action: &Action,
+    ) -> Result<bool, StateError> {
+        let (service, operation, argument) = match action {
+            Action::Update(call) => (&call.service, Operation::Update(call.method.clone()), call.argument.clone()),
+            Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
+            Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
+            Action::UploadModule(wasm) => return self.accept_upload(&origin, sender, wasm).map(|()| false),
+            Action::Query(_) | Action::Lookup(_) => unreachable!("reads are not accepted"),
+        };
+        let is_management = !matches!(operation, Operation::Update(_));
+        if is_management && !self.is_namespace_owner(sender, service) {
+            let message = format!("key {sender} does not own the namespace {}", service.get_namespace());
+            self.complete_request(&origin, build_rejection(RejectionReason::NotAuthorized, message));
+            return Ok(false);
+        }
+        if !self.state.scheduler.has_request_capacity(service, self.limits.max_queued_request_bytes) {
+            self.answer_overloaded(&origin);
+            return Ok(false);
+        }
+        let request = QueuedRequest { origin, sender: *sender, accepted_time: self.time, operation, argument };
+        self.state.scheduler.push_task(service, Task::Request(request));
+        Ok(true)
+    }
+
+    /// Completes an upload in this block, so that it precedes every deployment that is ordered after it.
+    fn accept_upload(&mut self, origin: &RequestOrigin, sender: &PublicKey, wasm: &[u8]) -> Result<(), StateError> {
+        if !self.registry.namespaces.values().any(|owners| owners.contains(sender)) {
+            let message = format!("key {sender} owns no namespace");
+            self.complete_request(origin, build_rejection(RejectionReason::NotAuthorized, message));
+        } else if self.output.statistics.fuel_used >= self.limits.max_block_fuel {
+            self.answer_overloaded(origin);
+        } else {
+            let outcome = self.upload_module(wasm)?;
+            self.complete_request(origin, outcome);
+        }
+        Ok(())
+    }
+
+    fn is_namespace_owner(&self, key: &PublicKey, service: &ServiceName) -> bool {
+        self.registry.namespaces.get(service.get_namespace()).is_some_and(|owners| owners.contains(key))
+    }
+
+    pub fn answer_overloaded(&mut self, origin: &RequestOrigin) {
+        self.output.statistics.overloaded_request_count += 1;
+        self.output.replies.push_reply(origin, RequestOutcome::Unknown(UnknownReason::Overloaded));
+    }
+
+    /// Records the outcome of a request and adds its leaf.
+    pub fn complete_request(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
+        let retention_end = origin.expiry.max(self.time).add_ms(self.limits.outcome_retention_ms);
+        let record = if measure_outcome(&outcome) > MAX_INLINE_OUTCOME_BYTES {
+            let key = Table::LargeOutcome.build_request_key(origin.expiry, &origin.id);
+            self.tree.put_expiring(&key, codec::encode(&outcome), retention_end);
+            RequestRecord::CompletedLarge
+        } else {
+            RequestRecord::Completed(outcome.clone())
+        };
+        let key = Table::Request.build_request_key(origin.expiry, &origin.id);
+        self.tree.put_expiring(&key, codec::encode(&record), retention_end);
+        self.output.replies.is_completed.insert(origin.id, true);
+        self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
+    }
+
+    /// Records those of the `accepted` requests that this block has not completed.
+    pub fn record_pending_requests(&mut self, accepted: &[RequestOrigin]) {
+        for origin in accepted.iter().filter(|origin| !self.output.replies.is_completed[&origin.id]) {
+            let key = Table::Request.build_request_key(origin.expiry, &origin.id);
+            self.tree.put(&key, codec::encode(&RequestRecord::Pending));
+        }
+    }
+
+    /// Returns what the state proves about the request `id` that expires at `expiry`.
+    pub fn look_up_request(&self, expiry: Timestamp, id: &RequestId) -> Result<RequestOutcome, StateError> {
+        Ok(match read_record(self.tree, &Table::Request.build_request_key(expiry, id))? {
+            None => self.explain_absence(expiry),
+            Some(RequestRecord::Pending) => RequestOutcome::Pending,
+            Some(RequestRecord::Completed(outcome)) => RequestOutcome::Completed(outcome),
+            Some(RequestRecord::CompletedLarge) => {
+                let key = Table::LargeOutcome.build_request_key(expiry, id);
+                RequestOutcome::Completed(decode_record(&key, &read_required(self.tree, &key)?)?)
+            }
+        })
+    }
+
+    fn explain_absence(&self, expiry: Timestamp) -> RequestOutcome {
+        match self.time.get_ms_since(expiry) {
+            0 => RequestOutcome::Unknown(UnknownReason::NotReceived),
+            age_ms if age_ms <= self.limits.outcome_retention_ms => RequestOutcome::Expired,
+            _ => RequestOutcome::Unknown(UnknownReason::RetentionPassed),
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Fair queueing by fuel across services.
+//!
+//! Each service with work has a queue with a virtual time, which advances by the fuel that its tasks use. The queue
+//! with the lowest virtual time runs next; ties go in arrival order. A queue that becomes active starts at the
+//! scheduler's own virtual time, so idleness earns nothing. A queue that empties after using much fuel keeps its
+//! lead, its *debt*, as long as other services have work.
+//!
+//! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
+//! timers and one for requests. Each lane is a FIFO.
+//!
+//! A queue that is created and emptied within one block is never stored.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec};
+
+use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
+use crate::lane::Lane;
+use crate::task::{LaneId, Task, compute_task_bytes};
+
+/// The index of a queue in [`Scheduler::queues`]. It is local and never affects an order.
+pub type QueueIndex = usize;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Clock {
+    virtual_time: u64,
+    /// Numbers heap entries and lanes.
+    next_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Status {
+    #[default]
+    Empty,
+    InHeap,
+    Running,
+    /// All its lanes are blocked for the rest of the block.
+    Blocked,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct QueueRecord {
+    virtual_time: u64,
+    sequence: u64,
+    last_lane_id: LaneId,
+    request_bytes: u64,
+    /// Not after the acceptance of the oldest queued request, and not before that of its predecessor.
+    oldest_request_time: Timestamp,
+    /// Sorted by ID.
+    lanes: Vec<Lane>,
+}
+
+#[derive(Debug)]
+struct Queue {
+    service: ServiceName,
+    record: QueueRecord,
+    status: Status,
+    is_stored: bool,
+    is_changed: bool,
+    /// Whether the queue is in [`Scheduler::listed`].
+    is_listed: bool,
+}
+
+impl QueueRecord {
+    fn select_lane(&self, is_blocked: impl Fn(GroupId) -> bool) -> Option<usize> {
+        if self.lanes.first()?.id == LaneId::Resumes {
+            return Some(0);
+        }
+        let start = self.lanes.partition_point(|lane| lane.id <= self.last_lane_id);
+        (start..self.lanes.len())
+            .chain(0..start)
+            .find(|&index| !matches!(self.lanes[index].id, LaneId::Calls(group) if is_blocked(group)))
+    }
+}
+
+/// The queues of all services.
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    clock: Clock,
+    is_clock_stored: bool,
+    queues: Vec<Queue>,
+    free_indices: Vec<QueueIndex>,
+    indices: HashMap<ServiceName, QueueIndex>,
+    heap: BinaryHeap<Reverse<(u64, u64, QueueIndex)>>,
+    /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
+    listed: Vec<QueueIndex>,
+    active_count: u64,
+    request_bytes: u64,
+}
+
+impl Scheduler {
+    pub fn load(state: &impl StateRead) -> Result<Self, StateError> {
+        let Some(clock) = read_record(state, &Table::SchedulerClock.build_key(&[]))? else {
+            return Ok(Self::default());
+        };
+        let mut scheduler = Self { clock, is_clock_stored: true, ..Self::default() };
+        scan_records(state, &Table::Queue.build_key(&[]), &Table::Queue.get_end_key(), |key, value| {
+            let service = String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?;
+            let index = scheduler.create_queue(&service);
+            let queue = &mut scheduler.queues[index];
+            queue.record = decode_record(key, value)?;
+            queue.is_stored = true;
+            scheduler.request_bytes += queue.record.request_bytes;
+            if queue.record.lanes.is_empty() {
+                scheduler.list_queue(index);
+            } else {
+                scheduler.active_count += 1;
+                scheduler.insert_into_heap(index);
+            }
+            Ok(true)
+        })?;
+        Ok(scheduler)
+    }
+
+    /// Returns the number of services with tasks.
+    pub fn get_active_count(&self) -> u64 {
+        self.active_count
+    }
+
+    /// Returns the size of all queued requests.
+    pub fn get_request_bytes(&self) -> u64 {
+        self.request_bytes
+    }
+
+    /// Returns whether the queued requests of `service` are smaller than the unused part of `max_bytes`.
+    pub fn has_request_capacity(&self, service: &ServiceName, max_bytes: u64) -> bool {
+        let free_bytes = max_bytes.saturating_sub(self.request_bytes);
+        free_bytes > self.request_bytes
+            || self.find_record(service).map_or(0, |record| record.request_bytes) < free_bytes
+    }
+
+    /// Returns about when the oldest queued request of `service` was accepted.
+    pub fn get_oldest_request_time(&self, service: &ServiceName) -> Option<Timestamp> {
+        self.find_record(service).filter(|record| record.request_bytes > 0).map(|record| record.oldest_request_time)
+    }
+
+    /// Returns whether the next block can run a task.
+    pub fn has_runnable_task(&self, is_blocked: impl Fn(GroupId) -> bool) -> bool {
+        self.heap.iter().any(|Reverse((.., index))| self.queues[*index].record.select_lane(&is_blocked).is_some())
+    }
+
+    pub fn push_task(&mut self, service: &ServiceName, task: Task) {
+        let index = self.indices.get(service).copied().unwrap_or_else(|| self.create_queue(service));
+        let queue = &mut self.queues[index];
+        let record = &mut queue.record;
+        if let Task::Request(request) = &task {
+            if record.request_bytes == 0 {
+                record.oldest_request_time = request.accepted_time;
+            }
+            let bytes = u64::from(compute_task_bytes(request.argument.len()));
+            record.request_bytes += bytes;
+            self.request_bytes += bytes;
+        }
+        let lane_id = task.get_lane_id();
+        let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
+            record.lanes.insert(lane_index, Lane::new(lane_id));
+            lane_index
+        });
+        record.lanes[lane_index].push_task(task);
+        queue.is_changed = true;
+        match queue.status {
+            Status::Empty => {
+                record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
+                self.active_count += 1;
+                self.assign_sequence(index);
+                self.insert_into_heap(index);
+            }
+            Status::Blocked => self.insert_into_heap(index),
+            Status::InHeap | Status::Running => {}
+        }
+        self.list_queue(index);
+    }
+
+    /// Takes the next task, skipping calls from groups that are blocked. [`Self::charge_fuel`] must follow.
+    pub fn pop_task(
+        &mut self,
+        state: &mut impl StateWrite,
+        is_blocked: impl Fn(GroupId) -> bool,
+    ) -> Result<Option<(QueueIndex, ServiceName, Task)>, StateError> {
+        while let Some(Reverse((.., index))) = self.heap.pop() {
+            self.list_queue(index);
+            let queue = &mut self.queues[index];
+            let record = &mut queue.record;
+            let Some(lane_index) = record.select_lane(&is_blocked) else {
+                queue.status = Status::Blocked;
+                continue;
+            };
+            let lane = &mut record.lanes[lane_index];
+            let task = lane.pop_task(state)?;
+            if lane.id != LaneId::Resumes {
+                record.last_lane_id = lane.id;
+            }
+            if lane.is_empty() {
+                record.lanes.remove(lane_index);
+            }
+            if let Task::Request(request) = &task {
+                let bytes = u64::from(compute_task_bytes(request.argument.len()));
+                record.oldest_request_time = request.accepted_time;
+                record.request_bytes -= bytes;
+                self.request_bytes -= bytes;
+            }
+            queue.status = Status::Running;
+            queue.is_changed = true;
+            return Ok(Some((index, queue.service.clone(), task)));
+        }
+        Ok(None)
+    }
+
+    /// Accounts for the task that [`Self::pop_task`] took from queue `index`.
+    pub fn charge_fuel(&mut self, index: QueueIndex, fuel: u64) {
+        let queue = &mut self.queues[index];
+        let start_time = queue.record.virtual_time.max(self.clock.virtual_time);
+        queue.record.virtual_time = start_time + fuel;
+        // The clock also advances while only new queues run, so that they cannot starve the older ones.
+        self.clock.virtual_time = start_time + fuel / self.active_count;
+        if queue.record.lanes.is_empty() {
+            queue.status = Status::Empty;
+            self.active_count -= 1;
+        } else {
+            self.assign_sequence(index);
+            self.insert_into_heap(index);
+        }
+    }
+
+    /// Stores the queues that have tasks or a debt above `min_debt_fuel`, and removes the others.
+    pub fn finish_block(&mut self, state: &mut impl StateWrite, min_debt_fuel: u64) {
+        let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
+        let mut writes = Vec::new();
+        for index in std::mem::take(&mut self.listed) {
+            let queue = &mut self.queues[index];
+            queue.is_listed = false;
+            let is_kept = queue.status != Status::Empty || queue.record.virtual_time > debt_threshold;
+            if if is_kept { queue.is_changed } else { queue.is_stored } {
+                writes.push((index, is_kept));
+            }
+            queue.is_changed = false;
+            match queue.status {
+                Status::Blocked => self.insert_into_heap(index),
+                Status::Empty if is_kept => self.list_queue(index),
+                Status::Empty => {
+                    self.indices.remove(&queue.service);
+                    self.free_indices.push(index);
+                }
+                Status::InHeap | Status::Running => {}
+            }
+        }
+        // The order of `listed` differs after a restart.
+        writes.sort_unstable_by_key(|(index, _)| &self.queues[*index].service);
+        for (index, is_kept) in writes {
+            self.write_queue(state, index, is_kept);
+        }
+        self.write_clock(state);
+    }
+
+    fn write_queue(&mut self, state: &mut impl StateWrite, index: QueueIndex, is_kept: bool) {
+        let queue = &mut self.queues[index];
+        let key = Table::Queue.build_name_key(&queue.service);
+        queue.is_stored = is_kept;
+        if !is_kept {
+            return state.delete(&key);
+        }
+        for lane in &mut queue.record.lanes {
+            lane.write_segments(state, &mut self.clock.next_sequence);
+        }
+        state.put(&key, codec::encode(&queue.record));
+    }
+
+    fn write_clock(&mut self, state: &mut impl StateWrite) {
+        let key = Table::SchedulerClock.build_key(&[]);
+        if self.active_count > 0 {
+            state.put(&key, codec::encode(&self.clock));
+        } else {
+            if self.is_clock_stored {
+                state.delete(&key);
+            }
+            self.clock = Clock::default();
+        }
+        self.is_clock_stored = self.active_count > 0;
+    }
+
+    fn find_record(&self, service: &ServiceName) -> Option<&QueueRecord> {
+        self.indices.get(service).map(|&index| &self.queues[index].record)
+    }
+
+    fn create_queue(&mut self, service: &ServiceName) -> QueueIndex {
+        let mut queue = Queue {
+            service: service.clone(),
+            record: QueueRecord::default(),
+            status: Status::Empty,
+            is_stored: false,
+            is_changed: false,
+            is_listed: false,
+        };
+        let index = self.free_indices.pop().unwrap_or(self.queues.len());
+        if let Some(previous) = self.queues.get_mut(index) {
+            queue.record.lanes = std::mem::take(&mut previous.record.lanes);
+            *previous = queue;
+        } else {
+            self.queues.push(queue);
+        }
+        self.indices.insert(service.clone(), index);
+        index
+    }
+
+    fn list_queue(&mut self, index: QueueIndex) {
+        if !std::mem::replace(&mut self.queues[index].is_listed, true) {
+            self.listed.push(index);
+        }
+    }
+
+    fn assign_sequence(&mut self, index: QueueIndex) {
+        self.queues[index].record.sequence = self.clock.next_sequence;
+        self.clock.next_sequence += 1;
+    }
+
+    fn insert_into_heap(&mut self, index: QueueIndex) {
+        let queue = &mut self.queues[index];
+        queue.status = Status::InHeap;
+        self.heap.push(Reverse((queue.record.virtual_time, queue.record.sequence, index)));
+    }
+}

@@ -1,0 +1,133 @@
+//! The view that one transaction has of its service's storage: buffered writes over the state tree.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
+
+use ssc_runtime::HostError;
+use ssc_types::{Bytes, Direction, FailureReason, ScanVisitor, StateError, StateRead, StateWrite};
+
+use crate::cost::ENTRY_OVERHEAD_BYTES;
+use crate::keys::{Key, build_storage_end, build_storage_prefix, join_key};
+
+/// How many of its own deletions the scans of one transaction may skip. Fuel covers only the entries they return.
+const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
+
+/// Returns what an entry counts against quotas, given its key in the state tree.
+pub fn compute_entry_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as u64
+}
+
+#[derive(Debug)]
+struct Write {
+    /// `None` for a deletion.
+    value: Option<Bytes>,
+    was_stored: bool,
+}
+
+#[derive(Debug)]
+pub struct StorageBuffer {
+    service_id: u64,
+    prefix: Key,
+    writes: BTreeMap<Key, Write>,
+    /// The last key that was read from the tree and the size of its entry, which saves a read before a write.
+    last_read: (Key, u64),
+    growth_bytes: i64,
+    skipped_count: u64,
+}
+
+impl StorageBuffer {
+    pub fn new(service_id: u64) -> Self {
+        let (prefix, last_read) = (build_storage_prefix(service_id), Default::default());
+        Self { service_id, prefix, writes: BTreeMap::new(), last_read, growth_bytes: 0, skipped_count: 0 }
+    }
+
+    /// Returns by how much the writes change the size of the storage.
+    pub fn get_growth_bytes(&self) -> i64 {
+        self.growth_bytes
+    }
+
+    pub fn get_value(&mut self, state: &impl StateRead, key: &[u8]) -> Result<Option<Bytes>, StateError> {
+        let key = join_key(&self.prefix, key);
+        if let Some(write) = self.writes.get(&key) {
+            return Ok(write.value.clone());
+        }
+        let value = state.get(&key)?;
+        self.last_read.1 = value.as_ref().map_or(0, |value| compute_entry_bytes(&key, value));
+        self.last_read.0 = key;
+        Ok(value)
+    }
+
+    /// Sets the value of `key`, or deletes it if `value` is `None`.
+    pub fn set_value(&mut self, state: &impl StateRead, key: &[u8], value: Option<Bytes>) -> Result<(), StateError> {
+        let key = join_key(&self.prefix, key);
+        let measure = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| compute_entry_bytes(&key, value)) as i64;
+        self.growth_bytes += measure(&value);
+        if let Some(write) = self.writes.get_mut(&key) {
+            self.growth_bytes -= measure(&write.value);
+            write.value = value;
+            return Ok(());
+        }
+        let stored_bytes = if self.last_read.0 == key { self.last_read.1 as i64 } else { measure(&state.get(&key)?) };
+        self.growth_bytes -= stored_bytes;
+        self.writes.insert(key, Write { value, was_stored: stored_bytes > 0 });
+        Ok(())
+    }
+
+    pub fn scan_values(
+        &mut self,
+        state: &impl StateRead,
+        start: &[u8],
+        end: Option<&[u8]>,
+        direction: Direction,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), HostError> {
+        let start = join_key(&self.prefix, start);
+        let end = end.map_or_else(|| build_storage_end(self.service_id), |end| join_key(&self.prefix, end));
+        let mut range = self.writes.range::<Key, _>((Bound::Included(&start), Bound::Excluded((&end).max(&start))));
+        let is_forward = direction == Direction::Forward;
+        let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
+        let mut emit_entry = |key: &[u8], value: Option<&[u8]>| match value {
+            Some(value) => visit(&key[self.prefix.len()..], value),
+            None => {
+                self.skipped_count += 1;
+                ControlFlow::Continue(())
+            }
+        };
+        let mut merge_entry = |stored: Option<(&[u8], &[u8])>| {
+            let is_next =
+                |key: &[u8]| stored.is_none_or(|(stored, _)| if is_forward { key <= stored } else { key >= stored });
+            while let Some((key, write)) = writes.next_if(|(key, _)| is_next(key)) {
+                emit_entry(key, write.value.as_deref())?;
+                if stored.is_some_and(|(stored, _)| stored == &key[..]) {
+                    return ControlFlow::Continue(());
+                }
+            }
+            stored.map_or(ControlFlow::Continue(()), |(key, value)| emit_entry(key, Some(value)))
+        };
+        let mut flow = ControlFlow::Continue(());
+        state.scan(&start, &end, direction, &mut |key, value| {
+            flow = merge_entry(Some((key, value)));
+            flow
+        })?;
+        if flow.is_continue() {
+            let _ = merge_entry(None);
+        }
+        if self.skipped_count > MAX_SKIPPED_ENTRY_COUNT {
+            let message =
+                format!("scans skipped more than {MAX_SKIPPED_ENTRY_COUNT} entries that the transaction deleted");
+            return Err(HostError::Trap(FailureReason::LimitExceeded, message));
+        }
+        Ok(())
+    }
+
+    pub fn commit_writes(self, state: &mut impl StateWrite) {
+        for (key, write) in self.writes {
+            match (write.value, write.was_stored) {
+                (Some(value), true) => state.put(&key, value),
+                (Some(value), false) => state.put_new(&key, value),
+                (None, true) => state.delete(&key),
+                (None, false) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Units of runnable work, and where their outcomes go.
+
+use serde::{Deserialize, Serialize};
+use ssc_runtime::Handle;
+use ssc_types::{Bytes, Digest, GroupId, MethodName, Nonce, PublicKey, RequestId, ServiceName, Timestamp};
+
+use crate::cost::TASK_OVERHEAD_BYTES;
+
+/// Identifies an invocation within its group. Neither ID is ever reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InvocationKey {
+    pub service_id: u64,
+    pub invocation_id: u64,
+}
+
+/// Identifies an open call in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallOrigin {
+    pub group: GroupId,
+    pub invocation: InvocationKey,
+    pub handle: Handle,
+    /// Whether the response leaves out the reply value and the message.
+    pub is_one_way: bool,
+}
+
+/// What recording and certifying the outcome of a request needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestOrigin {
+    pub id: RequestId,
+    pub nonce: Nonce,
+    pub expiry: Timestamp,
+}
+
+/// Where the outcome of an invocation goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Request(RequestOrigin),
+    Call(CallOrigin),
+    /// A timer's outcome is discarded.
+    Timer,
+}
+
+/// An accepted call that has not started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuedCall {
+    pub origin: CallOrigin,
+    pub caller: ServiceName,
+    /// The number of calls in the chain that ends with this one.
+    pub depth: u32,
+    pub payload: CallPayload,
+}
+
+/// The part of a call that a fan-out repeats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallPayload {
+    pub method: MethodName,
+    pub argument: Bytes,
+    pub start_deadline: Option<Timestamp>,
+}
+
+/// What an accepted request does to its service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Update(MethodName),
+    Deploy(Digest),
+    Delete,
+}
+
+/// An accepted request that has not started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuedRequest {
+    pub origin: RequestOrigin,
+    pub sender: PublicKey,
+    pub accepted_time: Timestamp,
+    pub operation: Operation,
+    pub argument: Bytes,
+}
+
+/// A timer that runs a method of the service that set it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MethodTimer {
+    pub service_id: u64,
+    pub method: MethodName,
+    pub argument: Bytes,
+}
+
+/// Work for one service that needs at most one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    Resume(InvocationKey),
+    Request(QueuedRequest),
+    Timer(MethodTimer),
+    Call(QueuedCall),
+}
+
+/// Identifies one FIFO among those of a service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LaneId {
+    #[default]
+    Resumes,
+    Calls(GroupId),
+    Timers,
+    Requests,
+}
+
+impl Task {
+    pub fn get_lane_id(&self) -> LaneId {
+        match self {
+            Self::Resume(_) => LaneId::Resumes,
+            Self::Request(_) => LaneId::Requests,
+            Self::Timer(_) => LaneId::Timers,
+            Self::Call(call) => LaneId::Calls(call.origin.group),
+        }
+    }
+}
+
+/// Returns what a call, request or timer with an argument of `argument_bytes` counts against its limit.
+pub fn compute_task_bytes(argument_bytes: usize) -> u32 {
+    u32::try_from(argument_bytes + TASK_OVERHEAD_BYTES).unwrap_or(u32::MAX)
+}

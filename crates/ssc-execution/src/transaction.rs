@@ -1,0 +1,284 @@
+//! Running one task: at most one transaction, and the decision whether it commits.
+//!
+//! | End of the transaction | Effects | Outcome |
+//! |---|---|---|
+//! | Reply | committed | `Replied` |
+//! | Error reply before the first suspension | discarded | `Replied` |
+//! | Error reply after a suspension | committed | `Replied` |
+//! | Suspension | committed | later |
+//! | Trap, or an exceeded limit or quota | discarded | `Failed` |
+
+use std::collections::BTreeMap;
+
+use ssc_runtime::{End, Entry, Transaction};
+use ssc_types::{
+    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodName, RejectionReason, ServiceName, StateWrite,
+};
+
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL};
+use crate::host::{Effects, TransactionHost, TransactionState};
+use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Suspension};
+use crate::invocation_table::{InvocationEntry, build_blob_key};
+use crate::keys::read_required;
+use crate::requests::build_rejection;
+use crate::services::Service;
+use crate::task::{InvocationKey, MethodTimer, Operation, Origin, QueuedCall, QueuedRequest, Task, compute_task_bytes};
+
+/// What a transaction runs.
+pub struct Step<'a> {
+    pub name: &'a ServiceName,
+    /// The record to store if the transaction commits. It differs from the stored one during a deployment.
+    pub service: Service,
+    pub frame: Frame,
+    pub entry: Entry<'a>,
+    pub argument: &'a [u8],
+}
+
+/// How an invocation continues after a transaction.
+enum Verdict {
+    Commit(CallOutcome),
+    Discard(CallOutcome),
+    Suspend { continuation: Bytes, missing_count: u32 },
+}
+
+pub fn build_failure(reason: FailureReason, has_committed: bool, message: String) -> CallOutcome {
+    CallOutcome::Failed(Failure { reason, has_committed, message })
+}
+
+pub fn reject_missing_service(name: &ServiceName) -> CallOutcome {
+    build_rejection(RejectionReason::NoSuchService, format!("there is no service {name}"))
+}
+
+impl BlockContext<'_> {
+    pub fn run_task(&mut self, name: &ServiceName, task: Task) -> Result<(), ExecutionError> {
+        match task {
+            Task::Resume(key) => self.resume_invocation(name, key),
+            Task::Call(call) => self.start_call(name, call),
+            Task::Timer(timer) => self.start_timer(name, timer),
+            Task::Request(QueuedRequest { origin, sender, operation, argument, .. }) => {
+                let (origin, caller) = (Origin::Request(origin), Caller::User(sender));
+                match operation {
+                    Operation::Update(method) => self.start_method(name, origin, caller, 0, &method, &argument),
+                    Operation::Deploy(module) => self.deploy_service(name, origin, caller, &module, &argument),
+                    Operation::Delete => Ok(self.delete_service(name, origin)?),
+                }
+            }
+        }
+    }
+
+    fn start_call(&mut self, name: &ServiceName, call: QueuedCall) -> Result<(), ExecutionError> {
+        let QueuedCall { origin, caller, depth, payload } = call;
+        let origin = Origin::Call(origin);
+        if let Some(deadline) = payload.start_deadline.filter(|deadline| self.time > *deadline) {
+            let message = format!("the start deadline {} ms passed; the block time is {} ms", deadline.0, self.time.0);
+            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::DeadlinePassed, message))?);
+        }
+        self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
+    }
+
+    fn start_timer(&mut self, name: &ServiceName, timer: MethodTimer) -> Result<(), ExecutionError> {
+        let bytes = u64::from(compute_task_bytes(timer.argument.len()));
+        self.state.counters.storage_bytes -= bytes;
+        let Some(mut service) = self.state.services.find_same_service(self.tree, name, timer.service_id)? else {
+            return Ok(());
+        };
+        service.timer_count -= 1;
+        service.storage_bytes -= bytes;
+        self.state.services.set_service(name, Some(service));
+        self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)
+    }
+
+    fn start_method(
+        &mut self,
+        name: &ServiceName,
+        origin: Origin,
+        caller: Caller,
+        depth: u32,
+        method: &MethodName,
+        argument: &[u8],
+    ) -> Result<(), ExecutionError> {
+        let Some(service) = self.state.services.find_service(self.tree, name)? else {
+            return Ok(self.send_outcome(origin, reject_missing_service(name))?);
+        };
+        let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
+        let Some(method) = module.find_method(method.as_str()) else {
+            let message = format!("service {name} has no method {method}");
+            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
+        };
+        let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
+        self.start_invocation(Step { name, service, frame, entry: Entry::Method(method), argument })
+    }
+
+    pub fn start_invocation(&mut self, step: Step) -> Result<(), ExecutionError> {
+        let mut key = InvocationKey { service_id: step.service.id, invocation_id: 0 };
+        let origin = step.frame.origin;
+        let mut invocation = Invocation { service: step.name.clone(), suspension: None, slots: Slots::default() };
+        let outcome = self.run_step(step, &mut key, &mut invocation)?;
+        if !invocation.is_finished() {
+            self.state.invocations.put_entry(self.tree, key, InvocationEntry::new(invocation));
+        }
+        Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
+    }
+
+    fn resume_invocation(&mut self, name: &ServiceName, mut key: InvocationKey) -> Result<(), ExecutionError> {
+        let Some(service) = self.state.services.find_same_service(self.tree, name, key.service_id)? else {
+            return Ok(self.abort_invocation(key)?);
+        };
+        let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
+        let Suspension { frame, continuation, .. } = entry.invocation.suspension.take().expect("it is suspended");
+        let continuation = match continuation {
+            Some(continuation) => continuation,
+            None => {
+                let blob_key = build_blob_key(key, CONTINUATION_HANDLE);
+                let continuation = read_required(self.tree, &blob_key)?;
+                self.tree.delete(&blob_key);
+                continuation
+            }
+        };
+        let origin = frame.origin;
+        let step = Step { name, service, frame, entry: Entry::Resume(&continuation), argument: &[] };
+        let outcome = self.run_step(step, &mut key, &mut entry.invocation)?;
+        self.state.invocations.put_entry(self.tree, key, entry);
+        Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
+    }
+
+    /// Runs one transaction, updates `invocation`, and returns its outcome if it has ended.
+    fn run_step(
+        &mut self,
+        step: Step,
+        key: &mut InvocationKey,
+        invocation: &mut Invocation,
+    ) -> Result<Option<CallOutcome>, ExecutionError> {
+        let Step { name, service, mut frame, entry, argument } = step;
+        let last_old_handle = invocation.slots.last_handle;
+        let mut transaction = TransactionState {
+            name,
+            service,
+            key: *key,
+            caller: &frame.caller,
+            depth: frame.depth,
+            argument,
+            reservations: self.release_reservations(service.id, &mut invocation.slots),
+            slots: &mut invocation.slots,
+            effects: Effects::new(service.id),
+        };
+        let Transaction { fuel_used, end } =
+            self.run_guest(frame.module_id, entry, self.limits.max_transaction_fuel, &mut transaction)?;
+        let slot_count = transaction.slots.entries.len() as u64;
+        self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
+
+        let verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
+        let is_committed = !matches!(verdict, Verdict::Discard(_));
+        let is_ended = !matches!(verdict, Verdict::Suspend { .. });
+        let mut new_service = service;
+        if is_committed {
+            if key.invocation_id == 0 && slot_count > 0 {
+                key.invocation_id = self.state.counters.allocate_sequence();
+                transaction.key = *key;
+            }
+            new_service = self.commit_effects(transaction);
+        } else {
+            self.discard_effects(transaction, last_old_handle);
+        }
+        let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
+        new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
+        if new_service != service || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
+            self.state.services.set_service(name, Some(new_service));
+        }
+        match verdict {
+            Verdict::Commit(outcome) | Verdict::Discard(outcome) => Ok(Some(outcome)),
+            Verdict::Suspend { continuation, missing_count } => {
+                frame.await_count += 1;
+                invocation.suspension = Some(Suspension { frame, continuation: Some(continuation), missing_count });
+                if missing_count == 0 {
+                    self.state.scheduler.push_task(name, Task::Resume(*key));
+                }
+                Ok(None)
+            }
+        }
+    }
+
+    pub fn run_guest(
+        &mut self,
+        module_id: u64,
+        entry: Entry,
+        fuel_limit: u64,
+        transaction: &mut TransactionState,
+    ) -> Result<Transaction, ExecutionError> {
+        let Self { registry, time, tree, state, modules, output, .. } = self;
+        let (runtime, module) = modules.load_module(*tree, module_id)?;
+        output.statistics.transaction_count += 1;
+        let mut host = TransactionHost { registry, time: *time, tree, state, output, transaction };
+        Ok(runtime.run(module, entry, fuel_limit, &mut host)?)
+    }
+
+    /// Prepares `slots` for a transaction, and returns how many credits were reserved for each callee.
+    fn release_reservations(&mut self, service_id: u64, slots: &mut Slots) -> BTreeMap<ssc_messaging::Callee, u64> {
+        let mut reservations = BTreeMap::new();
+        for slot in &mut slots.entries {
+            slot.is_awaited = false;
+            if let SlotState::Reservation { callee, bytes } = slot.state {
+                self.state.credits.release_credit(callee, service_id, bytes);
+                *reservations.entry(callee).or_default() += 1;
+                slot.state = SlotState::Ready;
+            }
+        }
+        reservations
+    }
+
+    fn judge_transaction(
+        &self,
+        transaction: &mut TransactionState,
+        entry: Entry,
+        await_count: u32,
+        end: End,
+    ) -> Verdict {
+        let has_committed = await_count > 0;
+        let discard = |reason, message| Verdict::Discard(build_failure(reason, has_committed, message));
+        let is_deployment = matches!(entry, Entry::Init | Entry::PostUpgrade);
+        let verdict = match end {
+            End::Failed { reason, message } => return discard(reason, message),
+            End::Replied { value, is_error: true } if is_deployment => {
+                let error = value[..value.len().min(256)].escape_ascii();
+                return discard(FailureReason::Aborted, format!("the deployment returned the CBOR error {error}"));
+            }
+            End::Replied { value, is_error: true } if !has_committed => {
+                return Verdict::Discard(CallOutcome::Replied(value));
+            }
+            End::Replied { value, .. } => Verdict::Commit(CallOutcome::Replied(value)),
+            End::Suspended { .. } if is_deployment => {
+                return discard(FailureReason::LimitExceeded, "init and post_upgrade must not await".into());
+            }
+            End::Suspended { .. } if u64::from(await_count) >= self.limits.max_await_count => {
+                return discard(FailureReason::LimitExceeded, format!("the invocation exceeds {await_count} awaits"));
+            }
+            End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
+                Ok(missing_count) => Verdict::Suspend { continuation, missing_count },
+                Err(handle) => return discard(FailureReason::Trapped, format!("handle {handle} is not open")),
+            },
+        };
+        match self.check_growth(&transaction.service, transaction.effects.get_growth_bytes(), has_committed) {
+            Ok(()) => verdict,
+            Err(message) => discard(FailureReason::StorageFull, message),
+        }
+    }
+
+    /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new
+    /// work is refused before started work fails.
+    fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
+        let Ok(growth_bytes @ 1..) = u64::try_from(growth_bytes) else { return Ok(()) };
+        for (subject, used_bytes, limit_bytes) in [
+            ("the storage quota of the service", service.storage_bytes, self.limits.service_storage_bytes),
+            ("the storage capacity of the group", self.state.counters.storage_bytes, self.limits.group_storage_bytes),
+        ] {
+            if used_bytes + growth_bytes > limit_bytes + if has_committed { limit_bytes / 8 } else { 0 } {
+                return Err(format!(
+                    "{growth_bytes} more bytes exceed {subject}: {used_bytes} of {limit_bytes} are used"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

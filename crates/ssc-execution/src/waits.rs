@@ -1,0 +1,130 @@
+//! Timers, sleeps and waits for credit.
+
+use serde::{Deserialize, Serialize};
+use ssc_messaging::{Callee, CreditWaiter};
+use ssc_runtime::Handle;
+use ssc_types::{Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
+
+use crate::context::BlockContext;
+use crate::invocation::SlotState;
+use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
+use crate::task::{InvocationKey, MethodTimer, Task};
+
+/// The number and the size of the timers after which a block fires no more.
+const MAX_FIRED_TIMER_COUNT: usize = 2048;
+const MAX_FIRED_TIMER_BYTES: usize = 4 << 20;
+
+/// Orders timers by their due time, then by their creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimerKey {
+    pub due_time: Timestamp,
+    pub sequence: u64,
+}
+
+impl TimerKey {
+    pub fn build_key(self) -> Key {
+        Table::Timer.build_key(&[self.due_time.0, self.sequence])
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Timer {
+    Sleep(InvocationKey, Handle),
+    Method(ServiceName, MethodTimer),
+}
+
+impl BlockContext<'_> {
+    pub fn insert_timer(&mut self, key: TimerKey, timer: &Timer) {
+        self.tree.put_new(&key.build_key(), codec::encode(timer));
+        let first_timer = &mut self.state.counters.first_timer;
+        *first_timer = Some(first_timer.map_or(key, |first| first.min(key)));
+    }
+
+    /// Turns due timers into tasks. A timer never fires in the block that sets it.
+    pub fn fire_timers(&mut self) -> Result<(), StateError> {
+        let Some(first) = self.state.counters.first_timer.take_if(|first| first.due_time <= self.time) else {
+            return Ok(());
+        };
+        let (mut timers, mut bytes) = (Vec::new(), 0);
+        scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
+            let timer_key =
+                TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
+            if timer_key.due_time > self.time || timers.len() == MAX_FIRED_TIMER_COUNT || bytes >= MAX_FIRED_TIMER_BYTES
+            {
+                self.state.counters.first_timer = Some(timer_key);
+                return Ok(false);
+            }
+            bytes += value.len();
+            timers.push((timer_key, decode_record(key, value)?));
+            Ok(true)
+        })?;
+        for (timer_key, timer) in timers {
+            self.tree.delete(&timer_key.build_key());
+            match timer {
+                Timer::Method(service, timer) => self.state.scheduler.push_task(&service, Task::Timer(timer)),
+                Timer::Sleep(key, handle) => {
+                    let name = self.complete_wait(key, handle, SlotState::Ready)?;
+                    if let Some(mut service) =
+                        self.state.services.find_same_service(self.tree, &name, key.service_id)?
+                    {
+                        service.timer_count -= 1;
+                        self.state.services.set_service(&name, Some(service));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reserves credit for the waiters for `callee` that can get it, and returns whether there was one.
+    pub fn grant_credits(&mut self, callee: Callee) -> Result<bool, StateError> {
+        if self.state.counters.unavailable_groups.contains(&callee.group) {
+            return Ok(false);
+        }
+        let granted = self.state.waiters.grant_credits(callee, &mut self.state.credits);
+        for waiter in &granted {
+            self.complete_credit_wait(waiter, SlotState::Reservation { callee, bytes: waiter.wait.bytes })?;
+        }
+        Ok(!granted.is_empty())
+    }
+
+    /// Calls [`Self::grant_credits`] for all callees.
+    pub fn grant_all_credits(&mut self) -> Result<bool, StateError> {
+        let mut has_granted = false;
+        for callee in self.state.waiters.list_callees() {
+            has_granted |= self.grant_credits(callee)?;
+        }
+        Ok(has_granted)
+    }
+
+    pub fn expire_credit_waits(&mut self) -> Result<(), StateError> {
+        while let Some(waiter) = self.state.waiters.pop_expired(self.time) {
+            let is_unavailable = self.state.counters.unavailable_groups.contains(&waiter.wait.callee.group);
+            let refusal = if is_unavailable { Refusal::GroupUnavailable } else { Refusal::NoCredit };
+            self.output.statistics.refused_call_count += 1;
+            self.complete_credit_wait(&waiter, SlotState::Refused(refusal))?;
+        }
+        Ok(())
+    }
+
+    fn complete_credit_wait(&mut self, waiter: &CreditWaiter, slot_state: SlotState) -> Result<(), StateError> {
+        let key = InvocationKey { service_id: waiter.caller, invocation_id: waiter.invocation };
+        self.complete_wait(key, waiter.handle, slot_state).map(drop)
+    }
+
+    /// Completes a sleep or a wait for credit, and returns the name of its service.
+    fn complete_wait(
+        &mut self,
+        key: InvocationKey,
+        handle: Handle,
+        slot_state: SlotState,
+    ) -> Result<ServiceName, StateError> {
+        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
+            let base_key = Table::Invocation.build_key(&[key.service_id, key.invocation_id]);
+            return Err(build_record_error(&base_key, "a wait refers to a missing invocation"));
+        };
+        let service = invocation.service.clone();
+        self.complete_found_slot(key, handle, slot_state);
+        Ok(service)
+    }
+}

@@ -1,0 +1,150 @@
+//! Credits: the sender-side bound on open calls.
+//!
+//! A call holds one credit and its size in bytes from its acceptance until its response arrives. A group's budgets
+//! are divided equally among the source groups, which gives each source one *window* per callee and one per
+//! destination group. No message grants credit, so the receiver can always induct.
+//!
+//! Shares within a window follow a dynamic threshold, in calls and in bytes:
+//!
+//! - A callee gets credit while it holds less than the unused part of the group window.
+//! - A caller gets credit while it holds less than four times the unused part of the callee window.
+//!
+//! Heavy users therefore converge to equal shares and leave room for light users. A callee without open calls may
+//! also use a reserve of a quarter of the group window. The last accepted call may exceed a byte window.
+//!
+//! The ledger is not stored. Its owner rebuilds it from the open calls in the state.
+
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use ssc_types::{GroupId, Registry, ServiceName, Slot};
+
+/// A caller that is alone gets `CALLER_FACTOR / (CALLER_FACTOR + 1)` of a callee window.
+const CALLER_FACTOR: u64 = 4;
+/// Byte budgets are divided among at least this many sources, which bounds the backlog of one stream.
+const MIN_BYTE_DIVISOR: u64 = 4;
+
+/// The destination of a call, as credits identify it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Callee {
+    /// The group that hosts the service.
+    pub group: GroupId,
+    /// The hash of the service name.
+    pub name_hash: u64,
+}
+
+impl Callee {
+    /// Hashes and routes `service`.
+    pub fn resolve(registry: &Registry, service: &ServiceName) -> Self {
+        let name_hash = service.compute_hash();
+        Self { group: registry.route_slot((name_hash >> (u64::BITS - Slot::BITS)) as Slot), name_hash }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Usage {
+    call_count: u64,
+    bytes: u64,
+}
+
+impl Usage {
+    fn add_call(&mut self, bytes: u32) {
+        self.call_count += 1;
+        self.bytes += u64::from(bytes);
+    }
+
+    fn remove_call(&mut self, bytes: u32) {
+        assert!(self.call_count > 0 && self.bytes >= u64::from(bytes), "release of {bytes} bytes from {self:?}");
+        self.call_count -= 1;
+        self.bytes -= u64::from(bytes);
+    }
+
+    /// Returns how many more calls a holder of `share` gets from this window, of which `total` is in use.
+    fn count_available(self, total: Self, share: Self, factor: u64) -> u64 {
+        if share.bytes >= factor * self.bytes.saturating_sub(total.bytes) {
+            return 0;
+        }
+        let threshold = factor * self.call_count.saturating_sub(total.call_count);
+        threshold.saturating_sub(share.call_count).div_ceil(factor + 1)
+    }
+}
+
+/// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Credits {
+    callee_window: Usage,
+    group_window: Usage,
+    groups: Vec<Usage>,
+    callees: HashMap<u64, Usage>,
+    callers: HashMap<(u64, u64), Usage>,
+}
+
+impl Credits {
+    /// Returns a ledger without open calls.
+    pub fn new(registry: &Registry) -> Self {
+        let (limits, group_count) = (&registry.limits, registry.groups.len() as u64);
+        let divide_budget = |call_count: u64, bytes: u64| Usage {
+            call_count: call_count.div_ceil(group_count),
+            bytes: bytes.div_ceil(group_count.max(MIN_BYTE_DIVISOR)),
+        };
+        Self {
+            callee_window: divide_budget(limits.callee_credit_count, limits.callee_credit_bytes),
+            group_window: divide_budget(limits.group_credit_count, limits.group_credit_bytes),
+            groups: vec![Usage::default(); registry.groups.len()],
+            callees: HashMap::default(),
+            callers: HashMap::default(),
+        }
+    }
+
+    /// Returns how many calls of negligible size `caller` may make to `callee` now.
+    pub fn count_available(&self, callee: Callee, caller: u64) -> u64 {
+        let group_usage = self.groups[callee.group.to_index()];
+        let callee_usage = self.callees.get(&callee.name_hash).copied().unwrap_or_default();
+        let mut group_credit = self.group_window.count_available(group_usage, callee_usage, 1);
+        let caller_usage = if callee_usage.call_count == 0 {
+            let has_reserve = 4 * group_usage.call_count < 5 * self.group_window.call_count
+                && 4 * group_usage.bytes < 5 * self.group_window.bytes;
+            group_credit = group_credit.max(has_reserve.into());
+            Usage::default()
+        } else {
+            self.callers.get(&(callee.name_hash, caller)).copied().unwrap_or_default()
+        };
+        group_credit.min(self.callee_window.count_available(callee_usage, caller_usage, CALLER_FACTOR))
+    }
+
+    /// Returns whether a caller without open calls may call `callee` now.
+    pub fn has_credit_for_new_caller(&self, callee: Callee) -> bool {
+        self.count_available(callee, u64::MAX) > 0
+    }
+
+    /// Records an open call of `bytes`, without checking [`Self::count_available`].
+    pub fn acquire_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
+        self.groups[callee.group.to_index()].add_call(bytes);
+        self.callees.entry(callee.name_hash).or_default().add_call(bytes);
+        self.callers.entry((callee.name_hash, caller)).or_default().add_call(bytes);
+    }
+
+    /// Reverses [`Self::acquire_credit`].
+    pub fn release_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
+        self.groups[callee.group.to_index()].remove_call(bytes);
+        remove_call(&mut self.callees, callee.name_hash, bytes);
+        remove_call(&mut self.callers, (callee.name_hash, caller), bytes);
+    }
+
+    /// Returns the number of credits in use.
+    pub fn count_open_calls(&self) -> u64 {
+        self.groups.iter().map(|usage| usage.call_count).sum()
+    }
+}
+
+fn remove_call<K: Hash + Eq>(usages: &mut HashMap<K, Usage>, key: K, bytes: u32) {
+    let Entry::Occupied(mut entry) = usages.entry(key) else {
+        panic!("release of a credit of {bytes} bytes that was not acquired");
+    };
+    entry.get_mut().remove_call(bytes);
+    if entry.get().call_count == 0 {
+        entry.remove();
+    }
+}

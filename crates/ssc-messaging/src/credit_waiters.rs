@@ -1,0 +1,110 @@
+//! Invocations that wait for credit, in arrival order per callee.
+//!
+//! A waiter is overtaken only while its own caller has used up its share. Like [`Credits`], the queues are not
+//! stored: their owner rebuilds them from the waiting invocations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use ssc_types::Timestamp;
+
+use crate::{Callee, Credits};
+
+/// One wait for credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditWait {
+    /// The service that the waiter will call.
+    pub callee: Callee,
+    /// The size to reserve.
+    pub bytes: u32,
+    /// Unique within the group, and increasing with arrival.
+    pub sequence: u64,
+    /// The block time at which the wait ends without credit.
+    pub deadline: Timestamp,
+}
+
+/// A wait together with the owner's reference to the waiting invocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CreditWaiter {
+    /// The wait.
+    pub wait: CreditWait,
+    /// The waiting service, as [`Credits`] identifies it.
+    pub caller: u64,
+    /// The waiting invocation.
+    pub invocation: u64,
+    /// The handle of the wait within that invocation.
+    pub handle: u32,
+}
+
+/// All waiters of one group.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct CreditWaiters {
+    queues: BTreeMap<Callee, BTreeMap<u64, CreditWaiter>>,
+    deadlines: BTreeSet<(Timestamp, u64, Callee)>,
+}
+
+impl CreditWaiters {
+    /// Returns the number of all waiters, and the number of those that wait for `callee`.
+    pub fn count_waiters(&self, callee: Callee) -> (usize, usize) {
+        (self.deadlines.len(), self.queues.get(&callee).map_or(0, BTreeMap::len))
+    }
+
+    /// Returns the callees that have waiters, longest-waiting first.
+    pub fn list_callees(&self) -> Vec<Callee> {
+        let mut callees: Vec<_> = self.queues.iter().map(|(callee, queue)| (queue.keys().next(), *callee)).collect();
+        callees.sort_unstable();
+        callees.into_iter().map(|(_, callee)| callee).collect()
+    }
+
+    /// Returns the earliest deadline.
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.first().map(|(deadline, ..)| *deadline)
+    }
+
+    /// Adds `waiter`.
+    pub fn insert_waiter(&mut self, waiter: CreditWaiter) {
+        let wait = waiter.wait;
+        self.deadlines.insert((wait.deadline, wait.sequence, wait.callee));
+        self.queues.entry(wait.callee).or_default().insert(wait.sequence, waiter);
+    }
+
+    /// Removes the waiter for `callee` with `sequence`, if it exists.
+    pub fn remove_waiter(&mut self, callee: Callee, sequence: u64) -> Option<CreditWaiter> {
+        let queue = self.queues.get_mut(&callee)?;
+        let waiter = queue.remove(&sequence)?;
+        if queue.is_empty() {
+            self.queues.remove(&callee);
+        }
+        self.deadlines.remove(&(waiter.wait.deadline, sequence, callee));
+        Some(waiter)
+    }
+
+    /// Removes a waiter whose deadline is at or before `time`.
+    pub fn pop_expired(&mut self, time: Timestamp) -> Option<CreditWaiter> {
+        let &(_, sequence, callee) = self.deadlines.first().filter(|(deadline, ..)| *deadline <= time)?;
+        self.remove_waiter(callee, sequence)
+    }
+
+    /// Acquires a credit for each waiter for `callee` that can get one, and removes and returns those waiters.
+    pub fn grant_credits(&mut self, callee: Callee, credits: &mut Credits) -> Vec<CreditWaiter> {
+        let mut granted = Vec::new();
+        let mut exhausted_caller = None;
+        for waiter in self.queues.get(&callee).into_iter().flat_map(BTreeMap::values) {
+            if exhausted_caller == Some(waiter.caller) {
+                continue;
+            }
+            if credits.count_available(callee, waiter.caller) > 0 {
+                credits.acquire_credit(callee, waiter.caller, waiter.wait.bytes);
+                granted.push(*waiter);
+            } else if credits.has_credit_for_new_caller(callee) {
+                exhausted_caller = Some(waiter.caller);
+            } else {
+                break;
+            }
+        }
+        for waiter in &granted {
+            self.remove_waiter(callee, waiter.wait.sequence);
+        }
+        granted
+    }
+}
