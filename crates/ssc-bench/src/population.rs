@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use ssc_types::ServiceName;
-
 use crate::workload::Population;
 
 /// The number of groups at which a workload states its counts and rates.
@@ -35,9 +33,9 @@ impl ServiceType {
     pub const ALL: [Self; 4] = [Self::Profile, Self::Feed, Self::Room, Self::Payments];
 
     /// Returns the name of the service of this type with the index `rank`, such as `beryl/room/7`.
-    pub fn build_name(self, rank: u32) -> ServiceName {
+    pub fn format_name(self, prefix: &str, rank: u32) -> String {
         let segment = ["profile", "feed", "room", "payments"][self as usize];
-        format!("beryl/{segment}/{rank}").parse().expect("the segments are valid")
+        format!("{prefix}/{segment}/{rank}")
     }
 }
 
@@ -78,10 +76,10 @@ impl Population {
         (service_type, service - self.get_services(service_type).start)
     }
 
-    /// Returns the name of `service`.
-    pub fn build_service_name(&self, service: ServiceIndex) -> ServiceName {
+    /// Returns the name of `service` in the deployment whose names start with `prefix`.
+    pub fn format_service_name(&self, prefix: &str, service: ServiceIndex) -> String {
         let (service_type, rank) = self.locate_service(service);
-        service_type.build_name(rank)
+        service_type.format_name(prefix, rank)
     }
 
     /// Returns the number of users whose home is the service `rank` out of `service_count`.
@@ -131,7 +129,7 @@ mod tests {
 
     #[test]
     fn indices_map_to_names() {
-        let names = [0, 16_000, 39_998, 39_999].map(|service| BERYL.build_service_name(service).to_string());
+        let names = [0, 16_000, 39_998, 39_999].map(|service| BERYL.format_service_name("beryl", service));
         assert_eq!(names, ["beryl/profile/0", "beryl/feed/0", "beryl/room/7998", "beryl/payments/0"]);
     }
 

@@ -125,7 +125,7 @@ impl Executions {
                 let sequence = execution.caller_sequence;
                 let previous = std::mem::replace(&mut latest_calls[execution.caller as usize], (callee, sequence));
                 if previous.0 == callee && previous.1 > sequence {
-                    let caller = checker.header.run.population.build_service_name(execution.caller);
+                    let caller = checker.header.run.format_service_name(execution.caller);
                     let message = format_args!(
                         "it ran the call of update {} of {caller} before that of update {sequence}",
                         previous.1

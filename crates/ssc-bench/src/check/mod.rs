@@ -70,6 +70,8 @@ pub struct Verdict {
     pub examples: Vec<Violation>,
     /// Whether the histories of all generators were given. Otherwise extra executions and balances are not checked.
     pub is_complete: bool,
+    /// The number of updates with an unknown effect on some service.
+    pub unknown_update_count: u64,
 }
 
 struct Checker<'a> {
@@ -82,7 +84,7 @@ impl Checker<'_> {
         let count = self.verdict.violation_counts.entry(kind).or_default();
         *count += 1;
         if *count <= MAX_EXAMPLES_PER_KIND {
-            let name = self.header.run.population.build_service_name(service);
+            let name = self.header.run.format_service_name(service);
             let group = self.header.run.service_groups[service as usize];
             self.verdict.examples.push(Violation { kind, message: format!("{name} in group {group}: {message}") });
         }
@@ -139,6 +141,7 @@ fn check_responses(checker: &mut Checker, histories: &[History]) {
 
 fn check_update_response(checker: &mut Checker, update: &Update) {
     let (id, fanout) = (update.id, update.steps.len() - 1);
+    checker.verdict.unknown_update_count += u64::from(update.steps.iter().any(|step| step.effect == Effect::Unknown));
     if let UpdateAction::Post { reported_count: Some(count) } = update.action
         && count as usize != fanout
     {

@@ -128,6 +128,7 @@ impl Model {
             shard_count,
             group_sizes: vec![4, 4],
             population: Population { users: 3, profiles: 2, feeds: 3, rooms: 1, payments: 1, ..Population::default() },
+            name_prefix: "beryl".into(),
             service_groups: [0, 0, 0, 0, 0, 1, 0].map(GroupId).to_vec(),
             phase_durations_us: vec![1_000_000],
             classes: vec![ClassDescription { phase_index: 0, kind: OperationKind::Chat, name: None }],

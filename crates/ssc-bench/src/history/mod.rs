@@ -58,6 +58,8 @@ pub struct RunDescription {
     pub group_sizes: Vec<u8>,
     /// The scaled population.
     pub population: Population,
+    /// The start of the names of the services.
+    pub name_prefix: String,
     /// The group of each service.
     pub service_groups: Vec<GroupId>,
     /// The duration of each phase.
@@ -67,6 +69,11 @@ pub struct RunDescription {
 }
 
 impl RunDescription {
+    /// Returns the name of `service`.
+    pub fn format_service_name(&self, service: ServiceIndex) -> String {
+        self.population.format_service_name(&self.name_prefix, service)
+    }
+
     /// Returns the end of each phase, from the start of the first.
     pub fn compute_phase_ends_us(&self) -> Vec<u64> {
         let add_duration = |end_us: &mut u64, duration_us: &u64| {
@@ -227,10 +234,8 @@ pub enum RefusalCause {
     Failed,
     /// A service returned its own error.
     ApplicationError,
-    /// The group did not accept the request before its expiry.
+    /// The replicas declined the request or were unreachable, or the request expired.
     Unavailable,
-    /// The generator had reached its limit of outstanding operations and did not send the request.
-    NotSent,
 }
 
 /// The part of an operation that the checker reads.

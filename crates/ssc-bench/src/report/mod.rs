@@ -37,6 +37,7 @@ pub struct Report {
     pub violation_counts: BTreeMap<ViolationKind, u64>,
     pub violations: Vec<Violation>,
     pub unanswered_count: u64,
+    pub unknown_update_count: u64,
     pub max_replica_rss_bytes: u64,
     pub setup: SetupTimes,
     pub phases: Vec<PhaseReport>,
@@ -124,6 +125,7 @@ impl Report {
             violation_count: verdict.violation_counts.values().sum(),
             violation_counts: verdict.violation_counts,
             violations: verdict.examples,
+            unknown_update_count: verdict.unknown_update_count,
             unanswered_count: phases.iter().flat_map(|phase| &phase.operations).map(|class| class.unanswered).sum(),
             max_replica_rss_bytes: histories
                 .iter()

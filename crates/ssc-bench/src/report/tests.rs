@@ -20,6 +20,7 @@ fn build_history(modify: impl Fn(&mut Operation)) -> History {
         shard_count: 1,
         group_sizes: vec![4],
         population: Population { rooms: 1, ..Population::default() },
+        name_prefix: "beryl".into(),
         service_groups: vec![GroupId(0)],
         phase_durations_us: vec![20_000_000],
         classes: vec![ClassDescription { phase_index: 0, kind: OperationKind::ReadRoom, name: None }],

@@ -46,6 +46,9 @@ impl Display for Report {
         if !self.is_check_complete {
             writeln!(formatter, "partial check: pass the histories of all {} shards to `ssc check`", self.shard_count)?;
         }
+        if self.unknown_update_count > 0 {
+            writeln!(formatter, "{} updates have an unknown effect", self.unknown_update_count)?;
+        }
         if !self.is_valid {
             writeln!(
                 formatter,

@@ -1,0 +1,242 @@
+//! The open-loop load generator.
+//!
+//! One thread follows the schedule and starts a task per operation at its intended send time, whatever the state of
+//! earlier operations. The task builds and signs the request, waits for the certified outcome, and records it.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use slab::Slab;
+use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
+use ssc_types::{Action, GroupId, RequestOutcome, RequestReference};
+
+use crate::beryl::Deployment;
+use crate::beryl::operations::{build_detail, describe_refusal};
+use crate::beryl::payload::IdSource;
+use crate::history::{Detail, Effect, Operation, OperationLog, Outcome, RefusalCause, ServiceAudit};
+use crate::schedule::{PlannedOperation, Schedule};
+use crate::tasks::run_concurrently;
+
+/// The schedule pauses at this many outstanding operations, which shows as send lag.
+const MAX_OUTSTANDING_COUNT: usize = 4_000_000;
+/// Operations that are due within this time of each other share one wake-up.
+const MIN_PACING_INTERVAL: Duration = Duration::from_micros(100);
+/// A declined request is sent again after this delay, while half its latency objective has not passed.
+const RESEND_DELAY: Duration = Duration::from_millis(30);
+/// The most updates without a certified outcome that are looked up after the run. Further ones stay unknown.
+const MAX_LOOKUP_COUNT: usize = 300_000;
+const LOOKUP_CONCURRENCY: usize = 2048;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// An operation that has started and is not recorded yet.
+#[derive(Clone)]
+struct Attempt {
+    planned: Arc<PlannedOperation>,
+    id: u64,
+    send_lag_us: u64,
+}
+
+/// An update that ended without a certified outcome.
+struct UncertifiedUpdate {
+    attempt: Attempt,
+    outcome: Outcome,
+    group: GroupId,
+    reference: RequestReference,
+}
+
+/// The numbers of operations so far.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub completed_count: u64,
+    pub refused_count: u64,
+    pub outstanding_count: usize,
+}
+
+#[derive(Default)]
+struct Records {
+    outstanding: Slab<Attempt>,
+    uncertified: Vec<UncertifiedUpdate>,
+    log: OperationLog,
+    counts: Counts,
+}
+
+/// Sends operations and records their outcomes.
+pub struct Generator {
+    deployment: Arc<Deployment>,
+    /// Fails fast, so that declined operations do not pile up in the generator and delay later ones.
+    client: Client,
+    ids: IdSource,
+    initial_state: Vec<ServiceAudit>,
+    start: Instant,
+    records: Mutex<Records>,
+}
+
+impl Generator {
+    /// Creates a generator whose first phase begins at `start`.
+    pub fn new(
+        deployment: Arc<Deployment>,
+        client: Client,
+        ids: IdSource,
+        initial_state: Vec<ServiceAudit>,
+        start: Instant,
+    ) -> Arc<Self> {
+        Arc::new(Self { deployment, client, ids, initial_state, start, records: Mutex::default() })
+    }
+
+    fn lock_records(&self) -> MutexGuard<'_, Records> {
+        self.records.lock().expect("no holder panics")
+    }
+
+    fn get_time_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        let records = self.lock_records();
+        Counts { outstanding_count: records.outstanding.len(), ..records.counts }
+    }
+
+    /// Starts each operation of `schedule` at its time. It blocks the thread, and stops early if `is_cancelled`.
+    pub fn follow_schedule(self: &Arc<Self>, schedule: Schedule, is_cancelled: impl Fn() -> bool) {
+        for planned in schedule {
+            let due = self.start + Duration::from_micros(planned.intended_us);
+            while let Some(delay) = due.checked_duration_since(Instant::now()).filter(|_| !is_cancelled()) {
+                std::thread::sleep(delay.clamp(MIN_PACING_INTERVAL, POLL_INTERVAL));
+            }
+            if is_cancelled() {
+                return;
+            }
+            let attempt =
+                Attempt { id: self.ids.issue_id(planned.payload_bytes), planned: planned.into(), send_lag_us: 0 };
+            let key = self.lock_records().outstanding.insert(attempt.clone());
+            tokio::spawn(self.clone().run_operation(key, attempt));
+            while key >= MAX_OUTSTANDING_COUNT
+                && self.get_counts().outstanding_count >= MAX_OUTSTANDING_COUNT
+                && !is_cancelled()
+            {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
+        let request = self.prepare_request(&attempt);
+        attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
+        let resend_end_us = attempt.planned.intended_us + attempt.planned.kind.get_latency_objective_us() / 2;
+        let result = loop {
+            match self.client.submit(request.clone()).await {
+                Err(ClientError::Unavailable { .. }) if self.get_time_us() < resend_end_us => {}
+                result => break result,
+            }
+            tokio::time::sleep(RESEND_DELAY).await;
+        };
+        let (outcome, detail) = self.interpret_result(&attempt, &result);
+        let operation = self.build_record(&attempt, outcome, detail);
+        let is_uncertified = matches!(result, Err(ClientError::Unavailable { .. } | ClientError::Unknown { .. }));
+        let mut records = self.lock_records();
+        // After the drain timeout, the operation is already recorded as unanswered.
+        if records.outstanding.try_remove(key).is_none() {
+            return;
+        }
+        records.counts.completed_count += u64::from(outcome == Outcome::Completed);
+        records.counts.refused_count += u64::from(matches!(outcome, Outcome::Refused(_)));
+        if is_uncertified && !attempt.planned.kind.is_read() && records.uncertified.len() < MAX_LOOKUP_COUNT {
+            let (group, reference) = (request.get_group(), request.get_reference());
+            records.uncertified.push(UncertifiedUpdate { attempt, outcome, group, reference });
+        } else {
+            records.log.push_operation(&operation);
+        }
+    }
+
+    fn prepare_request(&self, Attempt { planned, id, .. }: &Attempt) -> PreparedRequest {
+        let call = self.deployment.build_operation_call(planned, *id);
+        let group = self.deployment.service_groups[planned.path[0] as usize];
+        if planned.kind.is_read() {
+            return self.client.prepare_request(None, group, Action::Query(call));
+        }
+        let sign_update = |key: &_| self.client.prepare_request(Some(key), group, Action::Update(call));
+        self.deployment.user_keys.apply_key(planned.page.user, sign_update)
+    }
+
+    fn interpret_result(&self, attempt: &Attempt, result: &Result<CertifiedOutcome, ClientError>) -> (Outcome, Detail) {
+        let Attempt { planned, id, .. } = attempt;
+        let initial_sequence = self.initial_state[planned.path[0] as usize].sequence;
+        match result {
+            Ok(certified) => self.deployment.interpret_outcome(planned, *id, &certified.outcome, initial_sequence),
+            Err(ClientError::Expired { .. }) => describe_refusal(planned, *id, RefusalCause::Unavailable),
+            Err(ClientError::Invalid(_)) => describe_refusal(planned, *id, RefusalCause::Rejected),
+            Err(ClientError::Unavailable { .. }) => {
+                (Outcome::Refused(RefusalCause::Unavailable), build_detail(planned, *id, Effect::Unknown))
+            }
+            Err(_) => (Outcome::Unanswered, build_detail(planned, *id, Effect::Unknown)),
+        }
+    }
+
+    fn build_record(&self, attempt: &Attempt, outcome: Outcome, detail: Detail) -> Operation {
+        let PlannedOperation { class, intended_us, .. } = *attempt.planned;
+        let latency_us = self.get_time_us().saturating_sub(intended_us);
+        Operation { class: Some(class), intended_us, send_lag_us: attempt.send_lag_us, latency_us, outcome, detail }
+    }
+
+    /// Waits for the outstanding operations, and records them as unanswered once none has ended for `timeout`.
+    pub async fn drain_operations(&self, timeout: Duration) {
+        let (mut remaining_count, mut deadline) = (usize::MAX, Instant::now());
+        while let count @ 1.. = self.get_counts().outstanding_count {
+            if count < remaining_count {
+                (remaining_count, deadline) = (count, Instant::now() + timeout);
+            } else if Instant::now() >= deadline {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let mut records = self.lock_records();
+        for (_, attempt) in std::mem::take(&mut records.outstanding) {
+            let detail = build_detail(&attempt.planned, attempt.id, Effect::Unknown);
+            records.log.push_operation(&self.build_record(&attempt, Outcome::Unanswered, detail));
+        }
+    }
+
+    /// Looks up the updates that have no certified outcome, for at most `timeout`, and returns all records.
+    ///
+    /// They keep the outcome that the user saw. Their proven effect keeps them from hiding a duplicate execution.
+    pub async fn finish_records(self: &Arc<Self>, timeout: Duration, progress: &ProgressBar) -> Result<OperationLog> {
+        let (updates, deadline) = (std::mem::take(&mut self.lock_records().uncertified), Instant::now() + timeout);
+        progress.set_length(updates.len() as u64);
+        let resolve_update = |update: UncertifiedUpdate| {
+            let this = self.clone();
+            async move {
+                let Attempt { planned, id, .. } = &update.attempt;
+                let lookup = (Instant::now() < deadline)
+                    .then(|| tokio::time::timeout_at(deadline.into(), this.look_up_update(&update)));
+                let detail = if let Some(lookup) = lookup { lookup.await.ok().flatten() } else { None };
+                let detail = detail.unwrap_or_else(|| build_detail(planned, *id, Effect::Unknown));
+                let operation = this.build_record(&update.attempt, update.outcome, detail);
+                this.lock_records().log.push_operation(&operation);
+                Ok(())
+            }
+        };
+        run_concurrently(updates.into_iter().map(resolve_update), LOOKUP_CONCURRENCY, progress).await?;
+        Ok(std::mem::take(&mut self.lock_records().log))
+    }
+
+    /// Returns the proven effect of `update`, or `None` if its group can no longer prove one.
+    async fn look_up_update(&self, update: &UncertifiedUpdate) -> Option<Detail> {
+        let Attempt { planned, id, .. } = &update.attempt;
+        let key = self.deployment.user_keys.apply_key(planned.page.user, Clone::clone);
+        loop {
+            // Absence is proven only after the expiry.
+            let remaining_ms = update.reference.expiry.get_ms_since(std::time::SystemTime::now().into());
+            tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
+            match self.deployment.client.lookup(&key, update.group, update.reference).await.map(|reply| reply.outcome) {
+                Ok(RequestOutcome::Completed(outcome)) => {
+                    return Some(self.deployment.interpret_outcome(planned, *id, &outcome, 0).1);
+                }
+                Ok(RequestOutcome::Expired) => return Some(build_detail(planned, *id, Effect::NotApplied)),
+                Ok(RequestOutcome::Unknown(ssc_types::UnknownReason::RetentionPassed)) => return None,
+                Ok(_) | Err(_) => tokio::time::sleep(10 * POLL_INTERVAL).await,
+            }
+        }
+    }
+}

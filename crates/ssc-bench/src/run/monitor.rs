@@ -1,0 +1,100 @@
+//! Polls the status of the replicas, and accumulates their resource use across restarts.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use ssc_client::Client;
+use ssc_types::{GroupId, Height, ReplicaId, ReplicaStatus, View};
+use tokio::task::JoinSet;
+
+use crate::history::PhaseUsage;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a sample waits for a replica that is paused or cut off.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+struct Totals {
+    cpu_times_us: BTreeMap<ReplicaId, u64>,
+    positions: BTreeMap<GroupId, (View, Height)>,
+    usage: PhaseUsage,
+    max_rss_bytes: u64,
+}
+
+impl Totals {
+    fn add_status(&mut self, status: &ReplicaStatus) {
+        // A CPU time below the previous one is that of a restarted process.
+        if let Some(previous_us) = self.cpu_times_us.insert(status.replica, status.cpu_time_us) {
+            self.usage.replica_cpu_us += status.cpu_time_us.checked_sub(previous_us).unwrap_or(status.cpu_time_us);
+        }
+        let (view, height) = self.positions.entry(status.replica.group).or_insert((status.view, status.height));
+        self.usage.view_change_count += status.view.saturating_sub(*view);
+        self.usage.block_count += status.height.saturating_sub(*height);
+        (*view, *height) = (status.view.max(*view), status.height.max(*height));
+        self.max_rss_bytes = self.max_rss_bytes.max(status.max_rss_bytes);
+    }
+}
+
+/// Observes all replicas of a cluster.
+pub struct Monitor {
+    client: Client,
+    replicas: Vec<ReplicaId>,
+    totals: Mutex<Totals>,
+}
+
+impl Monitor {
+    pub fn new(client: Client) -> Arc<Self> {
+        let replicas = client.get_registry().iter_replicas().map(|(replica, _)| replica).collect();
+        Arc::new(Self { client, replicas, totals: Mutex::default() })
+    }
+
+    /// Returns the statuses of those of `replicas` that answer in time.
+    pub async fn fetch_statuses(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaStatus> {
+        let mut requests = JoinSet::new();
+        for replica in replicas {
+            let client = self.client.clone();
+            requests.spawn(
+                async move { tokio::time::timeout(STATUS_TIMEOUT, client.get_status(replica)).await.ok()?.ok() },
+            );
+        }
+        requests.join_all().await.into_iter().flatten().collect()
+    }
+
+    /// Samples all replicas, and returns the usage since the previous call.
+    pub async fn take_usage(&self) -> PhaseUsage {
+        self.sample_replicas().await;
+        std::mem::take(&mut self.totals.lock().expect("no holder panics").usage)
+    }
+
+    pub fn get_max_rss_bytes(&self) -> u64 {
+        self.totals.lock().expect("no holder panics").max_rss_bytes
+    }
+
+    /// Returns the usage of each phase of a run that starts at `start`, after the last one has ended.
+    pub async fn measure_phases(self: Arc<Self>, start: Instant, phase_ends_us: Vec<u64>) -> Vec<PhaseUsage> {
+        let (mut usages, mut previous_cpu_us) = (Vec::new(), get_process_cpu_us());
+        for end in phase_ends_us.into_iter().map(|end_us| start + Duration::from_micros(end_us)) {
+            while Instant::now() + SAMPLE_INTERVAL + STATUS_TIMEOUT < end {
+                tokio::time::sleep(SAMPLE_INTERVAL).await;
+                self.sample_replicas().await;
+            }
+            tokio::time::sleep_until(end.into()).await;
+            let cpu_us = get_process_cpu_us();
+            usages.push(PhaseUsage { generator_cpu_us: cpu_us - previous_cpu_us, ..self.take_usage().await });
+            previous_cpu_us = cpu_us;
+        }
+        usages
+    }
+
+    async fn sample_replicas(&self) {
+        let statuses = self.fetch_statuses(self.replicas.iter().copied()).await;
+        let mut totals = self.totals.lock().expect("no holder panics");
+        statuses.iter().for_each(|status| totals.add_status(status));
+    }
+}
+
+fn get_process_cpu_us() -> u64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
