@@ -36,6 +36,10 @@ pub(crate) fn format_blob_name(digest: Digest) -> String {
     format!("{BLOB_PREFIX}{digest}")
 }
 
+pub(crate) fn format_partial_name(digest: Digest) -> String {
+    format!("{PARTIAL_PREFIX}{digest}")
+}
+
 /// Returns the digest in `name`, if it starts with `prefix`.
 pub(crate) fn parse_digest(name: &str, prefix: &str) -> Option<Digest> {
     name.strip_prefix(prefix)?.parse().ok()
@@ -74,8 +78,16 @@ impl ChunkList {
         &self.encoded
     }
 
+    pub fn get_content_length(&self) -> u64 {
+        self.content_length
+    }
+
     pub fn get_chunk_count(&self) -> usize {
         (self.encoded.len() - FOOTER_BYTES) / HASH_BYTES
+    }
+
+    pub fn compute_chunk_index(&self, offset: u64) -> usize {
+        (offset / self.chunk_bytes) as usize
     }
 
     pub fn get_chunk_range(&self, index: usize) -> Range<u64> {

@@ -16,5 +16,5 @@ mod tree;
 pub use error::StoreError;
 pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
-pub use sync::{BlobPart, ServeJob, SyncRequest, SyncResponse};
+pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{BlockInfo, BlockSummary, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics};

@@ -24,6 +24,13 @@ pub enum BlobPart {
     },
 }
 
+impl BlobPart {
+    pub(super) fn get_blob(self) -> Digest {
+        let (Self::ChunkList(blob) | Self::Chunk { blob, .. }) = self;
+        blob
+    }
+}
+
 /// Asks a member of the same group for a part of a state file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncRequest {

@@ -97,7 +97,7 @@ pub struct TreeStatistics {
     pub table_bytes: u64,
     /// The number of those tables.
     pub table_count: usize,
-    /// The number of runs that they form.
+    /// The maximum number of runs that a get or a short scan consults.
     pub run_count: usize,
     /// The size of the writes that are not in tables yet.
     pub memtable_bytes: u64,
@@ -338,7 +338,11 @@ impl StateTree {
         TreeStatistics {
             table_bytes: manifest.compute_table_bytes(),
             table_count: manifest.iter_tables().count(),
-            run_count: manifest.levels.iter().flat_map(|level| level.iter_runs()).filter(|run| !run.is_empty()).count(),
+            run_count: manifest
+                .levels
+                .iter()
+                .map(|level| level.merge.as_ref().map_or(1, |merge| merge.inputs.len()))
+                .sum(),
             memtable_bytes: self.memtable.get_size()
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),

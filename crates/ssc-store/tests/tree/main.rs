@@ -1,4 +1,8 @@
 //! The state tree and state sync, checked against an in-memory oracle with tiny limits.
 
 mod determinism;
+mod faults;
+mod growth;
 mod harness;
+mod network;
+mod sync;

@@ -1,0 +1,151 @@
+//! The disk I/O of state sync. A job runs its tasks in order, and only one job is in flight.
+
+use bytes::Bytes;
+use ssc_types::{CheckpointId, Digest};
+
+use crate::StoreError;
+use crate::blob::{ChunkList, format_blob_name, format_partial_name};
+use crate::checkpoint::{Checkpoint, write_pointer};
+use crate::file_system::{Directory, NamedFile};
+use crate::job_scope::{JobToken, ScopedResult};
+
+/// Blocking I/O of a state sync. Pass its result to [`super::StateSync::handle_job_result`].
+pub struct SyncJob {
+    pub(super) token: JobToken,
+    pub(super) directory: Directory,
+    pub(super) tasks: Vec<Task>,
+}
+
+/// The result of a [`SyncJob`].
+pub struct SyncJobResult(pub(super) ScopedResult<Vec<Output>>);
+
+/// A blob under its partial name, which ends with its chunk list.
+#[derive(Clone)]
+pub(super) struct PartialBlob {
+    pub file: NamedFile,
+    pub chunks: ChunkList,
+}
+
+pub(super) enum Task {
+    ReadManifest(CheckpointId),
+    /// Finds out which parts of a blob are on the local disk, given its chunk list if a peer has sent it.
+    Inspect {
+        digest: Digest,
+        chunks: Option<ChunkList>,
+    },
+    Write {
+        file: NamedFile,
+        offset: u64,
+        data: Bytes,
+    },
+    Install {
+        digest: Digest,
+        file: NamedFile,
+    },
+    Remove(String),
+    /// Makes the installed blobs durable, and then points restarts at the checkpoint.
+    Publish(Option<CheckpointId>),
+}
+
+pub(super) enum Output {
+    Manifest(Checkpoint),
+    MissingManifest(CheckpointId),
+    MissingChunkList(Digest),
+    MissingChunks { digest: Digest, blob: PartialBlob, indices: Vec<usize> },
+    Written { byte_count: usize },
+    Verified(Digest),
+    Installed(Digest),
+    Removed,
+    Published,
+}
+
+impl SyncJob {
+    /// Performs the I/O.
+    pub fn run(self) -> SyncJobResult {
+        let Self { token, directory, tasks } = self;
+        SyncJobResult(token.run_job(|| tasks.into_iter().map(|task| task.run(&directory)).collect()))
+    }
+}
+
+impl Task {
+    fn run(self, directory: &Directory) -> Result<Output, StoreError> {
+        match self {
+            Self::ReadManifest(id) => match Checkpoint::read(directory, id) {
+                Err(StoreError::CorruptFile(_)) => Ok(Output::MissingManifest(id)),
+                result => result.map(Output::Manifest),
+            },
+            Self::Inspect { digest, chunks: None } => inspect_local_blob(directory, digest),
+            Self::Inspect { digest, chunks: Some(chunks) } => start_partial_blob(directory, digest, chunks),
+            Self::Write { file, offset, data } => {
+                file.write_at(offset, &data).map(|()| Output::Written { byte_count: data.len() })
+            }
+            Self::Install { digest, file } => install_blob(directory, digest, file),
+            Self::Remove(name) => directory.remove_file(&name).map(|()| Output::Removed),
+            Self::Publish(id) => {
+                directory.sync()?;
+                id.map_or(Ok(()), |id| write_pointer(directory, id)).map(|()| Output::Published)
+            }
+        }
+    }
+}
+
+/// Verifies the local copy of a blob. A damaged copy becomes a partial blob, whose good chunks are reused.
+fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, StoreError> {
+    let partial_name = format_partial_name(digest);
+    if let Some(file) = directory.open_file(&format_blob_name(digest))? {
+        if let Some(chunks) = ChunkList::read(&file, digest)?
+            && find_missing_chunks(&file, &chunks)?.is_empty()
+        {
+            return Ok(Output::Verified(digest));
+        }
+        file.rename_to(directory, &partial_name)?;
+    }
+    let Some(file) = directory.open_file(&partial_name)? else { return Ok(Output::MissingChunkList(digest)) };
+    match ChunkList::read(&file, digest)? {
+        Some(chunks) => resume_partial_blob(directory, digest, PartialBlob { file, chunks }),
+        None => Ok(Output::MissingChunkList(digest)),
+    }
+}
+
+fn start_partial_blob(directory: &Directory, digest: Digest, chunks: ChunkList) -> Result<Output, StoreError> {
+    let name = format_partial_name(digest);
+    let (offset, encoding) = (chunks.get_content_length(), chunks.get_encoding());
+    if let Some(file) = directory.open_file(&name)?
+        && file.get_length()? <= offset + encoding.len() as u64
+    {
+        file.write_at(offset, encoding)?;
+        return resume_partial_blob(directory, digest, PartialBlob { file, chunks });
+    }
+    let file = directory.create_file(&name)?;
+    file.write_at(offset, encoding)?;
+    Ok(Output::MissingChunks {
+        digest,
+        indices: (0..chunks.get_chunk_count()).collect(),
+        blob: PartialBlob { file, chunks },
+    })
+}
+
+fn resume_partial_blob(directory: &Directory, digest: Digest, blob: PartialBlob) -> Result<Output, StoreError> {
+    let indices = find_missing_chunks(&blob.file, &blob.chunks)?;
+    if indices.is_empty() {
+        install_blob(directory, digest, blob.file)
+    } else {
+        Ok(Output::MissingChunks { digest, blob, indices })
+    }
+}
+
+fn find_missing_chunks(file: &NamedFile, chunks: &ChunkList) -> Result<Vec<usize>, StoreError> {
+    let mut indices = Vec::new();
+    for index in 0..chunks.get_chunk_count() {
+        if chunks.read_chunk(file, index)?.is_none() {
+            indices.push(index);
+        }
+    }
+    Ok(indices)
+}
+
+fn install_blob(directory: &Directory, digest: Digest, file: NamedFile) -> Result<Output, StoreError> {
+    file.sync()?;
+    file.rename_to(directory, &format_blob_name(digest))?;
+    Ok(Output::Installed(digest))
+}

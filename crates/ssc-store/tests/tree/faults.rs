@@ -1,0 +1,106 @@
+//! Disk faults cost progress, but never give a wrong result.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_store::{FileSystem, MemoryFileSystem, StoreError};
+use ssc_types::{StateError, StateRead};
+
+use crate::harness::{History, Replica, read_state_files, scan_all};
+
+#[test]
+fn restart_after_any_fault_resumes_at_a_durable_checkpoint() {
+    for seed in 0..16 {
+        let history = History::generate(seed, 500);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let file_system = MemoryFileSystem::new();
+        let mut durable_height = 0;
+        for _ in 0..40 {
+            let mut replica = Replica::open(&file_system, &history.limits, random.random()).unwrap();
+            let height = replica.tree.get_height();
+            assert!(replica.tree.get_open_error().is_none(), "seed {seed}: {:?}", replica.tree.get_open_error());
+            assert!(height >= durable_height, "seed {seed}: opened at {height}, below {durable_height}");
+            assert_eq!(scan_all(&replica.tree), scan_all(&history.compute_state(height)));
+
+            match random.random_range(0..5) {
+                0 => file_system.set_sync_failing(true),
+                1 => file_system.set_capacity(Some(file_system.get_used_bytes() + random.random_range(0..30_000))),
+                _ => file_system.fail_after(Some(random.random_range(0..200))),
+            }
+            let result = replica.replay(&history, history.get_height().min(height + 100));
+            assert!(matches!(result, Ok(()) | Err(StoreError::Io { .. })), "seed {seed}: {result:?}");
+            durable_height = replica.tree.get_durable_checkpoint().height;
+            file_system.set_sync_failing(false);
+            file_system.set_capacity(None);
+            file_system.fail_after(None);
+            if random.random_bool(0.7) {
+                file_system.lose_power(random.random());
+            }
+        }
+        assert!(durable_height > 0, "seed {seed} made no progress");
+        Replica::open(&file_system, &history.limits, seed).unwrap().finish_history(&history);
+    }
+}
+
+#[test]
+fn flipped_bit_is_reported_or_harmless() {
+    let history = History::generate(1, 200);
+    let mut replica = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
+    replica.finish_history(&history);
+    let (file_system, snapshot) = (replica.file_system.clone(), replica.file_system.take_snapshot());
+    let expected = scan_all(&history.compute_state(replica.tree.get_durable_checkpoint().height)).unwrap();
+    let mut names = file_system.list_files().unwrap();
+    names.retain(|name| !name.starts_with("temporary-"));
+    let (mut open_error_count, mut read_error_count) = (0, 0);
+    for seed in 0..600 {
+        let name = &names[seed as usize % names.len()];
+        file_system.restore_snapshot(&snapshot);
+        file_system.flip_bit(name, replica.random.random());
+        let tree = Replica::open(&file_system, &history.limits, seed).unwrap().tree;
+        if tree.get_open_error().is_some() {
+            assert_eq!((tree.get_height(), file_system.list_files().unwrap()), (0, names.clone()));
+            open_error_count += 1;
+            continue;
+        }
+        let gets = expected.iter().map(|(key, value)| tree.get(key).map(|actual| assert_eq!(actual.unwrap(), value)));
+        for error in gets.chain([scan_all(&tree).map(|entries| assert_eq!(entries, expected))]).filter_map(Result::err)
+        {
+            assert!(matches!(error, StateError::CorruptFile(digest) if name.ends_with(&digest.to_string())), "{error}");
+            read_error_count += 1;
+        }
+    }
+    assert!(open_error_count > 0 && read_error_count > 0);
+}
+
+#[test]
+fn missing_table_opens_an_empty_tree_and_keeps_the_other_files() {
+    let history = History::generate(2, 200);
+    let file_system = MemoryFileSystem::new();
+    let mut replica = Replica::open(&file_system, &history.limits, 0).unwrap();
+    replica.finish_history(&history);
+    let table_count = Replica::open(&file_system, &history.limits, 0).unwrap().tree.get_statistics().table_count;
+    let (files, snapshot) = (read_state_files(&file_system), file_system.take_snapshot());
+    let mut error_count = 0;
+    for name in files.keys() {
+        file_system.restore_snapshot(&snapshot);
+        file_system.remove_file(name).unwrap();
+        let mut replica = Replica::open(&file_system, &history.limits, 0).unwrap();
+        error_count += usize::from(replica.tree.get_open_error().is_some());
+        replica.run_all_jobs().unwrap();
+        assert_eq!(read_state_files(&file_system).len(), files.len() - 1);
+    }
+    assert_eq!(error_count, table_count + 1);
+}
+
+#[test]
+fn jobs_of_a_dropped_tree_change_nothing() {
+    let history = History::generate(3, 200);
+    let file_system = MemoryFileSystem::new();
+    let mut old = Replica::open(&file_system, &history.limits, 0).unwrap();
+    let job = (1..).find_map(|height| old.replay(&history, height).map(|()| old.tree.poll_job()).unwrap()).unwrap();
+    drop(old);
+    let mut new = Replica::open(&file_system, &history.limits, 1).unwrap();
+    let snapshot = file_system.take_snapshot();
+    new.tree.handle_job_result(job.run()).unwrap();
+    assert_eq!(file_system.take_snapshot(), snapshot);
+    new.finish_history(&history);
+}

@@ -1,0 +1,101 @@
+//! Moves the messages of a state sync between a requester and simulated peers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_store::{BlobPart, StateSync, StoreError, SyncResponse};
+use ssc_types::{MemberIndex, MonotonicTime};
+
+use crate::harness::Replica;
+
+const TICK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Flips a bit of each response.
+    Corrupting,
+    /// Sends the right bytes for another offset.
+    Misaddressing,
+    /// Claims to have nothing.
+    Denying,
+    Silent,
+    /// Answers just before the timeout.
+    Slow,
+    /// Often loses its connection, with the open requests.
+    Disconnecting,
+}
+
+/// All peers answer from the files of one source replica.
+pub struct Network {
+    pub now: MonotonicTime,
+    /// The number of responses that arrive per tick.
+    pub responses_per_tick: usize,
+    pub received_bytes: u64,
+    behaviors: Vec<Behavior>,
+    in_flight: Vec<(MonotonicTime, MemberIndex, SyncResponse)>,
+    random: ChaCha8Rng,
+}
+
+impl Network {
+    pub fn new(behaviors: &[Behavior], seed: u64) -> Self {
+        let (behaviors, random) = (behaviors.to_vec(), ChaCha8Rng::seed_from_u64(seed));
+        Self {
+            now: Duration::ZERO,
+            responses_per_tick: usize::MAX,
+            received_bytes: 0,
+            behaviors,
+            in_flight: Vec::new(),
+            random,
+        }
+    }
+
+    pub fn run_tick(&mut self, sync: &mut StateSync, source: &mut Replica) -> Result<(), StoreError> {
+        self.now += TICK;
+        let job = sync.poll_job();
+        for (peer, behavior) in (0..).zip(self.behaviors.clone()) {
+            if behavior == Behavior::Disconnecting && self.random.random_bool(0.3) {
+                self.in_flight.retain(|(_, sender, _)| *sender != peer);
+                sync.handle_peer_disconnected(peer);
+            }
+            while let Some(request) = sync.poll_request(peer, self.now) {
+                let response = source.tree.serve_sync_request(self.now, 0, request).run();
+                self.send_response(peer, behavior, response);
+            }
+        }
+        for (_, peer, response) in
+            self.in_flight.extract_if(.., |(time, ..)| *time <= self.now).take(self.responses_per_tick)
+        {
+            self.received_bytes += response.data.as_ref().map_or(0, |data| data.len() as u64);
+            sync.handle_response(peer, self.now, response);
+        }
+        job.map_or(Ok(()), |job| sync.handle_job_result(self.now, job.run()))
+    }
+
+    fn send_response(&mut self, peer: MemberIndex, behavior: Behavior, mut response: SyncResponse) {
+        let mut delay = TICK * self.random.random_range(0..3);
+        match (behavior, &mut response.part, &mut response.data) {
+            (Behavior::Silent, ..) => return,
+            (Behavior::Slow, ..) => delay = Duration::from_millis(2900),
+            (Behavior::Denying, _, data) => *data = None,
+            (Behavior::Corrupting, _, Some(data)) => {
+                let mut corrupted = data.to_vec();
+                corrupted[self.random.random_range(0..data.len())] ^= 1;
+                *data = Bytes::from(corrupted);
+            }
+            (Behavior::Misaddressing, BlobPart::Chunk { offset, length, .. }, _) => *offset += u64::from(*length),
+            _ => {}
+        }
+        self.in_flight.push((self.now + delay, peer, response));
+    }
+
+    pub fn complete_sync(&mut self, sync: &mut StateSync, source: &mut Replica) {
+        let deadline = self.now + Duration::from_secs(120);
+        while !sync.is_complete() {
+            assert!(self.now < deadline, "the sync is stuck at {:?}", sync.get_progress());
+            self.run_tick(sync, source).unwrap();
+        }
+    }
+}

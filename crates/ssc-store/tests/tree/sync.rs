@@ -1,0 +1,236 @@
+//! State sync and the repair of single files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_store::{BlobPart, FileSystem, MemoryFileSystem, StateSync, StoreError, SyncRequest, SyncSettings};
+use ssc_types::{CheckpointId, Digest};
+
+use crate::growth::{open_replica, overwrite_keys, put_keys};
+use crate::harness::{History, Replica, read_state_files, scan_all};
+use crate::network::{Behavior, Network};
+
+const HONEST_PEERS: [Behavior; 3] = [Behavior::Honest; 3];
+
+fn start_sync(file_system: &MemoryFileSystem, source: &Replica) -> StateSync {
+    StateSync::new(Arc::new(file_system.clone()), source.tree.get_durable_checkpoint(), SyncSettings::default())
+}
+
+fn create_source(history: &History, height: u64) -> Replica {
+    let mut source = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
+    source.replay(history, height).unwrap();
+    source.run_all_jobs().unwrap();
+    source
+}
+
+fn create_large_source(key_count: u64) -> Replica {
+    let mut source = open_replica(&MemoryFileSystem::new());
+    put_keys(&mut source, 0..key_count);
+    source
+}
+
+#[test]
+fn one_honest_peer_among_faulty_ones_suffices() {
+    use Behavior::*;
+    for (seed, faulty) in (0..).zip([Honest, Corrupting, Misaddressing, Denying, Silent, Slow, Disconnecting]) {
+        let history = History::generate(seed, 500);
+        let (mut source, file_system) = (create_source(&history, 400), MemoryFileSystem::new());
+        let (mut sync, mut network) =
+            (start_sync(&file_system, &source), Network::new(&[faulty, faulty, Honest], seed));
+        network.complete_sync(&mut sync, &mut source);
+        assert!(network.now < Duration::from_secs(3), "{faulty:?} peers delayed the sync to {:?}", network.now);
+        assert_eq!(sync.get_progress().missing_bytes, 0);
+
+        file_system.lose_power(seed);
+        let mut replica = Replica::open(&file_system, &history.limits, seed).unwrap();
+        assert_eq!(replica.tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
+        replica.finish_history(&history);
+    }
+}
+
+#[test]
+fn sync_survives_random_faults_while_the_group_writes() {
+    use Behavior::*;
+    for seed in 0..24 {
+        let history = History::generate(seed, 600);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut source, file_system) =
+            (create_source(&history, 250), create_source(&history, random.random_range(0..100)).file_system);
+        let faulty = [Honest, Corrupting, Misaddressing, Denying, Silent, Slow, Disconnecting][seed as usize % 7];
+        let (mut sync, mut network) =
+            (start_sync(&file_system, &source), Network::new(&[faulty, Honest, Honest], seed));
+        network.responses_per_tick = random.random_range(1..6);
+        while !sync.is_complete() {
+            assert!(network.now < Duration::from_secs(120), "seed {seed}: stuck at {:?}", sync.get_progress());
+            source
+                .replay(&history, history.get_height().min(source.tree.get_height() + random.random_range(0..5)))
+                .unwrap();
+            sync.set_target(source.tree.get_durable_checkpoint());
+            match random.random_range(0..100) {
+                0 => file_system.fail_after(Some(random.random_range(0..20))),
+                1..5 => source.tree.release_lease(0),
+                _ => {}
+            }
+            if network.run_tick(&mut sync, &mut source).is_err() {
+                file_system.lose_power(random.random());
+                assert!(Replica::open(&file_system, &history.limits, seed).unwrap().tree.get_open_error().is_none());
+                sync = start_sync(&file_system, &source);
+            }
+        }
+        file_system.lose_power(seed);
+        let mut replica = Replica::open(&file_system, &history.limits, seed).unwrap();
+        assert_eq!(replica.tree.get_durable_checkpoint(), sync.get_target(), "seed {seed}");
+        replica.finish_history(&history);
+    }
+}
+
+#[test]
+fn restarted_sync_keeps_what_it_has_fetched() {
+    let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
+    let mut network = Network::new(&HONEST_PEERS, 0);
+    network.responses_per_tick = 4;
+    let (mut sync, mut fetched_bytes, mut restart_count) = (start_sync(&file_system, &source), 0, 0);
+    while !sync.is_complete() {
+        network.run_tick(&mut sync, &mut source).unwrap();
+        if sync.get_fetched_bytes() > 200_000 {
+            fetched_bytes += sync.get_fetched_bytes();
+            restart_count += 1;
+            sync = start_sync(&file_system, &source);
+        }
+    }
+    assert!(restart_count >= 4);
+    assert!(fetched_bytes + sync.get_fetched_bytes() < sync.get_progress().total_bytes * 11 / 10);
+}
+
+#[test]
+fn slow_sync_converges_under_a_lease_and_fast_sync_follows() {
+    for (responses_per_tick, is_following_expected) in [(1, false), (40, true)] {
+        let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
+        let (mut sync, mut network) = (start_sync(&file_system, &source), Network::new(&[Behavior::Honest; 6], 0));
+        let first_target = sync.get_target();
+        network.responses_per_tick = responses_per_tick;
+        while !sync.is_complete() {
+            assert!(network.now < Duration::from_secs(60), "stuck at {:?}", sync.get_progress());
+            overwrite_keys(&mut source, 5000, if is_following_expected { 8 } else { 4 });
+            sync.set_target(source.tree.get_durable_checkpoint());
+            network.run_tick(&mut sync, &mut source).unwrap();
+        }
+        assert!(!is_following_expected || sync.get_target() > first_target);
+        assert!(is_following_expected || source.tree.get_durable_checkpoint().height > sync.get_target().height + 100);
+        assert!(sync.get_fetched_bytes() < 2 * sync.get_progress().total_bytes);
+        assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
+        assert!(file_system.get_used_bytes() < sync.get_progress().total_bytes * 11 / 10);
+        assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), sync.get_target());
+    }
+}
+
+#[test]
+fn replica_that_missed_one_percent_fetches_under_a_tenth() {
+    let key_count = 20_000;
+    let mut source = create_large_source(key_count);
+    for round in 0..50 {
+        let file_system = MemoryFileSystem::new();
+        file_system.restore_snapshot(&source.file_system.take_snapshot());
+        overwrite_keys(&mut source, key_count, key_count / 100);
+        let (mut sync, mut network) = (start_sync(&file_system, &source), Network::new(&HONEST_PEERS, round));
+        network.complete_sync(&mut sync, &mut source);
+        assert!(
+            network.received_bytes < sync.get_progress().total_bytes / 10,
+            "round {round}: {} bytes",
+            network.received_bytes
+        );
+        overwrite_keys(&mut source, key_count, key_count / 50);
+    }
+}
+
+#[test]
+fn lease_ends_by_timeout_or_after_too_many_checkpoints() {
+    for is_renewed in [false, true] {
+        let mut source = create_large_source(500);
+        let leased = source.tree.get_durable_checkpoint();
+        let request = SyncRequest { part: BlobPart::ChunkList(leased.root), lease: Some(leased) };
+        source.tree.serve_sync_request(Duration::ZERO, 1, request);
+        overwrite_keys(&mut source, 500, 1000);
+        assert_eq!(source.tree.get_log_retention_height(Duration::from_secs(29)), leased.height);
+        assert!(source.tree.serve_sync_request(Duration::ZERO, 1, request).run().data.is_some());
+
+        let now = Duration::from_secs(if is_renewed { 29 } else { 30 });
+        source.tree.get_log_retention_height(now);
+        for _ in 0..if is_renewed { 50 } else { 2 } {
+            source.tree.serve_sync_request(now, 1, request);
+            overwrite_keys(&mut source, 500, 100);
+        }
+        assert!(source.tree.get_log_retention_height(now) > leased.height);
+        assert_eq!(source.tree.serve_sync_request(now, 1, request).run().data, None);
+    }
+}
+
+#[test]
+fn malformed_requests_get_an_empty_response() {
+    let mut source = create_large_source(500);
+    let blob = source.tree.get_durable_checkpoint().root;
+    for part in [
+        BlobPart::ChunkList(Digest([7; 32])),
+        BlobPart::Chunk { blob, offset: u64::MAX, length: 1 },
+        BlobPart::Chunk { blob, offset: 0, length: u32::MAX },
+    ] {
+        let request = SyncRequest { part, lease: Some(CheckpointId { height: 1, root: blob }) };
+        assert_eq!(source.tree.serve_sync_request(Duration::ZERO, 1, request).run().data, None);
+    }
+}
+
+#[test]
+fn corrupt_files_that_a_merge_finds_are_repaired() {
+    let mut source = create_large_source(300);
+    let mut replica = create_large_source(300);
+    for name in read_state_files(&replica.file_system).keys() {
+        replica.file_system.flip_bit(name, 8);
+    }
+    // The lease keeps the files on the peer while it moves on.
+    let lease = Some(source.tree.get_durable_checkpoint());
+    source.tree.serve_sync_request(
+        Duration::ZERO,
+        0,
+        SyncRequest { part: BlobPart::ChunkList(Digest::default()), lease },
+    );
+    let mut repair_count = 0;
+    for _ in 0..200 {
+        let block = overwrite_keys(&mut source, 300, 4).remove(0);
+        let mut result = replica.apply_block(&block).map(drop);
+        while let Err(StoreError::CorruptFile(digest)) = result {
+            let mut repair =
+                StateSync::repair_file(Arc::new(replica.file_system.clone()), digest, SyncSettings::default());
+            Network::new(&[Behavior::Corrupting, Behavior::Honest], 0).complete_sync(&mut repair, &mut source);
+            assert_eq!(
+                repair.get_fetched_bytes(),
+                2048.min(replica.file_system.open_file(&format!("state-{digest}")).unwrap().get_length().unwrap())
+            );
+            repair_count += 1;
+            replica.tree.handle_file_repaired();
+            result = replica.run_all_jobs();
+        }
+        result.unwrap();
+    }
+    assert!(repair_count > 0);
+    assert_eq!(replica.tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
+    assert_eq!(scan_all(&replica.tree).unwrap(), scan_all(&source.tree).unwrap());
+}
+
+#[test]
+fn sync_replaces_damaged_local_files() {
+    let history = History::generate(5, 400);
+    let (mut source, mut replica) = (create_source(&history, 300), create_source(&history, 300));
+    for name in replica.file_system.list_files().unwrap() {
+        match replica.random.random_range(0..4) {
+            0 => drop(replica.file_system.create_file(&name)),
+            1 => replica.file_system.open_file(&name).unwrap().write_at(100_000, b"junk").unwrap(),
+            _ => assert!(replica.file_system.flip_bit(&name, replica.random.random())),
+        }
+    }
+    Network::new(&HONEST_PEERS, 0).complete_sync(&mut start_sync(&replica.file_system, &source), &mut source);
+    let mut reopened = Replica::open(&replica.file_system, &history.limits, 0).unwrap();
+    assert_eq!(reopened.tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
+    reopened.finish_history(&history);
+}
