@@ -62,7 +62,7 @@ pub struct BlockContent {
     pub parent_digest: Digest,
     /// The block time, which is at least that of the parent.
     pub time: Timestamp,
-    /// Set exactly if the parent is from an earlier view. The payload is then empty.
+    /// Set exactly if the parent is from an earlier view. The replica must not execute its payload.
     pub executes_nothing: bool,
     /// The rejoins that this block orders, by increasing member index.
     pub rejoins: Vec<Rejoin>,

@@ -69,7 +69,7 @@ pub struct ProposalSlot {
     pub parent_digest: Digest,
     /// The height of the parent.
     pub parent_height: Height,
-    /// Whether this is the first block of a view, whose payload must be empty.
+    /// Whether this is the first block of a view, whose payload must carry no work.
     pub must_execute_nothing: bool,
     /// Whether the block is needed even without work: to start a view, to order a rejoin or as a heartbeat.
     pub is_required: bool,

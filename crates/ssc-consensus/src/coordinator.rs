@@ -193,7 +193,9 @@ impl Coordinator {
         Some(request)
     }
 
-    /// Aggregates the attempts that have all their shares, and returns the first certificate that results.
+    /// Aggregates the complete attempts of the lowest block, and returns its certificate if one is valid.
+    ///
+    /// Blocks are certified in order, because only a block's own certificate proves its replies to clients.
     pub fn aggregate_shares<'a>(
         &mut self,
         now: MonotonicTime,
@@ -201,24 +203,23 @@ impl Coordinator {
         key_share: &GroupKeyShare,
         get_header: impl Fn(&BlockId) -> Option<&'a Header>,
     ) -> Option<Certificate> {
-        for target in &mut self.targets {
-            let Some(header) = get_header(&target.block) else { continue };
-            for attempt in target.attempts.extract_if(.., |attempt| attempt.shares.iter().all(Option::is_some)) {
-                let package = attempt.package.unwrap_or_else(|| {
-                    let statement = build_header_statement(scope, header);
-                    key_share.build_package(&statement, &attempt.request.commitments).expect("validated on arrival")
-                });
-                let shares: Vec<_> = attempt.shares.into_iter().flatten().collect();
-                match key_share.aggregate_shares(&package, &shares) {
-                    Ok(signature) => {
-                        self.mean_duration = (self.mean_duration * 7 + now.saturating_sub(attempt.start)) / 8;
-                        return Some(Certificate { header: header.clone(), signature });
-                    }
-                    Err(ThresholdError::InvalidShares(members)) => {
-                        members.into_iter().for_each(|member| self.signers[usize::from(member)].is_excluded = true);
-                    }
-                    Err(error) => unreachable!("aggregation fails only for invalid shares: {error}"),
+        let target = self.targets.first_mut()?;
+        let header = get_header(&target.block)?;
+        for attempt in target.attempts.extract_if(.., |attempt| attempt.is_complete()) {
+            let package = attempt.package.unwrap_or_else(|| {
+                let statement = build_header_statement(scope, header);
+                key_share.build_package(&statement, &attempt.request.commitments).expect("validated on arrival")
+            });
+            let shares: Vec<_> = attempt.shares.into_iter().flatten().collect();
+            match key_share.aggregate_shares(&package, &shares) {
+                Ok(signature) => {
+                    self.mean_duration = (self.mean_duration * 7 + now.saturating_sub(attempt.start)) / 8;
+                    return Some(Certificate { header: header.clone(), signature });
                 }
+                Err(ThresholdError::InvalidShares(members)) => {
+                    members.into_iter().for_each(|member| self.signers[usize::from(member)].is_excluded = true);
+                }
+                Err(error) => unreachable!("aggregation fails only for invalid shares: {error}"),
             }
         }
         None
@@ -231,7 +232,7 @@ impl Coordinator {
     /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.
     fn choose_signers(&self, now: MonotonicTime, target: &Target) -> Option<Vec<MemberIndex>> {
         let is_due = target.retry_time <= now;
-        if !is_due && !target.attempts.is_empty() {
+        if (!is_due && !target.attempts.is_empty()) || target.attempts.iter().any(Attempt::is_complete) {
             return None;
         }
         let candidates = (0..).zip(&self.signers).filter(|(_, signer)| {
@@ -256,6 +257,10 @@ impl Coordinator {
 }
 
 impl Attempt {
+    fn is_complete(&self) -> bool {
+        self.shares.iter().all(Option::is_some)
+    }
+
     fn awaits_share(&self, member: MemberIndex) -> bool {
         self.request.commitments.iter().zip(&self.shares).any(|(signer, share)| signer.0 == member && share.is_none())
     }

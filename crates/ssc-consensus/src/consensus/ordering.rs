@@ -49,8 +49,6 @@ impl Consensus {
     }
 
     /// Proposes a block with `payload` in the slot that [`Self::can_propose`] has just returned.
-    ///
-    /// If the slot must execute nothing, `payload` is ignored and the block has an empty one.
     pub fn propose(&mut self, now: Now, payload: Bytes) {
         let slot = self.can_propose().expect("propose requires a slot from can_propose");
         assert!(payload.len() <= MAX_BLOCK_PAYLOAD_BYTES, "payload has {} bytes", payload.len());
@@ -66,7 +64,7 @@ impl Consensus {
             time: now.wall.max(self.tree.get_time(&parent).expect("a slot has a parent")),
             executes_nothing: slot.must_execute_nothing,
             rejoins: self.collect_rejoins(parent, &chain),
-            payload: if slot.must_execute_nothing { Bytes::new() } else { payload },
+            payload,
         }));
         let justification = slot.must_execute_nothing.then(|| {
             let timeout_certificate = self.safety.timeout_certificate.clone().expect("a leader without it resigns");
@@ -154,7 +152,7 @@ impl Consensus {
             "it does not rank above its parent"
         } else if block.executes_nothing != is_first || is_justified != is_first {
             "exactly the first block of a view executes nothing and has a justification"
-        } else if block.payload.len() > if is_first { 0 } else { MAX_BLOCK_PAYLOAD_BYTES } {
+        } else if block.payload.len() > MAX_BLOCK_PAYLOAD_BYTES {
             "its payload is too large"
         } else if !block.rejoins.is_sorted_by(|left, right| left.member < right.member) {
             "its rejoins are not in increasing member order"
