@@ -1,0 +1,172 @@
+//! The effects that a replica asks its driver to perform.
+
+use std::collections::VecDeque;
+
+use ssc_execution::{CompileJob, CompileResult};
+use ssc_store::{LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult};
+use ssc_types::{Bytes, MemberIndex, ReplicaId, ServerMessage, codec};
+
+use crate::message::PeerMessage;
+
+/// Identifies a client connection. The driver never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// Messages of one priority are delivered in order. A high-priority message may overtake a bulk one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Consensus, batches and slices.
+    High,
+    /// Catch-up and state sync.
+    Bulk,
+}
+
+/// An effect. Whatever must be durable before a message is sent is already durable when its action is returned.
+pub enum Action {
+    /// Sends an encoded [`PeerMessage`], or drops it if `peer` is not connected.
+    SendPeer {
+        /// The recipient.
+        peer: ReplicaId,
+        /// The message.
+        message: Bytes,
+        /// Its priority.
+        priority: Priority,
+    },
+    /// Keeps a connection to a replica of another group. The driver always keeps the own group connected.
+    Connect(ReplicaId),
+    /// Revokes [`Self::Connect`].
+    Disconnect(ReplicaId),
+    /// Sends an encoded [`ServerMessage`], or drops it if `client` is gone.
+    SendClient {
+        /// The recipient.
+        client: ClientId,
+        /// The message.
+        message: Bytes,
+    },
+    /// Runs a job on its lane, and passes the result to [`crate::Replica::handle_job_result`].
+    RunJob(Job),
+}
+
+/// Jobs of one lane run in order, and never wait for a job of another lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Log writes, on which votes wait.
+    Log,
+    /// Flushes of the state tree, manifests and the preparation of log segments.
+    Flush,
+    /// Compactions and optimizing compilation.
+    Background,
+    /// Reads and writes of state sync.
+    Sync,
+}
+
+impl Lane {
+    /// All lanes, in the order of their discriminants.
+    pub const ALL: [Self; 4] = [Self::Log, Self::Flush, Self::Background, Self::Sync];
+}
+
+/// Blocking work.
+pub struct Job(Box<Work>);
+
+pub(crate) enum Work {
+    LogWrite(LogJob),
+    LogMaintenance(LogJob),
+    Tree(TreeJob),
+    Compile(CompileJob),
+    Sync(SyncJob),
+    Serve(MemberIndex, ServeJob),
+}
+
+/// The result of a [`Job`].
+pub struct JobResult(pub(crate) WorkResult);
+
+pub(crate) enum WorkResult {
+    LogWrite(LogJobResult),
+    LogMaintenance(LogJobResult),
+    Tree(TreeJobResult),
+    Compile(CompileResult),
+    Sync(SyncJobResult),
+    Serve(MemberIndex, SyncResponse),
+}
+
+impl Job {
+    /// Returns the lane on which the job runs.
+    pub fn get_lane(&self) -> Lane {
+        match &*self.0 {
+            Work::LogWrite(_) => Lane::Log,
+            Work::LogMaintenance(_) => Lane::Flush,
+            Work::Tree(job) if job.is_urgent() => Lane::Flush,
+            Work::Tree(_) | Work::Compile(_) => Lane::Background,
+            Work::Sync(_) | Work::Serve(..) => Lane::Sync,
+        }
+    }
+
+    /// Does the work.
+    pub fn run(self) -> JobResult {
+        JobResult(match *self.0 {
+            Work::LogWrite(job) => WorkResult::LogWrite(job.run()),
+            Work::LogMaintenance(job) => WorkResult::LogMaintenance(job.run()),
+            Work::Tree(job) => WorkResult::Tree(job.run()),
+            Work::Compile(job) => WorkResult::Compile(job.run()),
+            Work::Sync(job) => WorkResult::Sync(job.run()),
+            Work::Serve(peer, job) => WorkResult::Serve(peer, job.run()),
+        })
+    }
+}
+
+/// The actions that the driver has not polled yet, and the members that messages can reach.
+pub(crate) struct Outbox {
+    own_id: ReplicaId,
+    connected_peers: Vec<MemberIndex>,
+    pub actions: VecDeque<Action>,
+}
+
+impl Outbox {
+    pub fn new(own_id: ReplicaId) -> Self {
+        Self { own_id, connected_peers: Vec::new(), actions: VecDeque::new() }
+    }
+
+    /// Returns the connected members of the own group other than this replica, in increasing order.
+    pub fn get_connected_peers(&self) -> &[MemberIndex] {
+        &self.connected_peers
+    }
+
+    pub fn set_connected(&mut self, peer: MemberIndex, is_connected: bool) {
+        match (self.connected_peers.binary_search(&peer), is_connected) {
+            (Err(index), true) => self.connected_peers.insert(index, peer),
+            (Ok(index), false) => _ = self.connected_peers.remove(index),
+            _ => {}
+        }
+    }
+
+    /// Returns the connected peer at `rotation` modulo their number.
+    pub fn choose_peer(&self, rotation: usize) -> Option<MemberIndex> {
+        rotation.checked_rem(self.connected_peers.len()).map(|index| self.connected_peers[index])
+    }
+
+    pub fn send_replica(&mut self, peer: ReplicaId, message: &PeerMessage) {
+        let (priority, message) = (message.get_priority(), codec::encode(message));
+        self.actions.push_back(Action::SendPeer { peer, message, priority });
+    }
+
+    pub fn send_member(&mut self, member: MemberIndex, message: &PeerMessage) {
+        self.send_replica(ReplicaId { member, ..self.own_id }, message);
+    }
+
+    pub fn broadcast(&mut self, message: &PeerMessage) {
+        let (priority, message) = (message.get_priority(), codec::encode(message));
+        self.actions.extend(self.connected_peers.iter().map(|&member| Action::SendPeer {
+            peer: ReplicaId { member, ..self.own_id },
+            message: message.clone(),
+            priority,
+        }));
+    }
+
+    pub fn send_client(&mut self, client: ClientId, message: &ServerMessage) {
+        self.actions.push_back(Action::SendClient { client, message: codec::encode(message) });
+    }
+
+    pub fn run_job(&mut self, work: Work) {
+        self.actions.push_back(Action::RunJob(Job(Box::new(work))));
+    }
+}

@@ -1,0 +1,155 @@
+//! Batches of requests and slices, and the list of batches that is the payload of a block.
+//!
+//! A batch is identified by the hash of its bytes. Its validity does not depend on state: it must decode, respect the
+//! size limits, and all its signatures must verify.
+
+use serde::{Deserialize, Serialize};
+use ssc_execution::Payload;
+use ssc_messaging::Slice;
+use ssc_types::{Bytes, ClusterId, Digest, GroupId, Limits, MAX_REQUEST_BYTES, Request, SignedStatement, codec};
+
+/// The size at which a batch is full. One more entry may exceed it.
+pub(crate) const FULL_BATCH_BYTES: usize = 512 << 10;
+/// The maximum size of a valid batch.
+pub(crate) const MAX_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REQUEST_BYTES + 4096;
+/// The maximum number of batches of a valid block.
+pub(crate) const MAX_BLOCK_BATCH_COUNT: usize = 64;
+/// The maximum estimated CPU time of a valid block with several batches, and of a valid batch.
+pub(crate) const MAX_BLOCK_COST_US: u64 = 100_000;
+
+const SIGNED_ENTRY_COST_US: u64 = 24;
+const UNSIGNED_ENTRY_COST_US: u64 = 5;
+const BYTES_PER_COST_US: u64 = 256;
+/// What a block adds to the log and to a replay beside its batches.
+const BLOCK_OVERHEAD_BYTES: u64 = 2048;
+
+/// Estimates the CPU time that every replica spends on a request or slice of `size` bytes.
+pub(crate) fn estimate_cost_us(is_signed: bool, size: usize) -> u64 {
+    (if is_signed { SIGNED_ENTRY_COST_US } else { UNSIGNED_ENTRY_COST_US }) + size as u64 / BYTES_PER_COST_US
+}
+
+/// Why a batch or a list of batches is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum BatchError {
+    /// The bytes do not decode.
+    #[error(transparent)]
+    Malformed(#[from] codec::DecodeError),
+    /// A size limit is exceeded.
+    #[error("{size} bytes in {count} entries exceed the limits")]
+    TooLarge {
+        /// The total size.
+        size: u64,
+        /// The number of entries.
+        count: usize,
+    },
+}
+
+/// The wire format. The serial number makes the digest unique when the same entries are submitted again.
+#[derive(Deserialize)]
+struct BatchContent {
+    _serial_number: u64,
+    requests: Vec<Request>,
+    slices: Vec<Slice>,
+}
+
+/// A decoded batch with its bytes.
+pub(crate) struct Batch {
+    pub digest: Digest,
+    pub encoded: Bytes,
+    pub payload: Payload,
+    pub cost_us: u64,
+}
+
+impl Batch {
+    pub fn compute_digest(encoded: &[u8]) -> Digest {
+        Digest(blake3::hash(encoded).into())
+    }
+
+    /// Encodes an own batch.
+    pub fn encode(serial_number: u64, payload: Payload) -> Self {
+        let requests: Vec<&Request> = payload.requests.iter().map(|(_, request)| request).collect();
+        let encoded = codec::encode(&(serial_number, requests, &payload.slices));
+        Self::assemble(Self::compute_digest(&encoded), encoded, payload)
+    }
+
+    /// Decodes the batch `encoded`, whose hash is `digest`, without verifying its signatures.
+    pub fn decode(digest: Digest, encoded: Bytes, cluster: ClusterId, group: GroupId) -> Result<Self, BatchError> {
+        let size = encoded.len() as u64;
+        if encoded.len() > MAX_BATCH_BYTES {
+            return Err(BatchError::TooLarge { size, count: 1 });
+        }
+        let BatchContent { requests, slices, .. } = codec::decode(&encoded)?;
+        let count = requests.len() + slices.len();
+        let requests = requests.into_iter().map(|request| (request.compute_id(cluster, group), request)).collect();
+        let batch = Self::assemble(digest, encoded, Payload { requests, slices });
+        if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
+    }
+
+    fn assemble(digest: Digest, encoded: Bytes, payload: Payload) -> Self {
+        let requests =
+            payload.requests.iter().map(|(_, request)| estimate_cost_us(request.authentication.is_some(), 0));
+        let slice_cost_us = payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
+        let cost_us = requests.sum::<u64>() + slice_cost_us + encoded.len() as u64 / BYTES_PER_COST_US;
+        Self { digest, encoded, payload, cost_us }
+    }
+
+    pub fn get_reference(&self) -> BatchReference {
+        BatchReference { digest: self.digest, size: self.encoded.len() as u32 }
+    }
+}
+
+/// Appends the signatures of `payload` to `statements`: those of the signed requests, then one per slice. Returns
+/// `false` if a slice is malformed.
+pub(crate) fn collect_statements(
+    payload: &Payload,
+    cluster: ClusterId,
+    group: GroupId,
+    statements: &mut Vec<SignedStatement>,
+) -> bool {
+    statements
+        .extend(payload.requests.iter().filter_map(|(id, request)| request.get_signed_statement(cluster, group, id)));
+    payload
+        .slices
+        .iter()
+        .all(|slice| slice.get_signed_statement(cluster, group).map(|signed| statements.push(signed)).is_ok())
+}
+
+/// Names a batch in a block. The size bounds what a voter fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchReference {
+    /// The BLAKE3 hash of the batch.
+    pub digest: Digest,
+    /// Its size in bytes.
+    pub size: u32,
+}
+
+/// The payload of a block. An empty payload stands for the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchList {
+    /// The batches, in execution order.
+    pub batches: Vec<BatchReference>,
+    /// How long after this block the leader intends to propose the next one. Replicas time their batches by it.
+    pub interval_us: u32,
+}
+
+impl BatchList {
+    /// Decodes the payload of a block and checks it against `limits`.
+    pub fn decode(payload: &[u8], limits: &Limits) -> Result<Self, BatchError> {
+        let list: Self = if payload.is_empty() { Self::default() } else { codec::decode(payload)? };
+        let (size, count) = (list.compute_size(), list.batches.len());
+        let max_size = if count == 1 { MAX_BATCH_BYTES as u64 } else { limits.max_block_bytes };
+        if count > MAX_BLOCK_BATCH_COUNT || size > max_size {
+            return Err(BatchError::TooLarge { size, count });
+        }
+        Ok(list)
+    }
+
+    pub(crate) fn compute_size(&self) -> u64 {
+        self.batches.iter().map(|batch| u64::from(batch.size)).sum()
+    }
+
+    /// Returns the size of the block in the log, as a function of the block alone.
+    pub(crate) fn compute_log_bytes(&self) -> u64 {
+        BLOCK_OVERHEAD_BYTES + self.compute_size()
+    }
+}

@@ -1,0 +1,193 @@
+//! The valid batches that no certified block contains yet.
+//!
+//! Each batch is charged to the member that sent it, under a quota. Nothing depends on the pool for safety: a dropped
+//! batch is fetched when a block names it, and a batch that is ordered twice executes as duplicates.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_types::{Digest, Height, MemberIndex, MonotonicTime};
+
+use crate::batch::{Batch, BatchReference, MAX_BATCH_BYTES, MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_COST_US};
+
+/// How many own batches may be uncertified.
+const MAX_OWN_BATCH_COUNT: usize = 6;
+/// No own batch is added once the uncertified ones have this size.
+const MAX_OWN_BYTES: usize = 2 << 20;
+/// The quota of a sender leaves room for a receiver that lags, and for batches that the sender relays.
+const QUOTA_BATCH_COUNT: usize = 4 * MAX_OWN_BATCH_COUNT;
+const QUOTA_BYTES: usize = 2 * (MAX_OWN_BYTES + MAX_BATCH_BYTES);
+/// How long the batch of a peer is held. Its origin holds it until it is certified.
+const PEER_BATCH_LIFETIME: Duration = Duration::from_secs(10);
+/// How many certified batches are remembered, so that a late copy is not ordered again.
+const CERTIFIED_HISTORY_LENGTH: usize = 256;
+
+/// A batch in the pool.
+pub(crate) struct PooledBatch {
+    pub batch: Arc<Batch>,
+    pub arrival_time: MonotonicTime,
+}
+
+pub(crate) struct BatchPool {
+    own_member: MemberIndex,
+    /// By sender, oldest first.
+    queues: Vec<VecDeque<PooledBatch>>,
+    certified_history: VecDeque<(Digest, Height)>,
+    /// The sender whose batch comes first in the next block.
+    first_sender: usize,
+}
+
+impl BatchPool {
+    pub fn new(own_member: MemberIndex, member_count: usize) -> Self {
+        let queues = (0..member_count).map(|_| VecDeque::new()).collect();
+        Self { own_member, queues, certified_history: VecDeque::new(), first_sender: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn get(&self, digest: &Digest) -> Option<&Arc<Batch>> {
+        self.queues.iter().flatten().map(|pooled| &pooled.batch).find(|batch| batch.digest == *digest)
+    }
+
+    /// Iterates over the batches that `sender` sent, oldest first.
+    pub fn iter_sender(&self, sender: MemberIndex) -> impl Iterator<Item = &PooledBatch> {
+        self.queues[usize::from(sender)].iter()
+    }
+
+    /// Returns whether another own batch may be added, if the uncertified ones may cost `max_cost_us`.
+    pub fn has_own_capacity(&self, max_cost_us: u64) -> bool {
+        let own = &self.queues[usize::from(self.own_member)];
+        own.len() < MAX_OWN_BATCH_COUNT
+            && own.iter().map(|pooled| pooled.batch.encoded.len()).sum::<usize>() < MAX_OWN_BYTES
+            && own.iter().map(|pooled| pooled.batch.cost_us).sum::<u64>() < max_cost_us
+    }
+
+    /// Returns whether `sender` has the quota for further batches of `sizes` bytes.
+    pub fn has_quota(&self, sender: MemberIndex, sizes: impl IntoIterator<Item = usize>) -> bool {
+        let all_sizes = self.iter_sender(sender).map(|pooled| pooled.batch.encoded.len()).chain(sizes);
+        let (count, size) = all_sizes.fold((0, 0), |(count, total), size| (count + 1, total + size));
+        count <= QUOTA_BATCH_COUNT && size <= QUOTA_BYTES
+    }
+
+    /// Returns the height of the recent certified block that contains the batch.
+    pub fn find_certified_height(&self, digest: &Digest) -> Option<Height> {
+        self.certified_history.iter().rev().find(|(certified, _)| certified == digest).map(|&(_, height)| height)
+    }
+
+    /// Allows a certified batch to be added again, for a peer that missed its block.
+    pub fn forget_certified(&mut self, digest: &Digest) {
+        self.certified_history.retain(|(certified, _)| certified != digest);
+    }
+
+    /// Adds a verified batch, unless it is known or exceeds the quota of `sender`.
+    pub fn insert(&mut self, now: MonotonicTime, sender: MemberIndex, batch: Arc<Batch>) {
+        if self.has_quota(sender, [batch.encoded.len()])
+            && self.get(&batch.digest).is_none()
+            && self.find_certified_height(&batch.digest).is_none()
+        {
+            self.queues[usize::from(sender)].push_back(PooledBatch { batch, arrival_time: now });
+        }
+    }
+
+    /// Removes the batches of the certified block at `height`, and returns the arrival time of the oldest.
+    pub fn remove_certified(&mut self, height: Height, references: &[BatchReference]) -> Option<MonotonicTime> {
+        let is_certified =
+            |pooled: &PooledBatch| references.iter().any(|reference| reference.digest == pooled.batch.digest);
+        let certified = self.queues.iter().flatten().filter(|pooled| is_certified(pooled));
+        let arrival_time = certified.map(|pooled| pooled.arrival_time).min();
+        for queue in &mut self.queues {
+            queue.retain(|pooled| !is_certified(pooled));
+        }
+        self.certified_history.extend(references.iter().map(|reference| (reference.digest, height)));
+        let excess = self.certified_history.len().saturating_sub(CERTIFIED_HISTORY_LENGTH);
+        self.certified_history.drain(..excess);
+        arrival_time
+    }
+
+    /// Drops the batches of peers that no block has contained for a long time.
+    pub fn remove_expired(&mut self, now: MonotonicTime) {
+        for (sender, queue) in self.queues.iter_mut().enumerate() {
+            if sender != usize::from(self.own_member) {
+                queue.retain(|pooled| now < pooled.arrival_time + PEER_BATCH_LIFETIME);
+            }
+        }
+    }
+
+    /// Iterates over the senders of the batches that are not in `proposed`.
+    pub fn iter_waiting_senders<'a>(&'a self, proposed: &'a [Digest]) -> impl Iterator<Item = MemberIndex> + 'a {
+        (0..self.queues.len() as MemberIndex)
+            .filter(|&sender| self.iter_sender(sender).any(|pooled| !proposed.contains(&pooled.batch.digest)))
+    }
+
+    /// Selects the batches of the next block among those not in `proposed`, one per sender in turn, so that no sender
+    /// delays another.
+    pub fn select_batches(&mut self, proposed: &[Digest], max_block_bytes: u64) -> Vec<BatchReference> {
+        self.first_sender = (self.first_sender + 1) % self.queues.len();
+        let (tail, head) = self.queues.split_at(self.first_sender);
+        let mut candidates: Vec<(usize, &Batch)> = Vec::new();
+        for queue in head.iter().chain(tail) {
+            let waiting = queue.iter().map(|pooled| &*pooled.batch).filter(|batch| !proposed.contains(&batch.digest));
+            candidates.extend(waiting.enumerate());
+        }
+        candidates.sort_by_key(|&(round, _)| round);
+
+        let (mut references, mut size, mut cost_us) = (Vec::new(), 0, 0);
+        for (_, batch) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
+            size += batch.encoded.len() as u64;
+            cost_us += batch.cost_us;
+            if !references.is_empty() && (size > max_block_bytes || cost_us > MAX_BLOCK_COST_US) {
+                break;
+            }
+            references.push(batch.get_reference());
+        }
+        references
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_execution::Payload;
+
+    use super::*;
+
+    fn build_batch(serial_number: u64) -> Arc<Batch> {
+        Arc::new(Batch::encode(serial_number, Payload { requests: Vec::new(), slices: Vec::new() }))
+    }
+
+    #[test]
+    fn flooding_sender_is_capped_and_does_not_delay_others() {
+        let mut pool = BatchPool::new(0, 4);
+        for serial_number in 0..100 {
+            pool.insert(Duration::ZERO, 1, build_batch(serial_number));
+        }
+        let late = build_batch(100);
+        pool.insert(Duration::ZERO, 3, late.clone());
+        assert_eq!(pool.iter_sender(1).count(), QUOTA_BATCH_COUNT);
+        let selected = pool.select_batches(&[], 2 * late.encoded.len() as u64);
+        assert_eq!(selected, [build_batch(0).get_reference(), late.get_reference()]);
+    }
+
+    #[test]
+    fn certified_batch_is_not_added_again_until_forgotten() {
+        let (mut pool, batch) = (BatchPool::new(0, 4), build_batch(1));
+        pool.remove_certified(9, &[batch.get_reference()]);
+        pool.insert(Duration::ZERO, 1, batch.clone());
+        assert!(pool.is_empty());
+        pool.forget_certified(&batch.digest);
+        pool.insert(Duration::ZERO, 1, batch.clone());
+        assert_eq!(pool.iter_waiting_senders(&[]).collect::<Vec<_>>(), [1]);
+        assert_eq!(pool.iter_waiting_senders(&[batch.digest]).count(), 0);
+    }
+
+    #[test]
+    fn only_batches_of_peers_expire() {
+        let mut pool = BatchPool::new(0, 4);
+        pool.insert(Duration::ZERO, 0, build_batch(1));
+        pool.insert(Duration::ZERO, 1, build_batch(2));
+        pool.remove_expired(PEER_BATCH_LIFETIME);
+        assert_eq!(pool.iter_waiting_senders(&[]).collect::<Vec<_>>(), [0]);
+    }
+}

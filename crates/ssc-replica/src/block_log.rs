@@ -1,0 +1,302 @@
+//! The records of the log, and an index of its blocks.
+//!
+//! Blocks, their batches, certificates and the safety record share one log, so that one `fdatasync` covers a vote and
+//! all that it promises. The newest safety record is never trimmed. At or below the certified height the index holds
+//! exactly one block per height, without gaps; above it, it holds the blocks of all forks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use ssc_consensus::{Block, SafetyRecord};
+use ssc_store::{FileSystem, Log, LogPosition, LogRecovery, LogSettings};
+use ssc_types::{Bytes, Certificate, ClusterId, Digest, Header, Height, ReplicaId, codec};
+
+use crate::config::ReplicaConfig;
+use crate::error::ReplicaError;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The height and digest of a block.
+pub(crate) type BlockKey = (Height, Digest);
+
+pub(crate) fn get_block_key(block: &Block) -> BlockKey {
+    (block.height, block.get_digest())
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Owner {
+    format_version: u32,
+    cluster: ClusterId,
+    replica: ReplicaId,
+}
+
+impl Owner {
+    fn new(config: &ReplicaConfig) -> Self {
+        Self { format_version: FORMAT_VERSION, cluster: config.registry.cluster, replica: config.id }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Safety(Owner, Box<SafetyRecord>),
+    Block(Arc<Block>),
+    Batches(BlockKey, Vec<Bytes>),
+    Certificate(Box<Certificate>),
+}
+
+/// The records of one block. They are appended in the order of the fields, except that a certificate may precede the
+/// batches.
+struct Location {
+    parent_digest: Digest,
+    block: LogPosition,
+    batches: Option<LogPosition>,
+    certificate: Option<LogPosition>,
+    /// The size of the records.
+    size: u64,
+}
+
+/// What consensus resumes from.
+pub(crate) struct RecoveredLog {
+    /// `None` if the log is missing or damaged.
+    pub safety: Option<SafetyRecord>,
+    /// The newest certified header whose ancestors down to the checkpoint are all in the log.
+    pub root: Header,
+    pub highest_certificate: Option<Certificate>,
+    /// The blocks above both whose batches are in the log.
+    pub uncertified_blocks: Vec<Arc<Block>>,
+}
+
+pub(crate) struct BlockLog {
+    pub log: Log,
+    owner: Owner,
+    index: BTreeMap<BlockKey, Location>,
+    certified_height: Height,
+}
+
+impl BlockLog {
+    /// Creates a log that holds the initial safety record.
+    pub fn create(file_system: Arc<dyn FileSystem>, config: &ReplicaConfig) -> Result<(), ReplicaError> {
+        let seed = blake3::derive_key("ssc 2027-01 salt of the first log segment", &config.keys.identity.to_seed());
+        let (mut log, recovery) = Log::open(file_system, LogSettings { seed, ..config.settings.log }, |_, _| {})?;
+        if recovery != LogRecovery::Missing {
+            return Err(ReplicaError::AlreadyInitialized);
+        }
+        log.append(&[&codec::encode(&Record::Safety(Owner::new(config), Box::new(SafetyRecord::create_initial())))]);
+        let job = log.take_write_job(true).expect("a record is buffered");
+        Ok(log.handle_job_result(job.run())?)
+    }
+
+    /// Opens the log of a replica whose state is at the header `checkpoint`.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        config: &ReplicaConfig,
+        checkpoint: &Header,
+        seed: [u8; 32],
+    ) -> Result<(Self, RecoveredLog), ReplicaError> {
+        let owner = Owner::new(config);
+        let mut scan = Scan { owner, index: BTreeMap::new(), safety: None, highest_certificate: None };
+        let mut scan_result = Ok(());
+        let (log, recovery) =
+            Log::open(file_system, LogSettings { seed, ..config.settings.log }, |position, bytes| {
+                if scan_result.is_ok() {
+                    scan_result = scan.add_record(position, &bytes);
+                }
+            })?;
+        scan_result?;
+        if recovery == LogRecovery::Damaged {
+            tracing::warn!("the log is damaged; the replica repairs it from its peers before it votes");
+        }
+        let safety = scan.safety.filter(|_| recovery == LogRecovery::Intact);
+        let mut block_log = Self { log, owner, index: scan.index, certified_height: 0 };
+        let root = block_log.recover_chain(checkpoint)?;
+        let highest_certificate = scan.highest_certificate;
+        let highest_height = highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
+        let uncertified = block_log.index.range((root.height.max(highest_height) + 1, Digest::default())..);
+        let uncertified_blocks = uncertified
+            .filter(|(_, location)| location.batches.is_some())
+            .map(|(&key, _)| block_log.read_block(key))
+            .collect::<Result<_, _>>()?;
+        Ok((block_log, RecoveredLog { safety, root, highest_certificate, uncertified_blocks }))
+    }
+
+    /// Finds the newest certified descendant of `checkpoint`, and removes all else at or below it from the index.
+    fn recover_chain(&mut self, checkpoint: &Header) -> Result<Header, ReplicaError> {
+        let mut root_key = (checkpoint.height, checkpoint.block_digest);
+        let mut descendants = BTreeSet::from([root_key]);
+        for (&key, location) in self.index.range((checkpoint.height + 1, Digest::default())..) {
+            if descendants.contains(&(key.0 - 1, location.parent_digest)) {
+                descendants.insert(key);
+                root_key = if location.certificate.is_some() { key } else { root_key };
+            }
+        }
+        let mut index = self.index.split_off(&(root_key.0 + 1, Digest::default()));
+        let mut key = root_key;
+        while let Some(location) = self.index.remove(&key) {
+            let parent_key = (key.0 - 1, location.parent_digest);
+            index.insert(key, location);
+            key = parent_key;
+        }
+        (self.index, self.certified_height) = (index, root_key.0);
+        Ok(self.read_certificate(root_key)?.map_or_else(|| checkpoint.clone(), |certificate| certificate.header))
+    }
+
+    pub fn get_certified_height(&self) -> Height {
+        self.certified_height
+    }
+
+    /// Returns whether the certified block at `height` has been trimmed or skipped by a state sync.
+    pub fn is_trimmed(&self, height: Height) -> bool {
+        height <= self.certified_height && self.find_certified_key(height).is_none()
+    }
+
+    pub fn find_certified_key(&self, height: Height) -> Option<BlockKey> {
+        let (&key, _) = self.index.range((height, Digest::default())..).next()?;
+        (key.0 == height && height <= self.certified_height).then_some(key)
+    }
+
+    pub fn has_batches(&self, key: BlockKey) -> bool {
+        self.index.get(&key).is_some_and(|location| location.batches.is_some())
+    }
+
+    fn append_record(&mut self, record: &Record) {
+        let bytes = codec::encode(record);
+        let position = self.log.append(&[&bytes]);
+        index_record(&mut self.index, record, position, bytes.len());
+    }
+
+    pub fn append_safety(&mut self, safety: SafetyRecord) {
+        self.append_record(&Record::Safety(self.owner, Box::new(safety)));
+    }
+
+    fn append_block(&mut self, block: &Arc<Block>) {
+        if !self.index.contains_key(&get_block_key(block)) {
+            self.append_record(&Record::Block(block.clone()));
+        }
+    }
+
+    /// Appends `block` and its batches, unless they are in the log.
+    pub fn append_batches(&mut self, block: &Arc<Block>, batches: Vec<Bytes>) {
+        self.append_block(block);
+        if !self.has_batches(get_block_key(block)) {
+            self.append_record(&Record::Batches(get_block_key(block), batches));
+        }
+    }
+
+    /// Extends the certified chain by `blocks`, the last of which has `certificate`.
+    pub fn append_certified(&mut self, blocks: &[Arc<Block>], certificate: Certificate) {
+        for block in blocks {
+            assert_eq!(block.height, self.certified_height + 1, "certified blocks must be consecutive");
+            self.append_block(block);
+            let same_height = (block.height, Digest::default())..(block.height + 1, Digest::default());
+            self.index.extract_if(same_height, |key, _| key.1 != block.get_digest()).for_each(drop);
+            self.certified_height = block.height;
+        }
+        self.append_record(&Record::Certificate(Box::new(certificate)));
+    }
+
+    /// Forgets all blocks up to `height`, to which a state sync has moved the replica.
+    pub fn skip_to(&mut self, height: Height) {
+        self.index = self.index.split_off(&(height + 1, Digest::default()));
+        self.certified_height = self.certified_height.max(height);
+    }
+
+    fn read_record(&self, position: LogPosition) -> Result<Record, ReplicaError> {
+        decode_record(&self.log.read(position)?)
+    }
+
+    /// Reads a block that is in the index.
+    pub fn read_block(&self, key: BlockKey) -> Result<Arc<Block>, ReplicaError> {
+        match self.read_record(self.index[&key].block)? {
+            Record::Block(block) => Ok(block),
+            _ => unreachable!("the index of block {key:?} points to another record"),
+        }
+    }
+
+    pub fn read_batches(&self, key: BlockKey) -> Result<Option<Vec<Bytes>>, ReplicaError> {
+        let Some(position) = self.index.get(&key).and_then(|location| location.batches) else { return Ok(None) };
+        match self.read_record(position)? {
+            Record::Batches(_, batches) => Ok(Some(batches)),
+            _ => unreachable!("the index of the batches of block {key:?} points to another record"),
+        }
+    }
+
+    pub fn read_certificate(&self, key: BlockKey) -> Result<Option<Certificate>, ReplicaError> {
+        let Some(position) = self.index.get(&key).and_then(|location| location.certificate) else { return Ok(None) };
+        match self.read_record(position)? {
+            Record::Certificate(certificate) => Ok(Some(*certificate)),
+            _ => unreachable!("the index of the certificate of block {key:?} points to another record"),
+        }
+    }
+
+    /// Trims the blocks up to `height`, except the newest `retention_bytes` of them.
+    pub fn trim(&mut self, height: Height, retention_bytes: u64, safety: SafetyRecord) {
+        let mut retained_bytes = 0;
+        let last_trimmed = self.index.range(..(height, Digest::default())).rev().find(|(_, location)| {
+            retained_bytes += location.size;
+            retained_bytes > retention_bytes
+        });
+        if let Some((&(last_height, _), _)) = last_trimmed {
+            self.index = self.index.split_off(&(last_height + 1, Digest::default()));
+        }
+        let first_needed = self.index.values().map(|location| location.block).fold(self.log.get_end(), Ord::min);
+        // The trim takes effect only once this copy is durable.
+        self.append_safety(safety);
+        self.log.trim_before(first_needed);
+    }
+}
+
+fn decode_record(bytes: &[u8]) -> Result<Record, ReplicaError> {
+    codec::decode(bytes).map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))
+}
+
+/// Adds a record to `index`. Batches and certificates of blocks that are not in the index are ignored.
+fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, position: LogPosition, size: usize) {
+    let key = match record {
+        Record::Safety(..) => return,
+        Record::Block(block) => {
+            let parent_digest = block.parent_digest;
+            let location = Location { parent_digest, block: position, batches: None, certificate: None, size: 0 };
+            index.entry(get_block_key(block)).or_insert(location);
+            get_block_key(block)
+        }
+        Record::Batches(key, _) => *key,
+        Record::Certificate(certificate) => (certificate.header.height, certificate.header.block_digest),
+    };
+    let Some(location) = index.get_mut(&key) else { return };
+    location.size += size as u64;
+    match record {
+        Record::Batches(..) => location.batches = Some(position),
+        Record::Certificate(_) => location.certificate = Some(position),
+        Record::Safety(..) | Record::Block(_) => {}
+    }
+}
+
+/// The state of the scan at start-up.
+struct Scan {
+    owner: Owner,
+    index: BTreeMap<BlockKey, Location>,
+    safety: Option<SafetyRecord>,
+    highest_certificate: Option<Certificate>,
+}
+
+impl Scan {
+    fn add_record(&mut self, position: LogPosition, bytes: &[u8]) -> Result<(), ReplicaError> {
+        let record = decode_record(bytes)?;
+        index_record(&mut self.index, &record, position, bytes.len());
+        match record {
+            Record::Safety(owner, safety) if owner == self.owner => self.safety = Some(*safety),
+            Record::Safety(Owner { format_version: FORMAT_VERSION, cluster, replica }, _) => {
+                return Err(ReplicaError::ForeignDirectory { cluster, replica });
+            }
+            Record::Safety(Owner { format_version, .. }, _) => {
+                return Err(ReplicaError::UnsupportedLog(format!(
+                    "version {format_version}, expected {FORMAT_VERSION}"
+                )));
+            }
+            Record::Certificate(certificate) => self.highest_certificate = Some(*certificate),
+            Record::Block(_) | Record::Batches(..) => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! The blocks above the applied height whose batches are in memory or are being fetched.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_consensus::Block;
+use ssc_types::{Digest, Height, MonotonicTime};
+
+use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
+use crate::block_log::{BlockKey, get_block_key};
+
+/// The timeout of the first request for the batches of a block. It grows with each attempt.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A block and those of its batches that have arrived.
+pub(crate) struct WindowBlock {
+    pub block: Arc<Block>,
+    pub list: BatchList,
+    /// In the order of `list`.
+    batches: Vec<Option<Arc<Batch>>>,
+    /// Whether a certificate covers the block, so that its signatures need no verification.
+    pub is_certified: bool,
+    /// Whether the block and all its batches are in the log.
+    pub is_stored: bool,
+    /// Whether consensus waits to hear that the block is stored or invalid.
+    pub is_awaited: bool,
+    /// Whether a batch of the block is invalid.
+    has_invalid_batch: bool,
+    next_fetch_time: MonotonicTime,
+    fetch_count: u32,
+}
+
+impl WindowBlock {
+    pub fn new(block: Arc<Block>, list: BatchList, first_fetch_time: MonotonicTime) -> Self {
+        Self {
+            block,
+            batches: vec![None; list.batches.len()],
+            list,
+            is_certified: false,
+            is_stored: false,
+            is_awaited: false,
+            has_invalid_batch: false,
+            next_fetch_time: first_fetch_time,
+            fetch_count: 0,
+        }
+    }
+
+    pub fn iter_missing(&self) -> impl Iterator<Item = &Digest> {
+        self.list.batches.iter().zip(&self.batches).filter(|(_, batch)| batch.is_none()).map(|(entry, _)| &entry.digest)
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.iter().flatten()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.batches.iter().all(Option::is_some)
+    }
+
+    pub fn compute_cost_us(&self) -> u64 {
+        self.iter_batches().map(|batch| batch.cost_us).sum()
+    }
+
+    /// Returns whether no honest replica votes for the block.
+    pub fn is_invalid(&self) -> bool {
+        !self.is_certified && (self.has_invalid_batch || self.compute_cost_us() > MAX_BLOCK_COST_US)
+    }
+
+    /// Fills in the missing batches that `find_batch` returns.
+    pub fn fill<'a>(&mut self, find_batch: impl Fn(&Digest) -> Option<&'a Arc<Batch>>) {
+        for (reference, slot) in self.list.batches.iter().zip(&mut self.batches).filter(|(_, slot)| slot.is_none()) {
+            if let Some(batch) = find_batch(&reference.digest) {
+                self.has_invalid_batch |= batch.get_reference() != *reference;
+                *slot = Some(batch.clone());
+            }
+        }
+    }
+}
+
+/// A request for the missing batches of a block.
+pub(crate) struct Fetch {
+    pub key: BlockKey,
+    pub digests: Vec<Digest>,
+    /// The number of earlier requests for this block.
+    pub attempt: u32,
+    pub is_certified: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct BlockWindow {
+    pub blocks: BTreeMap<BlockKey, WindowBlock>,
+}
+
+impl BlockWindow {
+    /// Adds a block, with the batches that other blocks of the window already have.
+    pub fn insert(&mut self, mut entry: WindowBlock) -> &mut WindowBlock {
+        entry.fill(|digest| self.find_batch(digest));
+        self.blocks.entry(get_block_key(&entry.block)).or_insert(entry)
+    }
+
+    pub fn find_batch(&self, digest: &Digest) -> Option<&Arc<Batch>> {
+        self.blocks.values().flat_map(WindowBlock::iter_batches).find(|batch| batch.digest == *digest)
+    }
+
+    fn iter_lacking(&mut self, digest: &Digest) -> impl Iterator<Item = &mut WindowBlock> {
+        self.blocks
+            .values_mut()
+            .filter(move |entry| !entry.is_stored && entry.iter_missing().any(|missing| missing == digest))
+    }
+
+    /// Returns `None` if no block lacks the batch, and otherwise whether a certified one does.
+    pub fn find_demand(&mut self, digest: &Digest) -> Option<bool> {
+        self.iter_lacking(digest).map(|entry| entry.is_certified).max()
+    }
+
+    /// Gives a valid batch to the blocks that lack it.
+    pub fn add_batch(&mut self, batch: &Arc<Batch>) {
+        for entry in self.iter_lacking(&batch.digest) {
+            entry.fill(|digest| (*digest == batch.digest).then_some(batch));
+        }
+    }
+
+    /// Marks the blocks that name an invalid batch.
+    pub fn add_invalid_batch(&mut self, digest: &Digest) {
+        self.iter_lacking(digest).for_each(|entry| entry.has_invalid_batch = true);
+    }
+
+    /// Removes the blocks up to `height`.
+    pub fn remove_through(&mut self, height: Height) {
+        self.blocks = self.blocks.split_off(&(height + 1, Digest::default()));
+    }
+
+    /// Returns the requests that are due.
+    pub fn collect_fetches(&mut self, now: MonotonicTime) -> Vec<Fetch> {
+        let due = self.blocks.iter_mut().filter(|(_, entry)| !entry.is_complete() && entry.next_fetch_time <= now);
+        due.map(|(&key, entry)| {
+            let attempt = entry.fetch_count;
+            entry.fetch_count = attempt.saturating_add(1);
+            entry.next_fetch_time = now + FETCH_TIMEOUT.saturating_mul(entry.fetch_count).min(MAX_FETCH_TIMEOUT);
+            Fetch { key, digests: entry.iter_missing().copied().collect(), attempt, is_certified: entry.is_certified }
+        })
+        .collect()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.blocks.values().filter(|entry| !entry.is_complete()).map(|entry| entry.next_fetch_time).min()
+    }
+}

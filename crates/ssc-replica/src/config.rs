@@ -1,0 +1,71 @@
+//! The identity of a replica and its local settings, none of which affects a header.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_consensus::ConsensusSettings;
+use ssc_crypto::ReplicaKeys;
+use ssc_messaging::ExchangeSettings;
+use ssc_store::{LogSettings, SyncSettings, TreeSettings};
+use ssc_types::{Group, Registry, ReplicaId};
+
+/// All that a replica needs beside its data directory.
+#[derive(Clone)]
+pub struct ReplicaConfig {
+    /// The cluster.
+    pub registry: Arc<Registry>,
+    /// This replica.
+    pub id: ReplicaId,
+    /// Its secret keys.
+    pub keys: ReplicaKeys,
+    /// Its local settings.
+    pub settings: ReplicaSettings,
+}
+
+impl ReplicaConfig {
+    pub(crate) fn get_group(&self) -> &Group {
+        &self.registry.groups[self.id.group.to_index()]
+    }
+}
+
+/// Local settings. The simulator randomizes them.
+#[derive(Clone, Debug)]
+pub struct ReplicaSettings {
+    /// The estimated CPU time, in microseconds per replica, at which an own batch is full.
+    pub batch_cost_us: u64,
+    /// The estimated CPU time of the requests that may wait for a batch. Further requests are declined.
+    pub queue_cost_us: u64,
+    /// The number of requests whose clients may wait for an outcome.
+    pub max_waiter_count: usize,
+    /// How much log is kept below the newest checkpoint, so that a lagging peer needs no state sync.
+    pub log_retention_bytes: u64,
+    /// How long work may wait without a certified block before clients are told that the group is unavailable.
+    pub stall_timeout: Duration,
+    /// The settings of consensus.
+    pub consensus: ConsensusSettings,
+    /// The settings of stream serving and pulling.
+    pub exchange: ExchangeSettings,
+    /// The settings of the log.
+    pub log: LogSettings,
+    /// The settings of the state tree, including its cache size.
+    pub tree: TreeSettings,
+    /// The settings of state sync.
+    pub sync: SyncSettings,
+}
+
+impl Default for ReplicaSettings {
+    fn default() -> Self {
+        Self {
+            batch_cost_us: 10_000,
+            queue_cost_us: 40_000,
+            max_waiter_count: 1 << 18,
+            log_retention_bytes: 32 << 20,
+            stall_timeout: Duration::from_millis(1800),
+            consensus: ConsensusSettings::default(),
+            exchange: ExchangeSettings::default(),
+            log: LogSettings::default(),
+            tree: TreeSettings::default(),
+            sync: SyncSettings::default(),
+        }
+    }
+}

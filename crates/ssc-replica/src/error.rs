@@ -1,0 +1,64 @@
+//! Errors that stop a replica, and errors that a peer caused.
+
+use ssc_execution::ExecutionError;
+use ssc_store::StoreError;
+use ssc_types::codec::DecodeError;
+use ssc_types::{ClusterId, Header, ReplicaId};
+
+use crate::batch::BatchError;
+
+/// An error after which the replica must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    /// The disk failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The host could not execute a block.
+    #[error(transparent)]
+    Execution(#[from] ExecutionError),
+    /// The registry does not list the replica with the given keys.
+    #[error("the registry does not list replica {0} with the keys of its key file")]
+    NotAMember(ReplicaId),
+    /// `initialize` found a log.
+    #[error("the data directory is already initialized")]
+    AlreadyInitialized,
+    /// The data directory belongs to another replica.
+    #[error("the data directory belongs to replica {replica} of cluster {cluster}")]
+    ForeignDirectory {
+        /// The cluster that the directory names.
+        cluster: ClusterId,
+        /// The replica that the directory names.
+        replica: ReplicaId,
+    },
+    /// A log record with a valid checksum has another format.
+    #[error("the log has a record that this release cannot read ({0}); run the release that wrote it")]
+    UnsupportedLog(String),
+    /// The replica computed another header than its group certified.
+    #[error("execution diverged at height {}: computed {computed:?}, certified {certified:?}", .certified.height)]
+    Diverged {
+        /// The local result.
+        computed: Box<Header>,
+        /// The result of the group.
+        certified: Box<Header>,
+    },
+}
+
+/// A message that no honest peer sends. The driver closes the connection.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    /// The message does not decode.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// A message for members came from another group, or a stream message came from a member.
+    #[error("replica {0} may not send this kind of message")]
+    WrongSender(ReplicaId),
+    /// A batch is invalid.
+    #[error("invalid batch: {0}")]
+    Batch(#[from] BatchError),
+    /// A consensus message is invalid.
+    #[error(transparent)]
+    Consensus(#[from] ssc_consensus::MessageError),
+    /// A stream message is invalid.
+    #[error(transparent)]
+    Stream(#[from] ssc_messaging::ExchangeError),
+}

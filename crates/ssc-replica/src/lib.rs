@@ -1,0 +1,33 @@
+//! One replica as a state machine without I/O, driven identically by the node and by the simulator.
+//!
+//! ```text
+//! request, slice ─▶ own batch ─▶ pool ─▶ block ─▶ log ─▶ execution ─▶ certificate ─▶ replies, slices
+//!                   peer batch ──┘         └── consensus orders, locks and certifies ──┘
+//! ```
+//!
+//! The driver passes a burst of inputs to the `handle_*` methods of [`Replica`], calls [`Replica::advance`], and
+//! performs the actions of [`Replica::poll_action`]. Disk writes and other slow work are [`Job`]s. Only reads of the
+//! log and the state are synchronous.
+
+mod action;
+mod batch;
+mod batch_pool;
+mod block_log;
+mod block_window;
+mod catch_up;
+mod config;
+mod error;
+mod leader_monitor;
+mod message;
+mod pacer;
+mod pipeline;
+mod replica;
+mod request_queue;
+mod waiters;
+
+pub use action::{Action, ClientId, Job, JobResult, Lane, Priority};
+pub use batch::{BatchError, BatchList, BatchReference};
+pub use config::{ReplicaConfig, ReplicaSettings};
+pub use error::{PeerError, ReplicaError};
+pub use message::PeerMessage;
+pub use replica::Replica;

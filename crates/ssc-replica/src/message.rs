@@ -1,0 +1,72 @@
+//! Messages between replicas.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use ssc_consensus::Block;
+use ssc_messaging::StreamMessage;
+use ssc_store::{SyncRequest, SyncResponse};
+use ssc_types::{Bytes, Certificate, Digest, Height};
+
+use crate::action::Priority;
+
+/// A message between two replicas. All but [`Self::Stream`] stay within a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Ordering and certification.
+    Consensus(ssc_consensus::Message),
+    /// Subscriptions and slices between groups.
+    Stream(StreamMessage),
+    /// An encoded batch, broadcast by its origin or sent on request.
+    Batch(Bytes),
+    /// Tells the leader of a batch that has waited for long.
+    OfferBatch {
+        /// The batch.
+        digest: Digest,
+        /// The sender's certified height. No block that it has seen up to there contains the batch.
+        certified_height: Height,
+    },
+    /// Asks for batches.
+    GetBatches {
+        /// The height and digest of the block that names them, if one does.
+        block: Option<(Height, Digest)>,
+        /// The batches.
+        digests: Vec<Digest>,
+    },
+    /// Asks for certified blocks.
+    GetBlocks {
+        /// The first height.
+        start_height: Height,
+    },
+    /// Consecutive certified blocks without their batches.
+    Blocks {
+        /// The blocks.
+        blocks: Vec<Arc<Block>>,
+        /// The certificate of the last one.
+        certificate: Certificate,
+    },
+    /// The sender's log no longer holds the requested block.
+    Trimmed {
+        /// The requested height.
+        height: Height,
+    },
+    /// Asks for a part of a checkpoint.
+    SyncRequest(SyncRequest),
+    /// A part of a checkpoint.
+    SyncResponse(SyncResponse),
+    /// Asks for a [`Self::Pong`] with the same number.
+    Ping(u64),
+    /// Answers a [`Self::Ping`].
+    Pong(u64),
+}
+
+impl PeerMessage {
+    /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the
+    /// leader's own batch would cause a fetch.
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::SyncResponse(_) | Self::Blocks { .. } => Priority::Bulk,
+            _ => Priority::High,
+        }
+    }
+}

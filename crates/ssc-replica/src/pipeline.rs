@@ -1,0 +1,70 @@
+//! The executor and the blocks that it has executed ahead of their certificates.
+
+use std::collections::VecDeque;
+
+use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, Payload};
+use ssc_store::StateTree;
+use ssc_types::{Digest, Header, Height};
+
+use crate::block_window::WindowBlock;
+use crate::config::ReplicaConfig;
+
+pub(crate) struct Pipeline {
+    pub executor: Executor,
+    /// The newest block that is both certified and executed.
+    applied_header: Header,
+    /// Its executed descendants. Nothing that depends on them leaves the replica, except signature shares.
+    executed_blocks: VecDeque<ExecutedBlock>,
+}
+
+impl Pipeline {
+    pub fn open(tree: StateTree, config: &ReplicaConfig) -> Result<Self, ExecutionError> {
+        let executor = Executor::open(config.registry.clone(), config.id.group, tree)?;
+        Ok(Self { applied_header: executor.get_header().clone(), executor, executed_blocks: VecDeque::new() })
+    }
+
+    pub fn get_applied_header(&self) -> &Header {
+        &self.applied_header
+    }
+
+    /// Discards the executed blocks from the first one whose height `get_digest` assigns to another block.
+    pub fn discard_fork(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Result<(), ExecutionError> {
+        let is_replaced = |ExecutedBlock { header, .. }: &ExecutedBlock| {
+            get_digest(header.height).is_some_and(|digest| digest != header.block_digest)
+        };
+        let Some(index) = self.executed_blocks.iter().position(is_replaced) else { return Ok(()) };
+        self.executed_blocks.truncate(index);
+        self.executor.roll_back(self.executed_blocks.back().map_or(&self.applied_header, |block| &block.header))
+    }
+
+    /// Executes the child of the newest executed block.
+    pub fn execute_block(&mut self, entry: &WindowBlock) -> Result<&Header, ExecutionError> {
+        let block = &entry.block;
+        let payloads: Vec<&Payload> = entry.iter_batches().map(|batch| &batch.payload).collect();
+        let executed = self.executor.execute_block(&BlockInput {
+            epoch: block.epoch,
+            view: block.view,
+            height: block.height,
+            time: block.time,
+            block_digest: block.get_digest(),
+            log_bytes: entry.list.compute_log_bytes(),
+            executes_nothing: block.executes_nothing,
+            payloads: &payloads,
+        })?;
+        self.executed_blocks.push_back(executed);
+        Ok(self.executor.get_header())
+    }
+
+    /// Returns the header of the oldest executed block that is not applied.
+    pub fn peek_executed(&self) -> Option<&Header> {
+        self.executed_blocks.front().map(|block| &block.header)
+    }
+
+    /// Applies the block of [`Self::peek_executed`], which must be certified.
+    pub fn apply_block(&mut self) -> ExecutedBlock {
+        let block = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
+        self.executor.commit_block(&block.header);
+        self.applied_header = block.header.clone();
+        block
+    }
+}

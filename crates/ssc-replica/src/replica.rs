@@ -1,0 +1,437 @@
+//! The state of a replica, and the dispatch of its inputs to the steps in the submodules.
+
+mod batching;
+mod fetching;
+mod ordering;
+mod progress;
+mod syncing;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use ssc_consensus::{Consensus, ConsensusConfig, Phase};
+use ssc_messaging::{ExchangeAction, StreamExchange};
+use ssc_store::{FileSystem, LogPosition};
+use ssc_types::{
+    Bytes, Height, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaId, ReplicaPhase, ReplicaStatus, codec,
+};
+
+use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
+use crate::batch::Batch;
+use crate::batch_pool::BatchPool;
+use crate::block_log::{BlockKey, BlockLog};
+use crate::block_window::BlockWindow;
+use crate::catch_up::CatchUp;
+use crate::config::ReplicaConfig;
+use crate::error::{PeerError, ReplicaError};
+use crate::leader_monitor::LeaderMonitor;
+use crate::message::PeerMessage;
+use crate::pacer::Pacer;
+use crate::pipeline::Pipeline;
+use crate::request_queue::RequestQueue;
+use crate::waiters::Waiters;
+use syncing::State;
+
+/// The period of the checks that run only while the replica has work or waiters.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest time that a record stays unwritten when no message waits for it.
+const MAX_LOG_DELAY: Duration = Duration::from_millis(100);
+/// How far the applied block time may trail the certified one while the replica accepts requests.
+const MAX_SERVING_LAG_MS: u64 = 1000;
+
+/// A consensus message that waits until the log is durable up to `position`.
+struct HeldMessage {
+    position: LogPosition,
+    recipient: ssc_consensus::Recipient,
+    message: ssc_consensus::Message,
+}
+
+/// One member of one group.
+pub struct Replica {
+    config: ReplicaConfig,
+    file_system: Arc<dyn FileSystem>,
+    random: ChaCha20Rng,
+    outbox: Outbox,
+    /// An error that occurred in a `handle_*` method, for the next [`Self::advance`] to return.
+    fatal_error: Option<ReplicaError>,
+    next_deadline: Option<MonotonicTime>,
+    next_tick_time: MonotonicTime,
+    /// Whether the previous slow step was a verification.
+    has_just_verified: bool,
+    /// Whether the previous [`Self::advance`] left its slow step for later.
+    has_deferred_step: bool,
+    counters: ReplicaCounters,
+
+    request_queue: RequestQueue,
+    waiters: Waiters,
+    exchange: StreamExchange,
+    is_serving: bool,
+    /// When a block was last applied, or there was last no work.
+    last_progress_time: MonotonicTime,
+
+    /// Batches of peers, with their senders, whose signatures the next [`Self::advance`] verifies together.
+    unverified_batches: Vec<(MemberIndex, Batch)>,
+    pool: BatchPool,
+    pacer: Pacer,
+    leader_monitor: LeaderMonitor,
+
+    consensus: Consensus,
+    held_messages: VecDeque<HeldMessage>,
+    /// The blocks from the certified chain up to the lock.
+    locked_chain: Vec<BlockKey>,
+    window: BlockWindow,
+    catch_up: CatchUp,
+
+    log: BlockLog,
+    /// When the running log job started.
+    log_job_time: Option<MonotonicTime>,
+    /// When the buffered records are written at the latest.
+    log_write_deadline: Option<MonotonicTime>,
+    /// The height up to which the log was last trimmed.
+    trimmed_height: Height,
+
+    state: State,
+    /// The number of running jobs that serve a state sync, by member.
+    serve_job_counts: Vec<usize>,
+}
+
+impl Replica {
+    /// Creates the safety record of a new replica in an empty data directory.
+    ///
+    /// Never call this for a replica that has lost its disk: it could then contradict its earlier votes. Such a
+    /// replica is simply opened, and recovers from its peers.
+    pub fn initialize(file_system: Arc<dyn FileSystem>, config: &ReplicaConfig) -> Result<(), ReplicaError> {
+        BlockLog::create(file_system, config)
+    }
+
+    /// Opens a replica on its data directory. `seed` must be secret, and fresh at every start.
+    pub fn open(
+        config: ReplicaConfig,
+        file_system: Arc<dyn FileSystem>,
+        seed: [u8; 32],
+        now: Now,
+    ) -> Result<Self, ReplicaError> {
+        let ReplicaConfig { registry, id, keys, settings } = &config;
+        if registry.get_member(*id).is_none_or(|member| member.key != keys.identity.get_public_key()) {
+            return Err(ReplicaError::NotAMember(*id));
+        }
+        let mut random = ChaCha20Rng::from_seed(seed);
+        let (state, checkpoint) = State::open(&file_system, &config, now)?;
+        let (log, recovered) = BlockLog::open(file_system.clone(), &config, &checkpoint, random.random())?;
+        let group = config.get_group();
+        let consensus_config = ConsensusConfig {
+            scope: registry.get_scope(id.group),
+            member: id.member,
+            group: group.clone(),
+            keys: keys.clone(),
+            settings: settings.consensus.clone(),
+        };
+        let mut consensus = Consensus::new(
+            consensus_config,
+            &recovered.root,
+            recovered.highest_certificate,
+            recovered.safety,
+            recovered.uncertified_blocks,
+            random.random(),
+            now,
+        );
+        consensus.set_applied_height(now, checkpoint.height);
+        Ok(Self {
+            file_system,
+            random,
+            outbox: Outbox::new(*id),
+            fatal_error: None,
+            next_deadline: Some(now.monotonic),
+            next_tick_time: now.monotonic,
+            has_just_verified: false,
+            has_deferred_step: false,
+            counters: ReplicaCounters::default(),
+            request_queue: RequestQueue::default(),
+            waiters: Waiters::default(),
+            exchange: StreamExchange::new(registry.clone(), *id, settings.exchange.clone(), now),
+            is_serving: false,
+            last_progress_time: now.monotonic,
+            unverified_batches: Vec::new(),
+            pool: BatchPool::new(id.member, group.members.len()),
+            pacer: Pacer::default(),
+            leader_monitor: LeaderMonitor::default(),
+            consensus,
+            held_messages: VecDeque::new(),
+            locked_chain: Vec::new(),
+            window: BlockWindow::default(),
+            catch_up: CatchUp::default(),
+            log,
+            log_job_time: None,
+            log_write_deadline: None,
+            trimmed_height: 0,
+            state,
+            serve_job_counts: vec![0; group.members.len()],
+            config,
+        })
+    }
+
+    /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.
+    pub fn handle_peer_connected(&mut self, now: Now, peer: ReplicaId) {
+        self.exchange.handle_peer_connected(now, peer);
+        if peer.group != self.config.id.group {
+            return;
+        }
+        self.outbox.set_connected(peer.member, true);
+        self.consensus.handle_peer_connected(now, peer.member);
+        for pooled in self.pool.iter_sender(self.config.id.member) {
+            self.outbox.send_member(peer.member, &PeerMessage::Batch(pooled.batch.encoded.clone()));
+        }
+    }
+
+    /// Handles the loss of the connection to `peer`.
+    pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
+        self.exchange.handle_peer_disconnected(now, peer);
+        if peer.group != self.config.id.group {
+            return;
+        }
+        self.outbox.set_connected(peer.member, false);
+        self.consensus.handle_peer_disconnected(now, peer.member);
+        if let Some(sync) = self.state.get_sync_mut() {
+            sync.handle_peer_disconnected(peer.member);
+        }
+    }
+
+    /// Handles an encoded [`PeerMessage`] from the authenticated replica `peer`.
+    pub fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, message: Bytes) -> Result<(), PeerError> {
+        let (is_member, member) = (peer.group == self.config.id.group, peer.member);
+        match codec::decode(&message)? {
+            PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
+            PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
+            _ if !is_member => return Err(PeerError::WrongSender(peer)),
+            PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
+            PeerMessage::Batch(encoded) => self.handle_batch(member, encoded)?,
+            PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
+            PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
+            PeerMessage::GetBlocks { start_height } => self.serve_blocks(member, start_height),
+            PeerMessage::Blocks { blocks, certificate } => self.handle_blocks(now, blocks, certificate)?,
+            PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
+            PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
+            PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
+            PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
+            PeerMessage::Pong(serial_number) => {
+                let quorum_size = self.config.get_group().get_quorum_size();
+                self.leader_monitor.handle_pong(now.monotonic, member, serial_number, quorum_size);
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the result of a job.
+    pub fn handle_job_result(&mut self, now: Now, result: JobResult) {
+        let result = match result.0 {
+            WorkResult::LogMaintenance(result) => self.log.log.handle_job_result(result).map_err(ReplicaError::from),
+            WorkResult::LogWrite(result) => {
+                if let Some(start_time) = self.log_job_time.take() {
+                    self.leader_monitor.observe_log_write(now.monotonic - start_time);
+                }
+                self.log.log.handle_job_result(result).map_err(ReplicaError::from)
+            }
+            WorkResult::Tree(result) => self.handle_tree_result(now, result),
+            WorkResult::Compile(result) => {
+                if let Some(pipeline) = self.state.get_pipeline_mut() {
+                    pipeline.executor.handle_compile_result(result);
+                }
+                Ok(())
+            }
+            WorkResult::Sync(result) => self.handle_sync_result(now, result),
+            WorkResult::Serve(peer, response) => {
+                self.serve_job_counts[usize::from(peer)] -= 1;
+                self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
+                Ok(())
+            }
+        };
+        self.record_error(result);
+    }
+
+    fn record_error(&mut self, result: Result<(), ReplicaError>) {
+        self.fatal_error = self.fatal_error.take().or(result.err());
+    }
+
+    /// Does all work that the inputs so far allow, but executes at most one block. Call it after each burst of inputs
+    /// and at [`Self::get_next_deadline`]. After an error, the replica must not be used again.
+    pub fn advance(&mut self, now: Now) -> Result<(), ReplicaError> {
+        self.fatal_error.take().map_or(Ok(()), Err)?;
+        self.next_deadline = None;
+        let queued_action_count = self.outbox.actions.len();
+        if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            self.consensus.handle_timeout(now);
+        }
+        self.run_consensus(now)?;
+        self.apply_blocks(now)?;
+        self.update_availability(now);
+        self.run_exchange(now)?;
+        self.send_own_batch(now);
+        if self.unverified_batches.is_empty() || self.has_just_verified {
+            self.propose_block(now);
+        }
+        self.run_tick(now);
+        self.run_consensus(now)?;
+        self.start_log_jobs(now);
+        self.fetch_missing(now);
+        self.run_state_jobs(now)?;
+        self.run_slow_step(now, self.outbox.actions.len() > queued_action_count)
+    }
+
+    /// Verifies batches or executes a block, alternately if both wait. Votes, replies and batches are on the path of
+    /// other replicas, so the driver first gets one chance to send them.
+    fn run_slow_step(&mut self, now: Now, has_new_actions: bool) -> Result<(), ReplicaError> {
+        let (can_verify, executable_block) = (!self.unverified_batches.is_empty(), self.find_executable_block());
+        let is_busy = can_verify || executable_block.is_some();
+        if is_busy || self.has_block_to_apply() {
+            self.wake_at(now.monotonic);
+        }
+        if !is_busy {
+            if !has_new_actions {
+                self.consensus.precompute_nonces();
+            }
+            self.has_just_verified = false;
+        } else if has_new_actions && !self.has_deferred_step {
+            self.has_deferred_step = true;
+            return Ok(());
+        } else if let Some(key) = executable_block.filter(|_| !can_verify || self.has_just_verified) {
+            self.has_just_verified = false;
+            self.execute_block(now, key)?;
+        } else {
+            self.has_just_verified = true;
+            self.verify_batches(now);
+        }
+        self.has_deferred_step = false;
+        Ok(())
+    }
+
+    /// Returns when [`Self::advance`] must be called if no input arrives before.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        [self.next_deadline, self.consensus.get_next_deadline(), self.exchange.get_next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Returns the next effect to perform.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.actions.pop_front()
+    }
+
+    fn wake_at(&mut self, time: MonotonicTime) {
+        self.next_deadline = Some(self.next_deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    /// Returns whether `time` has come, and otherwise schedules a wake-up for it.
+    fn check_due(&mut self, now: Now, time: MonotonicTime) -> bool {
+        if now.monotonic < time {
+            self.wake_at(time);
+        }
+        now.monotonic >= time
+    }
+
+    fn start_log_jobs(&mut self, now: Now) {
+        if let Some(job) = self.log.log.take_maintenance_job() {
+            self.outbox.run_job(Work::LogMaintenance(job));
+        }
+        if self.log_job_time.is_some() || self.log.log.get_synced_end() == self.log.log.get_end() {
+            return;
+        }
+        let deadline = *self.log_write_deadline.get_or_insert(now.monotonic + MAX_LOG_DELAY);
+        if (!self.held_messages.is_empty() || self.check_due(now, deadline))
+            && let Some(job) = self.log.log.take_write_job(true)
+        {
+            (self.log_job_time, self.log_write_deadline) = (Some(now.monotonic), None);
+            self.outbox.run_job(Work::LogWrite(job));
+            // The wait for the disk is the time to draw nonces.
+            self.wake_at(now.monotonic);
+        }
+    }
+
+    fn run_exchange(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if let Some(pipeline) = self.state.get_pipeline() {
+            let result = self.exchange.advance(now, pipeline.executor.get_tree());
+            self.handle_execution_result(now, result.map_err(Into::into))?;
+        }
+        while let Some(action) = self.exchange.poll_action() {
+            match action {
+                ExchangeAction::Connect(peer) => self.outbox.actions.push_back(Action::Connect(peer)),
+                ExchangeAction::Disconnect(peer) => self.outbox.actions.push_back(Action::Disconnect(peer)),
+                ExchangeAction::Send(peer, message) => self.outbox.send_replica(peer, &PeerMessage::Stream(message)),
+            }
+        }
+        Ok(())
+    }
+
+    fn run_tick(&mut self, now: Now) {
+        let is_idle = self.pool.is_empty() && self.waiters.get_count() == 0 && !self.has_runnable_work(now);
+        if is_idle || !self.check_due(now, self.next_tick_time) {
+            return;
+        }
+        self.next_tick_time = now.monotonic + TICK_INTERVAL;
+        self.wake_at(self.next_tick_time);
+        self.pool.remove_expired(now.monotonic);
+        self.decline_waiters(now.monotonic);
+        self.monitor_leader(now);
+    }
+
+    fn get_phase(&self, now: Now) -> ReplicaPhase {
+        let Some(pipeline) = self.state.get_pipeline() else { return ReplicaPhase::Syncing };
+        let applied = pipeline.get_applied_header();
+        // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
+        let is_lagging = self.consensus.get_highest_certificate().is_some_and(|certificate| {
+            certificate.header.height > applied.height + 8
+                && certificate.header.time.get_ms_since(applied.time) > MAX_SERVING_LAG_MS
+        });
+        let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
+        let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
+        match self.consensus.get_status().phase {
+            Phase::Starting => ReplicaPhase::Starting,
+            _ if is_lagging => ReplicaPhase::CatchingUp,
+            Phase::CatchingUp => ReplicaPhase::CatchingUp,
+            Phase::Recovering => ReplicaPhase::Recovering,
+            Phase::Active if !has_quorum || (is_stalled && !self.pool.is_empty()) => ReplicaPhase::NoQuorum,
+            Phase::Active => ReplicaPhase::Serving,
+        }
+    }
+
+    fn update_availability(&mut self, now: Now) {
+        if self.pool.is_empty() {
+            self.last_progress_time = now.monotonic;
+        }
+        let phase = self.get_phase(now);
+        if self.is_serving != (phase == ReplicaPhase::Serving) {
+            self.is_serving = !self.is_serving;
+            tracing::info!(?phase, height = self.log.get_certified_height(), "availability changed");
+            self.exchange.set_active(now, self.is_serving);
+            if !self.is_serving {
+                self.decline_all_requests();
+            }
+        }
+    }
+
+    /// Returns the status of the replica, without the fields that describe its process.
+    pub fn get_status(&self, now: Now) -> ReplicaStatus {
+        let consensus = self.consensus.get_status();
+        let pipeline = self.state.get_pipeline();
+        let tree = pipeline.map(|pipeline| pipeline.executor.get_tree());
+        let applied = pipeline.map(Pipeline::get_applied_header);
+        ReplicaStatus {
+            replica: self.config.id,
+            phase: self.get_phase(now),
+            view: consensus.view,
+            leader: consensus.leader,
+            height: applied.map_or(0, |header| header.height),
+            block_time: applied.map(|header| header.time).unwrap_or_default(),
+            checkpoint_height: tree.map_or(0, |tree| tree.get_durable_checkpoint().height),
+            connected_member_count: self.outbox.get_connected_peers().len() as u8 + 1,
+            state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
+            sync: self.state.get_sync_progress(),
+            counters: self.counters,
+            cpu_time_us: 0,
+            max_rss_bytes: 0,
+        }
+    }
+}

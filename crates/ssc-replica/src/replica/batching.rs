@@ -1,0 +1,187 @@
+//! Admission of requests, own batches, and the verification of the batches of peers.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use ssc_crypto::{find_invalid_signatures, verify_signatures};
+use ssc_execution::{Payload, validate_request};
+use ssc_messaging::Slice;
+use ssc_types::{Action, Bytes, ClientMessage, DeclineReason, MemberIndex, MonotonicTime, Now, Request, ServerMessage};
+
+use super::Replica;
+use crate::action::ClientId;
+use crate::batch::{Batch, FULL_BATCH_BYTES, MAX_BLOCK_COST_US, collect_statements};
+use crate::error::PeerError;
+use crate::message::PeerMessage;
+use crate::request_queue::QueuedRequest;
+use crate::waiters::Waiter;
+
+/// The delay that an overloaded replica asks of its clients.
+const RETRY_AFTER_MS: u32 = 100;
+/// How many full own batches may be uncertified.
+const UNCERTIFIED_FULL_BATCH_COUNT: u64 = 3;
+
+impl Replica {
+    /// Handles a message of a client.
+    pub fn handle_client_message(&mut self, now: Now, client: ClientId, message: ClientMessage) {
+        let ClientMessage::Submit { tag, request } = message else {
+            return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
+        };
+        let waiter = Waiter { client, tag };
+        match self.admit_request(now, &request) {
+            Ok(()) => {
+                let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
+                self.request_queue.push(QueuedRequest::new(waiter, id, request));
+            }
+            Err(reason) => self.decline_request(waiter, reason),
+        }
+    }
+
+    /// Applies the checks that cost less than the signature.
+    fn admit_request(&self, now: Now, request: &Request) -> Result<(), DeclineReason> {
+        let (registry, settings) = (&self.config.registry, &self.config.settings);
+        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else {
+            return Err(DeclineReason::Unavailable);
+        };
+        if self.request_queue.get_cost_us() >= settings.queue_cost_us
+            || self.waiters.get_count() >= settings.max_waiter_count
+            || matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service))
+        {
+            return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
+        }
+        if request.expiry > now.wall.add_ms(registry.limits.max_request_lifetime_ms) {
+            return Err(DeclineReason::ExpiryTooLate { time: now.wall });
+        }
+        validate_request(registry, self.config.id.group, request)
+            .map_err(|error| DeclineReason::Invalid(error.to_string()))
+    }
+
+    pub(super) fn decline_request(&mut self, Waiter { client, tag }: Waiter, reason: DeclineReason) {
+        self.counters.declined_request_count += 1;
+        self.outbox.send_client(client, &ServerMessage::Declined { tag, reason });
+    }
+
+    /// Sends the clients whose wait is over at `time` to another replica.
+    pub(super) fn decline_waiters(&mut self, time: MonotonicTime) {
+        for waiter in self.waiters.remove_expired(time) {
+            self.decline_request(waiter, DeclineReason::Unavailable);
+        }
+    }
+
+    pub(super) fn decline_all_requests(&mut self) {
+        self.decline_waiters(MonotonicTime::MAX);
+        for queued in self.request_queue.take_requests(u64::MAX, usize::MAX) {
+            self.decline_request(queued.waiter, DeclineReason::Unavailable);
+        }
+    }
+
+    /// Broadcasts a batch of the queued slices and requests, if one is due.
+    pub(super) fn send_own_batch(&mut self, now: Now) {
+        let batch_cost_us = self.config.settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2);
+        if (self.request_queue.is_empty() && !self.exchange.has_slices())
+            || !self.is_serving
+            || !self.pool.has_own_capacity(UNCERTIFIED_FULL_BATCH_COUNT * batch_cost_us)
+        {
+            return;
+        }
+        let is_full = self.request_queue.get_cost_us() >= batch_cost_us;
+        if !is_full && !self.check_due(now, self.pacer.get_next_batch_time()) {
+            return;
+        }
+        self.pacer.observe_own_batch(now.monotonic);
+        self.wake_at(now.monotonic);
+
+        // Slices go first, because their calls are accepted already.
+        let slices = self.exchange.take_slices(FULL_BATCH_BYTES);
+        let slice_bytes = ssc_types::codec::compute_encoded_size(&slices);
+        let requests = self.request_queue.take_requests(batch_cost_us, FULL_BATCH_BYTES.saturating_sub(slice_bytes));
+        let payload = self.verify_own_entries(now, requests, slices);
+        if payload.requests.is_empty() && payload.slices.is_empty() {
+            return;
+        }
+        let batch = Arc::new(Batch::encode(self.random.random(), payload));
+        self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
+        self.pool.insert(now.monotonic, self.config.id.member, batch);
+    }
+
+    /// Returns the entries whose signatures are valid, and registers the waiters of those requests.
+    fn verify_own_entries(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) -> Payload {
+        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
+        let (waiters, requests): (Vec<Waiter>, _) =
+            requests.into_iter().map(|queued| (queued.waiter, (queued.id, queued.request))).unzip();
+        let mut payload = Payload { requests, slices };
+        let mut statements = Vec::new();
+        assert!(
+            collect_statements(&payload, cluster, group, &mut statements),
+            "the exchange returned a malformed slice"
+        );
+        let invalid_indices = find_invalid_signatures(&statements);
+        let mut verdicts = (0..).map(|index| invalid_indices.binary_search(&index).is_err());
+
+        let mut waiters = waiters.into_iter();
+        payload.requests.retain(|(id, request)| {
+            let waiter = waiters.next().expect("one waiter per request");
+            let is_valid = request.authentication.is_none() || verdicts.next() == Some(true);
+            if !is_valid {
+                let reason = format!("the signature is not valid for group {group} of cluster {cluster}");
+                self.decline_request(waiter, DeclineReason::Invalid(reason));
+            } else if let Some(displaced) = self.waiters.insert(now.monotonic, *id, waiter) {
+                self.decline_request(displaced, DeclineReason::Unavailable);
+            }
+            is_valid
+        });
+        payload.slices.retain(|slice| {
+            let is_valid = verdicts.next() == Some(true);
+            if !is_valid {
+                self.exchange.handle_invalid_slice(now, slice);
+            }
+            is_valid
+        });
+        payload
+    }
+
+    /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.
+    pub(super) fn handle_batch(&mut self, sender: MemberIndex, encoded: Bytes) -> Result<(), PeerError> {
+        let digest = Batch::compute_digest(&encoded);
+        let demand = self.window.find_demand(&digest);
+        let is_known = self.pool.get(&digest).is_some()
+            || self.unverified_batches.iter().any(|(_, batch)| batch.digest == digest)
+            || (demand.is_none() && self.pool.find_certified_height(&digest).is_some());
+        let unverified = self.unverified_batches.iter().filter(|(member, _)| *member == sender);
+        let unverified_sizes = unverified.map(|(_, batch)| batch.encoded.len());
+        if is_known || (demand.is_none() && !self.pool.has_quota(sender, unverified_sizes.chain([encoded.len()]))) {
+            return Ok(());
+        }
+        let batch = Batch::decode(digest, encoded, self.config.registry.cluster, self.config.id.group)
+            .inspect_err(|_| self.window.add_invalid_batch(&digest))?;
+        match demand {
+            Some(true) => self.window.add_batch(&Arc::new(batch)),
+            _ => self.unverified_batches.push((sender, batch)),
+        }
+        Ok(())
+    }
+
+    /// Verifies the signatures of all received batches together.
+    pub(super) fn verify_batches(&mut self, now: Now) {
+        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
+        let batches = std::mem::take(&mut self.unverified_batches);
+        let verify = |batches: &[(MemberIndex, Batch)]| {
+            let mut statements = Vec::new();
+            batches.iter().all(|(_, batch)| collect_statements(&batch.payload, cluster, group, &mut statements))
+                && verify_signatures(&statements)
+        };
+        let are_all_valid = verify(&batches);
+        for entry in batches {
+            let is_valid = are_all_valid || verify(std::slice::from_ref(&entry));
+            let (sender, batch) = (entry.0, Arc::new(entry.1));
+            if is_valid {
+                batch.payload.slices.iter().for_each(|slice| self.exchange.observe_slice(now, sender, slice));
+                self.window.add_batch(&batch);
+                self.pool.insert(now.monotonic, sender, batch);
+            } else {
+                tracing::warn!(sender, "a batch has an invalid signature");
+                self.window.add_invalid_batch(&batch.digest);
+            }
+        }
+    }
+}

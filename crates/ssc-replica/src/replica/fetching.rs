@@ -1,0 +1,130 @@
+//! Fetches missing batches and certified blocks from peers, and serves them to peers.
+
+use std::sync::Arc;
+
+use ssc_consensus::Block;
+use ssc_types::{Certificate, Digest, Height, MemberIndex, Now};
+
+use super::Replica;
+use crate::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
+use crate::block_log::BlockKey;
+use crate::error::{PeerError, ReplicaError};
+use crate::message::PeerMessage;
+
+/// An answer ends with the first certificate at or after this many blocks.
+const BLOCKS_PER_ANSWER: Height = 64;
+/// How far the certified chain is fetched ahead of execution.
+const MAX_FETCHED_BLOCK_COUNT: Height = 4096;
+
+impl Replica {
+    pub(super) fn fetch_missing(&mut self, now: Now) {
+        for fetch in self.window.collect_fetches(now.monotonic) {
+            // The leader certainly has the batches of its proposal. Certified blocks are spread over all peers.
+            let leader = self.consensus.get_status().leader;
+            let peer = match fetch.attempt {
+                0 if !fetch.is_certified && leader != self.config.id.member => Some(leader),
+                attempt => self.outbox.choose_peer(fetch.key.0 as usize + attempt as usize),
+            };
+            if let Some(peer) = peer {
+                self.outbox
+                    .send_member(peer, &PeerMessage::GetBatches { block: Some(fetch.key), digests: fetch.digests });
+            }
+        }
+        if let Some(deadline) = self.window.get_next_deadline() {
+            self.wake_at(deadline);
+        }
+
+        let certified_height = self.log.get_certified_height();
+        let is_behind = self.get_highest_height() > certified_height;
+        if is_behind
+            && self.get_applied_height().is_some_and(|height| certified_height < height + MAX_FETCHED_BLOCK_COUNT)
+        {
+            let rotation = self.catch_up.start_request(now.monotonic);
+            if let Some(peer) = rotation.and_then(|rotation| self.outbox.choose_peer(rotation)) {
+                self.outbox.send_member(peer, &PeerMessage::GetBlocks { start_height: certified_height + 1 });
+            }
+            self.wake_at(self.catch_up.get_next_deadline().expect("a request is open"));
+        }
+    }
+
+    fn get_highest_height(&self) -> Height {
+        self.consensus.get_highest_certificate().map_or(0, |certificate| certificate.header.height)
+    }
+
+    pub(super) fn handle_blocks(
+        &mut self,
+        now: Now,
+        mut blocks: Vec<Arc<Block>>,
+        certificate: Certificate,
+    ) -> Result<(), PeerError> {
+        // Commits that consensus has queued move its root, so the log must have them before the comparison.
+        let result = self.run_consensus(now);
+        self.record_error(result);
+        blocks.retain(|block| block.height > self.log.get_certified_height());
+        if !blocks.is_empty() {
+            let is_answer_short = (blocks.len() as Height) < BLOCKS_PER_ANSWER;
+            self.consensus.handle_certified_blocks(now, blocks, certificate)?;
+            self.catch_up.finish_request(is_answer_short);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_trimmed(&mut self, now: Now, peer: MemberIndex, height: Height) {
+        let Some(applied_height) = self.get_applied_height() else { return };
+        if self.catch_up.report_trimmed(now.monotonic, peer, height, applied_height) {
+            self.catch_up.finish_request(true);
+        }
+    }
+
+    pub(super) fn serve_blocks(&mut self, peer: MemberIndex, start_height: Height) {
+        if self.log.is_trimmed(start_height) {
+            return self.outbox.send_member(peer, &PeerMessage::Trimmed { height: start_height });
+        }
+        match self.read_certified_range(start_height) {
+            Ok(Some(message)) => self.outbox.send_member(peer, &message),
+            Ok(None) => {}
+            Err(error) => self.record_error(Err(error)),
+        }
+    }
+
+    fn read_certified_range(&self, start_height: Height) -> Result<Option<PeerMessage>, ReplicaError> {
+        let mut blocks = Vec::new();
+        for height in start_height..=self.log.get_certified_height() {
+            let Some(key) = self.log.find_certified_key(height) else { break };
+            blocks.push(self.log.read_block(key)?);
+            if (blocks.len() as Height >= BLOCKS_PER_ANSWER || height == self.log.get_certified_height())
+                && let Some(certificate) = self.log.read_certificate(key)?
+            {
+                return Ok(Some(PeerMessage::Blocks { blocks, certificate }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn serve_batches(&mut self, now: Now, peer: MemberIndex, block: Option<BlockKey>, digests: &[Digest]) {
+        let digests = &digests[..digests.len().min(MAX_BLOCK_BATCH_COUNT)];
+        if let Some((height, _)) = block.filter(|&(height, _)| self.log.is_trimmed(height)) {
+            return self.outbox.send_member(peer, &PeerMessage::Trimmed { height });
+        }
+        // A peer that fetches old blocks after a state sync still needs its lease.
+        if block.is_some_and(|(height, _)| height + BLOCKS_PER_ANSWER < self.log.get_certified_height())
+            && let Some(tree) = self.state.get_tree_mut()
+        {
+            tree.renew_lease(now.monotonic, peer);
+        }
+        let batches = match block.map(|key| self.log.read_batches(key)) {
+            Some(Ok(Some(mut batches))) => {
+                batches.retain(|encoded| digests.contains(&Batch::compute_digest(encoded)));
+                batches
+            }
+            Some(Err(error)) => return self.record_error(Err(error)),
+            Some(Ok(None)) | None => {
+                let find_batch = |digest| self.pool.get(digest).or_else(|| self.window.find_batch(digest));
+                digests.iter().filter_map(find_batch).map(|batch| batch.encoded.clone()).collect()
+            }
+        };
+        for encoded in batches {
+            self.outbox.send_member(peer, &PeerMessage::Batch(encoded));
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Performs the actions of consensus, proposes blocks, and monitors the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use ssc_consensus::{Action, Block, Message, Recipient};
+use ssc_types::{Certificate, Digest, Height, MemberIndex, Now, codec};
+
+use super::{HeldMessage, Replica};
+use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
+use crate::block_log::{BlockKey, get_block_key};
+use crate::block_window::WindowBlock;
+use crate::error::ReplicaError;
+use crate::message::PeerMessage;
+
+/// How long a proposal may overtake one of its batches before the batch is fetched.
+const MIN_FETCH_DELAY: Duration = Duration::from_millis(5);
+/// The number of certified blocks above the applied height whose batches are loaded or fetched at once.
+const MAX_WINDOW_BLOCK_COUNT: Height = 64;
+/// The size of their batches at which no further block is added.
+const MAX_WINDOW_BYTES: u64 = 4 << 20;
+
+impl Replica {
+    /// Feeds consensus and performs its actions until it has none.
+    pub(super) fn run_consensus(&mut self, now: Now) -> Result<(), ReplicaError> {
+        loop {
+            while let Some(action) = self.consensus.poll_action() {
+                self.perform_action(now, action)?;
+            }
+            self.load_certified_blocks(now)?;
+            self.store_complete_blocks(now);
+            let has_work = !self.pool.is_empty() || self.has_runnable_work(now);
+            self.consensus.set_has_work(now, has_work);
+            let synced_end = self.log.log.get_synced_end();
+            while let Some(held) = self.held_messages.pop_front_if(|held| held.position <= synced_end) {
+                self.send_consensus_message(now, held.recipient, held.message);
+            }
+            let Some(action) = self.consensus.poll_action() else { return Ok(()) };
+            self.perform_action(now, action)?;
+        }
+    }
+
+    fn perform_action(&mut self, now: Now, action: Action) -> Result<(), ReplicaError> {
+        match action {
+            Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
+            Action::Send { to, message, after_persist: true } => {
+                self.held_messages.push_back(HeldMessage { position: self.log.log.get_end(), recipient: to, message });
+            }
+            Action::Persist(safety) => {
+                self.log.append_safety(safety);
+                self.log_write_deadline = Some(now.monotonic);
+            }
+            Action::StorePayload(block) => match self.track_block(now, &block)? {
+                Some(entry) => {
+                    entry.is_awaited = true;
+                    let (interval_us, batch_count) = (entry.list.interval_us, entry.list.batches.len());
+                    self.pacer.observe_block(now.monotonic, block.height, interval_us, batch_count);
+                }
+                None => self.consensus.handle_payload_invalid(now, block.get_digest()),
+            },
+            Action::Execute(blocks) => {
+                self.locked_chain = blocks.iter().map(|block| get_block_key(block)).collect();
+                for block in &blocks {
+                    self.track_block(now, block)?;
+                }
+            }
+            Action::Commit { blocks, certificate } => self.handle_commit(now, &blocks, certificate)?,
+            // `fetch_missing` compares the highest certificate with the log.
+            Action::CatchUp(_) => {}
+        }
+        Ok(())
+    }
+
+    fn send_consensus_message(&mut self, now: Now, recipient: Recipient, message: Message) {
+        match recipient {
+            Recipient::Member(member) if member == self.config.id.member => {
+                self.consensus.handle_message(now, member, message).expect("own consensus messages are valid");
+            }
+            Recipient::Member(member) => self.outbox.send_member(member, &PeerMessage::Consensus(message)),
+            Recipient::AllPeers => self.outbox.broadcast(&PeerMessage::Consensus(message)),
+        }
+    }
+
+    fn decode_batch_list(&self, block: &Block) -> Option<BatchList> {
+        let list = BatchList::decode(&block.payload, &self.config.registry.limits).ok()?;
+        (!block.executes_nothing || list.batches.is_empty()).then_some(list)
+    }
+
+    /// Adds `block` to the window with the batches that are at hand. Returns `None` if its payload is invalid.
+    fn track_block(&mut self, now: Now, block: &Arc<Block>) -> Result<Option<&mut WindowBlock>, ReplicaError> {
+        let key = get_block_key(block);
+        if self.window.blocks.contains_key(&key) {
+            return Ok(self.window.blocks.get_mut(&key));
+        }
+        let Some(list) = self.decode_batch_list(block) else { return Ok(None) };
+        let is_certified = self.log.find_certified_key(block.height) == Some(key);
+        let fetch_delay = if is_certified { Duration::ZERO } else { MIN_FETCH_DELAY + self.pacer.get_commit_latency() };
+        let mut entry = WindowBlock::new(block.clone(), list, now.monotonic + fetch_delay);
+        entry.is_certified = is_certified;
+        entry.fill(|digest| self.pool.get(digest));
+        if !entry.is_complete() {
+            let batches = self.read_logged_batches(key)?;
+            entry.fill(|digest| batches.iter().find(|batch| batch.digest == *digest));
+        }
+        Ok(Some(self.window.insert(entry)))
+    }
+
+    fn read_logged_batches(&self, key: BlockKey) -> Result<Vec<Arc<Batch>>, ReplicaError> {
+        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
+        let batches = self.log.read_batches(key)?.into_iter().flatten();
+        batches
+            .map(|encoded| Batch::decode(Batch::compute_digest(&encoded), encoded, cluster, group).map(Arc::new))
+            .collect::<Result<_, _>>()
+            .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))
+    }
+
+    /// Adds the next certified blocks to the window, for a replay or a catch-up.
+    fn load_certified_blocks(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let Some(pipeline) = self.state.get_pipeline() else { return Ok(()) };
+        let (applied_height, mut size) = (pipeline.get_applied_header().height, 0);
+        for height in applied_height + 1..=applied_height + MAX_WINDOW_BLOCK_COUNT {
+            let Some(key) = self.log.find_certified_key(height).filter(|_| size < MAX_WINDOW_BYTES) else { break };
+            let block = match self.window.blocks.get(&key) {
+                Some(entry) => entry.block.clone(),
+                None => self.log.read_block(key)?,
+            };
+            let entry = self.track_block(now, &block)?.expect("a certified block has a valid payload");
+            entry.is_certified = true;
+            size += entry.list.compute_size();
+        }
+        Ok(())
+    }
+
+    /// Logs the blocks whose batches have all arrived, and tells consensus about them and about invalid ones.
+    fn store_complete_blocks(&mut self, now: Now) {
+        self.window.blocks.retain(|&(_, digest), entry| {
+            if entry.is_invalid() {
+                self.consensus.handle_payload_invalid(now, digest);
+                return false;
+            }
+            if !entry.is_stored && entry.is_complete() {
+                self.log
+                    .append_batches(&entry.block, entry.iter_batches().map(|batch| batch.encoded.clone()).collect());
+                entry.is_stored = true;
+            }
+            if entry.is_stored && std::mem::take(&mut entry.is_awaited) {
+                self.consensus.handle_payload_stored(now, digest);
+            }
+            true
+        });
+    }
+
+    fn handle_commit(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Certificate) -> Result<(), ReplicaError> {
+        self.pacer.observe_commit(now.monotonic, certificate.header.height);
+        self.log.append_certified(blocks, certificate);
+        // The window takes its batches from the pool before they are removed there.
+        self.load_certified_blocks(now)?;
+        for block in blocks {
+            let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
+            let arrival_time = self.pool.remove_certified(block.height, &list.batches);
+            let cost_us = self.window.blocks.get(&get_block_key(block)).map_or(0, WindowBlock::compute_cost_us);
+            let has_room = 2 * cost_us < MAX_BLOCK_COST_US
+                && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
+            self.leader_monitor.observe_commit(now.monotonic, has_room, arrival_time.map(|time| now.monotonic - time));
+        }
+        // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
+        let (log, last_height) = (&self.log, self.get_applied_height().unwrap_or(0) + MAX_WINDOW_BLOCK_COUNT);
+        self.window.blocks.retain(|&key, _| {
+            key.0 > log.get_certified_height() || (key.0 <= last_height && log.find_certified_key(key.0) == Some(key))
+        });
+        Ok(())
+    }
+
+    /// Returns the batches of the uncertified ancestors of the next proposal.
+    fn collect_proposed_digests(&self) -> Vec<Digest> {
+        let lists = self.consensus.iter_uncertified_chain().filter_map(|block| self.decode_batch_list(&block));
+        lists.flat_map(|list| list.batches).map(|reference| reference.digest).collect()
+    }
+
+    pub(super) fn propose_block(&mut self, now: Now) {
+        let Some(slot) = self.consensus.can_propose() else { return };
+        let mut list = BatchList { batches: Vec::new(), interval_us: self.pacer.choose_interval_us() };
+        if !slot.must_execute_nothing {
+            let proposed = self.collect_proposed_digests();
+            let sender_count = self.pool.iter_waiting_senders(&proposed).count();
+            // Whether work remains after the parent is known only once the parent is executed.
+            let is_parent_executed = self
+                .state
+                .get_pipeline()
+                .is_some_and(|pipeline| pipeline.executor.get_header().block_digest == slot.parent_digest);
+            let has_work = sender_count > 0 || (is_parent_executed && self.has_runnable_work(now));
+            let time = self.pacer.get_next_proposal_time(sender_count, self.outbox.get_connected_peers().len() + 1);
+            let is_due = slot.is_required || (has_work && self.check_due(now, time));
+            if !is_due {
+                return;
+            }
+            list.batches = self.pool.select_batches(&proposed, self.config.registry.limits.max_block_bytes);
+        }
+        self.consensus.propose(now, codec::encode(&list));
+    }
+
+    pub(super) fn monitor_leader(&mut self, now: Now) {
+        let status = self.consensus.get_status();
+        self.leader_monitor.set_view(status.view);
+        if status.leader == self.config.id.member {
+            return;
+        }
+        let (proposed, certified_height) = (self.collect_proposed_digests(), self.log.get_certified_height());
+        let commit_latency = self.pacer.get_commit_latency();
+        for digest in self.leader_monitor.collect_offers(now.monotonic, &self.pool, &proposed, commit_latency) {
+            self.outbox.send_member(status.leader, &PeerMessage::OfferBatch { digest, certified_height });
+        }
+        let serial_number = self.random.random();
+        if self.leader_monitor.start_probe(now.monotonic, serial_number) {
+            self.outbox.broadcast(&PeerMessage::Ping(serial_number));
+        }
+        if self.is_serving && self.leader_monitor.is_leader_suspected(now.monotonic) {
+            self.consensus.suspect_leader(now);
+            self.wake_at(now.monotonic);
+        }
+    }
+
+    /// Fetches an offered batch, unless it is in the pool or in a block that `peer` has yet to see.
+    pub(super) fn handle_offer(&mut self, peer: MemberIndex, digest: Digest, certified_height: Height) {
+        if self.consensus.get_status().leader == self.config.id.member
+            && self.pool.get(&digest).is_none()
+            && self.pool.find_certified_height(&digest).is_none_or(|height| height <= certified_height)
+        {
+            self.pool.forget_certified(&digest);
+            self.outbox.send_member(peer, &PeerMessage::GetBatches { block: None, digests: vec![digest] });
+        }
+    }
+}

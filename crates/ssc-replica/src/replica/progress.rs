@@ -1,0 +1,108 @@
+//! Executes locked and certified blocks, and releases their results once they are certified.
+
+use std::time::Duration;
+
+use ssc_execution::ExecutedBlock;
+use ssc_types::{Certificate, DeclineReason, Digest, Height, Now};
+
+use super::Replica;
+use crate::block_log::{BlockKey, BlockLog};
+use crate::error::ReplicaError;
+use crate::pipeline::Pipeline;
+use crate::waiters::{Waiter, build_messages};
+
+/// Returns the block to execute at `height`: the certified one, or else the one below the lock.
+fn find_target_digest(log: &BlockLog, locked_chain: &[BlockKey], height: Height) -> Option<Digest> {
+    let locked_key = || locked_chain.iter().copied().find(|key| key.0 == height);
+    log.find_certified_key(height).or_else(locked_key).map(|(_, digest)| digest)
+}
+
+impl Replica {
+    pub(super) fn get_applied_height(&self) -> Option<Height> {
+        self.state.get_pipeline().map(|pipeline| pipeline.get_applied_header().height)
+    }
+
+    /// Returns whether a block without batches would have work now, and otherwise schedules a wake-up for then.
+    pub(super) fn has_runnable_work(&mut self, now: Now) -> bool {
+        let Some(time) = self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_next_work_time()) else {
+            return false;
+        };
+        // The wall clock may jump, so a distant deadline is checked again in between.
+        let delay = Duration::from_millis(time.get_ms_since(now.wall).min(1000));
+        self.check_due(now, now.monotonic + delay)
+    }
+
+    pub(super) fn find_executable_block(&self) -> Option<BlockKey> {
+        let executor = &self.state.get_pipeline()?.executor;
+        let parent = executor.get_header();
+        let key = (parent.height + 1, find_target_digest(&self.log, &self.locked_chain, parent.height + 1)?);
+        let entry = self.window.blocks.get(&key)?;
+        let is_ready = entry.block.executes_nothing || executor.is_ready_for_block();
+        (entry.is_stored && entry.block.parent_digest == parent.block_digest && is_ready).then_some(key)
+    }
+
+    /// Executes the block of [`Self::find_executable_block`].
+    pub(super) fn execute_block(&mut self, now: Now, key: BlockKey) -> Result<(), ReplicaError> {
+        let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
+        let result = pipeline.execute_block(&self.window.blocks[&key]).map(|header| {
+            if header.height > self.log.get_certified_height() {
+                self.consensus.handle_executed(now, header);
+            }
+        });
+        self.handle_execution_result(now, result)
+    }
+
+    pub(super) fn has_block_to_apply(&self) -> bool {
+        let header = self.state.get_pipeline().and_then(Pipeline::peek_executed);
+        header.is_some_and(|header| header.height <= self.log.get_certified_height())
+    }
+
+    /// Discards executed forks, and applies the executed blocks that are certified.
+    pub(super) fn apply_blocks(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if let Some(pipeline) = self.state.get_pipeline_mut() {
+            let result = pipeline.discard_fork(|height| find_target_digest(&self.log, &self.locked_chain, height));
+            self.handle_execution_result(now, result)?;
+        }
+        while let Some(pipeline) = self.state.get_pipeline_mut()
+            && let Some(header) = pipeline.peek_executed()
+            && header.height <= self.log.get_certified_height()
+        {
+            let certificate = self.log.read_certificate((header.height, header.block_digest))?;
+            if let Some(Certificate { header: certified, .. }) = &certificate
+                && certified != header
+            {
+                let (computed, certified) = (Box::new(header.clone()), Box::new(certified.clone()));
+                return Err(ReplicaError::Diverged { computed, certified });
+            }
+            let block = pipeline.apply_block();
+            self.window.remove_through(block.header.height);
+            self.consensus.set_applied_height(now, block.header.height);
+            self.catch_up.observe_progress();
+            self.last_progress_time = now.monotonic;
+            self.release_results(now, block, certificate);
+        }
+        Ok(())
+    }
+
+    fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
+        self.counters.inducted_message_count += block.statistics.inducted_message_count;
+        self.counters.refused_call_count += block.statistics.refused_call_count;
+        self.counters.transaction_count += block.statistics.transaction_count;
+        let replies_by_client = self.waiters.take_replies(&mut block);
+        let Some(certificate) = certificate else {
+            // Only a descendant's certificate covers the block. A second submission certifies the outcomes again.
+            for (client, replies) in replies_by_client {
+                for reply in replies {
+                    self.decline_request(Waiter { client, tag: reply.tag }, DeclineReason::Unavailable);
+                }
+            }
+            return;
+        };
+        for (client, replies) in replies_by_client {
+            for message in build_messages(&block, certificate.signature, replies) {
+                self.outbox.send_client(client, &message);
+            }
+        }
+        self.exchange.handle_certified(now, &certificate, block.streams);
+    }
+}

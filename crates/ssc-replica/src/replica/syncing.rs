@@ -1,0 +1,226 @@
+//! The files of the state: their background jobs, log trimming, state sync and the repair of a corrupt file.
+//!
+//! A sync or repair closes the state. When it completes, the state is opened at its checkpoint as after a restart, and
+//! the blocks above it are executed from the log or fetched from peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_execution::ExecutionError;
+use ssc_store::{
+    FileSystem, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, TreeJobResult,
+};
+use ssc_types::{
+    CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
+};
+
+use super::{Replica, TICK_INTERVAL};
+use crate::action::Work;
+use crate::config::ReplicaConfig;
+use crate::error::ReplicaError;
+use crate::message::PeerMessage;
+use crate::pipeline::Pipeline;
+
+/// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many sync requests of one peer may be in progress. An honest peer sends fewer.
+const MAX_SERVE_JOB_COUNT: usize = 64;
+
+pub(super) enum State {
+    Executing(Box<Pipeline>),
+    Syncing(Box<StateSync>),
+    /// Fetches one file of the local checkpoint at `checkpoint_height`.
+    Repairing {
+        sync: Box<StateSync>,
+        checkpoint_height: Height,
+        deadline: MonotonicTime,
+    },
+}
+
+impl State {
+    /// Opens the state, and returns it with the header of its checkpoint.
+    pub fn open(
+        file_system: &Arc<dyn FileSystem>,
+        config: &ReplicaConfig,
+        now: Now,
+    ) -> Result<(Self, Header), ReplicaError> {
+        let tree = StateTree::open(file_system.clone(), config.settings.tree.clone(), &config.registry.limits)?;
+        if let Some(error) = tree.get_open_error() {
+            tracing::warn!(%error, "the checkpoint is damaged; the replica fetches the state from its peers");
+        }
+        let annotation = tree.get_checkpoint_annotation();
+        match (Pipeline::open(tree, config), annotation) {
+            (Ok(pipeline), _) => {
+                let header = pipeline.get_applied_header().clone();
+                Ok((Self::Executing(Box::new(pipeline)), header))
+            }
+            (Err(ExecutionError::State(StateError::CorruptFile(file))), Some(annotation)) => {
+                let header: Header = codec::decode(&annotation).expect("a verified manifest holds an encoded header");
+                Ok((Self::create_repair(file_system, config, now, file, header.height), header))
+            }
+            (Err(error), _) => Err(error.into()),
+        }
+    }
+
+    fn create_repair(
+        file_system: &Arc<dyn FileSystem>,
+        config: &ReplicaConfig,
+        now: Now,
+        file: Digest,
+        checkpoint_height: Height,
+    ) -> Self {
+        tracing::warn!(%file, "a state file is corrupt; the replica fetches it from its peers");
+        let sync = Box::new(StateSync::repair_file(file_system.clone(), file, config.settings.sync.clone()));
+        Self::Repairing { sync, checkpoint_height, deadline: now.monotonic + REPAIR_TIMEOUT }
+    }
+
+    pub fn get_pipeline(&self) -> Option<&Pipeline> {
+        if let Self::Executing(pipeline) = self { Some(pipeline) } else { None }
+    }
+
+    pub fn get_pipeline_mut(&mut self) -> Option<&mut Pipeline> {
+        if let Self::Executing(pipeline) = self { Some(pipeline) } else { None }
+    }
+
+    pub fn get_tree_mut(&mut self) -> Option<&mut StateTree> {
+        self.get_pipeline_mut().map(|pipeline| pipeline.executor.get_tree_mut())
+    }
+
+    pub fn get_sync_mut(&mut self) -> Option<&mut StateSync> {
+        if let Self::Syncing(sync) | Self::Repairing { sync, .. } = self { Some(sync) } else { None }
+    }
+
+    pub fn get_sync_progress(&self) -> Option<SyncProgress> {
+        if let Self::Syncing(sync) = self { Some(sync.get_progress()) } else { None }
+    }
+}
+
+impl Replica {
+    /// Starts a repair if `result` names a corrupt file. Any other error stops the replica.
+    pub(super) fn handle_execution_result(
+        &mut self,
+        now: Now,
+        result: Result<(), ExecutionError>,
+    ) -> Result<(), ReplicaError> {
+        let Err(ExecutionError::State(StateError::CorruptFile(file))) = result else { return Ok(result?) };
+        if let Some(tree) = self.state.get_tree_mut() {
+            tree.cancel_jobs();
+            let checkpoint_height = tree.get_durable_checkpoint().height;
+            self.state = State::create_repair(&self.file_system, &self.config, now, file, checkpoint_height);
+            self.wake_at(now.monotonic);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_tree_result(&mut self, now: Now, result: TreeJobResult) -> Result<(), ReplicaError> {
+        match self.state.get_tree_mut().map_or(Ok(()), |tree| tree.handle_job_result(result)) {
+            Err(StoreError::CorruptFile(file)) => {
+                self.handle_execution_result(now, Err(StateError::CorruptFile(file).into()))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    pub(super) fn handle_sync_result(&mut self, now: Now, result: SyncJobResult) -> Result<(), ReplicaError> {
+        Ok(self.state.get_sync_mut().map_or(Ok(()), |sync| sync.handle_job_result(now.monotonic, result))?)
+    }
+
+    pub(super) fn handle_sync_response(&mut self, now: Now, peer: MemberIndex, response: SyncResponse) {
+        if let Some(sync) = self.state.get_sync_mut() {
+            self.counters.synced_bytes += response.data.as_ref().map_or(0, |data| data.len() as u64);
+            sync.handle_response(peer, now.monotonic, response);
+        }
+    }
+
+    pub(super) fn serve_sync_request(&mut self, now: Now, peer: MemberIndex, request: SyncRequest) {
+        let job_count = &mut self.serve_job_counts[usize::from(peer)];
+        match self.state.get_tree_mut().filter(|_| *job_count < MAX_SERVE_JOB_COUNT) {
+            Some(tree) => {
+                *job_count += 1;
+                self.outbox.run_job(Work::Serve(peer, tree.serve_sync_request(now.monotonic, peer, request)));
+            }
+            None => {
+                let response = SyncResponse { part: request.part, data: None };
+                self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
+            }
+        }
+    }
+
+    pub(super) fn run_state_jobs(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if let Some(certificate) = self.consensus.get_highest_certificate() {
+            self.follow_checkpoint(now, certificate.header.checkpoint);
+        }
+        let Some(pipeline) = self.state.get_pipeline_mut() else { return self.run_sync(now) };
+        while let Some(job) = pipeline.executor.poll_compile_job() {
+            self.outbox.run_job(Work::Compile(job));
+        }
+        let tree = pipeline.executor.get_tree_mut();
+        while let Some(job) = tree.poll_job() {
+            self.outbox.run_job(Work::Tree(job));
+        }
+        let retention_height = tree.get_log_retention_height(now.monotonic);
+        if retention_height > self.trimmed_height {
+            self.trimmed_height = retention_height;
+            let safety = self.consensus.get_safety_record().clone();
+            self.log.trim(retention_height, self.config.settings.log_retention_bytes, safety);
+        }
+        Ok(())
+    }
+
+    /// Starts or redirects a state sync to `newest`, the newest certified checkpoint, if the replica needs it.
+    fn follow_checkpoint(&mut self, now: Now, newest: CheckpointId) {
+        let is_sync_needed = match &mut self.state {
+            State::Syncing(sync) => return sync.set_target(newest),
+            State::Repairing { checkpoint_height, deadline, .. } => {
+                now.monotonic >= *deadline && newest.height > *checkpoint_height
+            }
+            State::Executing(pipeline) => {
+                let applied_height = pipeline.get_applied_header().height;
+                let fault_tolerance = self.config.get_group().get_fault_tolerance();
+                newest.height > applied_height
+                    && (self.catch_up.is_sync_needed(now.monotonic, fault_tolerance)
+                        || self.log.is_trimmed(applied_height + 1))
+            }
+        };
+        if is_sync_needed {
+            tracing::info!(checkpoint_height = newest.height, "state sync starts");
+            let sync = StateSync::new(self.file_system.clone(), newest, self.config.settings.sync.clone());
+            self.state = State::Syncing(Box::new(sync));
+        }
+    }
+
+    fn run_sync(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let sync = self.state.get_sync_mut().expect("a state that is not open is being fetched");
+        if sync.is_complete() {
+            return self.reopen_state(now);
+        }
+        for peer in self.outbox.get_connected_peers().to_vec() {
+            while let Some(request) = sync.poll_request(peer, now.monotonic) {
+                self.outbox.send_member(peer, &PeerMessage::SyncRequest(request));
+            }
+        }
+        while let Some(job) = sync.poll_job() {
+            self.outbox.run_job(Work::Sync(job));
+        }
+        self.wake_at(now.monotonic + TICK_INTERVAL);
+        Ok(())
+    }
+
+    fn reopen_state(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let was_syncing = matches!(self.state, State::Syncing(_));
+        let checkpoint;
+        (self.state, checkpoint) = State::open(&self.file_system, &self.config, now)?;
+        tracing::info!(checkpoint_height = checkpoint.height, "the state is complete");
+        if checkpoint.height > self.log.get_certified_height() {
+            self.consensus.reset_root(now, &checkpoint);
+        }
+        if was_syncing || checkpoint.height > self.log.get_certified_height() {
+            self.log.skip_to(checkpoint.height);
+        }
+        self.window.remove_through(checkpoint.height);
+        self.consensus.set_applied_height(now, checkpoint.height);
+        self.catch_up.observe_progress();
+        self.wake_at(now.monotonic);
+        Ok(())
+    }
+}

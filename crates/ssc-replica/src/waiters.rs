@@ -1,0 +1,145 @@
+//! Clients that wait for the certified outcome of a request.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use ssc_execution::ExecutedBlock;
+use ssc_types::{
+    CallOutcome, CertifiedReplies, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply, RequestId, RequestOutcome,
+    RequestTag, ServerMessage, Signature,
+};
+
+use crate::action::ClientId;
+
+/// How long a client may wait. An update that awaits a stalled group takes longer, and its client submits it again.
+const WAITER_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_WAITERS_PER_REQUEST: usize = 4;
+/// The estimated size at which a message of replies is full.
+const FULL_MESSAGE_BYTES: usize = 1 << 20;
+/// An upper bound on a reply without its value or message, and on its part of the proof.
+const REPLY_OVERHEAD_BYTES: usize = 1024;
+
+const _: () = assert!(FULL_MESSAGE_BYTES + 2 * MAX_PAYLOAD_BYTES < MAX_FRAME_BYTES);
+
+/// Where the answer to a request goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Waiter {
+    pub client: ClientId,
+    pub tag: RequestTag,
+}
+
+struct Entry {
+    waiters: SmallVec<[Waiter; 1]>,
+    deadline: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiters {
+    entries: HashMap<RequestId, Entry>,
+}
+
+impl Waiters {
+    pub fn get_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Registers `waiter`, which has supplied the request `id` with a valid signature. Returns the waiter that it
+    /// displaces, if the request has too many.
+    pub fn insert(&mut self, now: MonotonicTime, id: RequestId, waiter: Waiter) -> Option<Waiter> {
+        let deadline = now + WAITER_LIFETIME;
+        let entry = self.entries.entry(id).or_insert_with(|| Entry { waiters: SmallVec::new(), deadline });
+        entry.deadline = deadline;
+        if !entry.waiters.contains(&waiter) {
+            entry.waiters.push(waiter);
+        }
+        (entry.waiters.len() > MAX_WAITERS_PER_REQUEST).then(|| entry.waiters.remove(0))
+    }
+
+    /// Removes the waiters whose lifetime is over at `now`, and returns them in a deterministic order.
+    pub fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Waiter> {
+        let expired = self.entries.extract_if(|_, entry| entry.deadline <= now);
+        let mut waiters: Vec<Waiter> = expired.flat_map(|(_, entry)| entry.waiters).collect();
+        waiters.sort_unstable();
+        self.entries.shrink_to(4 * self.entries.len() + 1024);
+        waiters
+    }
+
+    /// Removes the waiters that `block` answers, and returns their replies by client in leaf order.
+    pub fn take_replies(&mut self, block: &mut ExecutedBlock) -> BTreeMap<ClientId, Vec<Reply>> {
+        let mut replies: BTreeMap<ClientId, Vec<Reply>> = BTreeMap::new();
+        for (leaf_index, (id, outcome)) in (0..).zip(block.replies.drain(..)) {
+            for Waiter { client, tag } in self.entries.remove(&id).into_iter().flat_map(|entry| entry.waiters) {
+                replies.entry(client).or_default().push(Reply { tag, leaf_index, outcome: outcome.clone() });
+            }
+        }
+        replies
+    }
+}
+
+/// Splits the `replies` of one client into messages with their proofs.
+pub(crate) fn build_messages(
+    block: &ExecutedBlock,
+    signature: Signature,
+    mut replies: Vec<Reply>,
+) -> Vec<ServerMessage> {
+    let (header, leaf_count) = (block.header.summarize(), block.reply_tree.get_leaf_count());
+    let mut messages = Vec::new();
+    while !replies.is_empty() {
+        let remainder = replies.split_off(count_message_replies(&replies));
+        let leaf_indices: Vec<u32> = replies.iter().map(|reply| reply.leaf_index).collect();
+        let proof = block.reply_tree.build_proof(&leaf_indices);
+        messages.push(ServerMessage::Replies(CertifiedReplies { header, signature, leaf_count, replies, proof }));
+        replies = remainder;
+    }
+    messages
+}
+
+/// Returns how many of `replies` share the first message. A leaf appears at most once in a message.
+fn count_message_replies(replies: &[Reply]) -> usize {
+    let mut size = 0;
+    let is_last = |pair: &[Reply]| {
+        size += REPLY_OVERHEAD_BYTES + get_variable_size(&pair[0].outcome);
+        size >= FULL_MESSAGE_BYTES || pair[0].leaf_index == pair[1].leaf_index
+    };
+    replies.windows(2).position(is_last).map_or(replies.len(), |index| index + 1)
+}
+
+fn get_variable_size(outcome: &RequestOutcome) -> usize {
+    match outcome {
+        RequestOutcome::Completed(CallOutcome::Replied(value)) => value.len(),
+        RequestOutcome::Completed(CallOutcome::Rejected(rejection)) => rejection.message.len(),
+        RequestOutcome::Completed(CallOutcome::Failed(failure)) => failure.message.len(),
+        RequestOutcome::Expired | RequestOutcome::Pending | RequestOutcome::Unknown(_) => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_reply(leaf_index: u32, size: usize) -> Reply {
+        Reply { tag: 0, leaf_index, outcome: RequestOutcome::Completed(CallOutcome::Replied(vec![0; size].into())) }
+    }
+
+    #[test]
+    fn message_ends_when_full_or_before_a_repeated_leaf() {
+        assert_eq!(count_message_replies(&[build_reply(0, 1), build_reply(1, 1)]), 2);
+        assert_eq!(count_message_replies(&[build_reply(0, 1), build_reply(1, 1), build_reply(1, 1)]), 2);
+        assert_eq!(count_message_replies(&[build_reply(0, MAX_PAYLOAD_BYTES), build_reply(1, 1)]), 1);
+    }
+
+    #[test]
+    fn waiters_per_request_are_bounded_and_expire() {
+        let mut waiters = Waiters::default();
+        let build_waiter = |tag| Waiter { client: ClientId(1), tag };
+        let displaced: Vec<_> = [0, 0, 1, 2, 3, 4]
+            .into_iter()
+            .filter_map(|tag| waiters.insert(Duration::ZERO, RequestId::default(), build_waiter(tag)))
+            .collect();
+        assert_eq!(displaced, [build_waiter(0)]);
+        assert_eq!(waiters.remove_expired(WAITER_LIFETIME / 2), []);
+        assert_eq!(waiters.remove_expired(WAITER_LIFETIME), [1, 2, 3, 4].map(build_waiter));
+    }
+}
