@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 use ssc_client::{FileError, load_registry, load_signing_key, save_registry, save_secret_file, save_signing_key};
 use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
+use ssc_replica::{Replica, ReplicaConfig};
+use ssc_store::OsFileSystem;
 use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, Registry, RegistryError, ReplicaId};
 
 use crate::ClusterError;
@@ -147,7 +149,12 @@ impl ClusterDirectory {
     }
 
     fn initialize_replica(&self, id: ReplicaId, keys: &ReplicaKeys) -> Result<(), FileError> {
-        save_secret_file(&self.get_key_path(id), keys)
+        save_secret_file(&self.get_key_path(id), keys)?;
+        let path = self.get_data_path(id);
+        let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
+        let config =
+            ReplicaConfig { registry: self.registry.clone(), id, keys: keys.clone(), settings: Default::default() };
+        Replica::initialize(Arc::new(file_system), &config).map_err(|error| FileError::new(&path, error))
     }
 }
 

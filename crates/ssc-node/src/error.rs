@@ -1,11 +1,14 @@
 //! The errors of local clusters and of the replica process.
 
+use std::any::Any;
 use std::io;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::time::Duration;
 
 use ssc_client::{ClientError, FileError};
+use ssc_replica::ReplicaError;
+use ssc_transport::TransportError;
 use ssc_types::{RegistryError, ReplicaId};
 
 /// A failure to create or control a local cluster.
@@ -70,5 +73,55 @@ pub enum ClusterError {
 impl ClusterError {
     pub(crate) fn from_system(action: impl Into<String>, cause: impl Into<io::Error>) -> Self {
         Self::System { action: action.into(), cause: cause.into() }
+    }
+}
+
+/// Why a replica process ends with a failure.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The cluster file, the key file or the content of the data directory is unusable.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The data directory cannot be created or locked. The error names it.
+    #[error(transparent)]
+    DataDirectory(io::Error),
+    /// `SSC_LOG` is malformed.
+    #[error("invalid SSC_LOG {0}")]
+    LogFilter(String),
+    /// TLS or the poller cannot be set up.
+    #[error("cannot set up the network: {0}")]
+    Transport(TransportError),
+    /// The operating system reported an error.
+    #[error("cannot {action}: {cause}")]
+    System {
+        /// What was attempted.
+        action: String,
+        /// The error.
+        cause: io::Error,
+    },
+    /// The replica must not continue.
+    #[error("the replica stopped: {0}")]
+    Replica(ReplicaError),
+    /// A thread panicked.
+    #[error("thread {thread} panicked: {message}")]
+    Panic {
+        /// The name of the thread.
+        thread: String,
+        /// The panic message.
+        message: String,
+    },
+    /// A second signal arrived during the shutdown.
+    #[error("a second signal interrupted the shutdown")]
+    Interrupted,
+}
+
+impl NodeError {
+    pub(crate) fn from_system(action: impl Into<String>, cause: io::Error) -> Self {
+        Self::System { action: action.into(), cause }
+    }
+
+    pub(crate) fn from_panic(thread: &str, payload: &(dyn Any + Send)) -> Self {
+        let message = payload.downcast_ref::<&str>().copied().or(payload.downcast_ref::<String>().map(String::as_str));
+        Self::Panic { thread: thread.into(), message: message.unwrap_or("no message").into() }
     }
 }

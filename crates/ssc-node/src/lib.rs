@@ -1,14 +1,23 @@
 //! The replica process, and clusters of such processes on one host.
+//!
+//! [`run_node`] drives one [`ssc_replica::Replica`] with real sockets, clocks and files. Its threads are the event loop,
+//! one per job lane, and the caller's, which waits for signals. [`ClusterDirectory`] and [`LocalCluster`] create and
+//! run whole clusters for development, benchmarks and tests.
 
 mod arguments;
 mod cluster_directory;
 mod error;
+mod event_loop;
+mod lanes;
 mod local_cluster;
+mod node;
+mod peers;
 mod ports;
 mod process;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES};
-pub use error::ClusterError;
+pub use error::{ClusterError, NodeError};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
+pub use node::run_node;
 pub use process::raise_descriptor_limit;

@@ -1,8 +1,13 @@
 //! Settings and measurements of the current process and thread.
 
 use std::io;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The stack size of the threads that execute or compile Wasm.
+pub(crate) const STACK_BYTES: usize = 8 << 20;
 
 /// Raises the soft limit on open descriptors as far as the system allows, and returns it.
 pub fn raise_descriptor_limit() -> u64 {
@@ -33,4 +38,42 @@ pub(crate) fn set_thread_affinity(cores: &[usize]) -> io::Result<()> {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn set_thread_affinity(_cores: &[usize]) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "core affinity requires Linux"))
+}
+
+/// Gives the current thread about a quarter of a contended core. Blocks wait for compactions, so it must not starve.
+pub(crate) fn lower_thread_priority() {
+    // Only Linux has a nice value per thread.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(5) {
+        tracing::warn!("cannot lower the priority of a background thread: {error}");
+    }
+}
+
+/// Makes this process end when its parent, whose ID is `parent_pid`, ends.
+pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
+    let has_parent = move || std::os::unix::process::parent_id() == parent_pid;
+    // SIGKILL also ends a paused process.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    #[cfg(not(target_os = "linux"))]
+    std::thread::Builder::new().name("ssc-parent".into()).spawn(move || {
+        while has_parent() {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        std::process::exit(1);
+    })?;
+    if has_parent() { Ok(()) } else { Err(io::Error::other(format!("process {parent_pid} is not the parent"))) }
+}
+
+/// Returns the CPU time of all threads of this process.
+pub(crate) fn measure_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Returns the peak resident memory of this process, or 0 without `/proc`. Unlike `getrusage`, it excludes the memory
+/// of the parent at the time of the spawn.
+pub(crate) fn measure_max_rss_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let field = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    field.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) << 10
 }

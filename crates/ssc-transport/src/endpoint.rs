@@ -184,6 +184,11 @@ impl Endpoint {
         self.queue_frame(id, Frame::Control(signal as u32), Priority::High);
     }
 
+    /// Returns whether connection `id` has a socket that is neither closed nor failed.
+    pub fn is_open(&self, id: ConnectionId) -> bool {
+        self.connections.contains_key(&id)
+    }
+
     /// Returns the size of the messages that are queued for connection `id`.
     pub fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.queue.get_queued_bytes())

@@ -48,3 +48,35 @@ pub(crate) fn verify_hello(
     }
     Ok(remote)
 }
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::GroupId;
+
+    use super::*;
+
+    const REPLICA: ReplicaId = ReplicaId { group: GroupId(0), member: 0 };
+
+    #[test]
+    fn encoding_matches_the_protocol_page() {
+        let (cluster, replica) = (ClusterId([0x11; 16]), ReplicaId { group: GroupId(300), member: 2 });
+        assert_eq!(encode_hello(cluster, None), [&b"ssc\x01\x00"[..], &[0x11; 16], b"\x00"].concat());
+        assert_eq!(
+            encode_hello(cluster, Some(replica)),
+            [&b"ssc\x01\x00"[..], &[0x11; 16], b"\x01\xac\x02\x02"].concat()
+        );
+    }
+
+    #[test]
+    fn other_versions_and_malformed_hellos_are_named() {
+        let (registry, _) = ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]);
+        let verify = |hello: &[u8]| verify_hello(&registry, hello, None, None).unwrap_err();
+        assert_eq!(
+            verify(b"ssc\x02\x00anything").to_string(),
+            "the remote side uses protocol version 2; expected version 1"
+        );
+        let hello = encode_hello(registry.cluster, Some(REPLICA));
+        assert!(matches!(verify(&hello), TransportError::KeyMismatch(REPLICA)));
+        assert!((0..hello.len()).all(|length| matches!(verify(&hello[..length]), TransportError::MalformedHello)));
+    }
+}

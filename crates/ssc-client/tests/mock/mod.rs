@@ -1,0 +1,183 @@
+//! A mock group on real sockets. Each member has a scripted behaviour, and every method echoes its argument.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ssc_crypto::{MerkleTree, SigningKey, deal_cluster};
+use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, EventKind, Priority};
+use ssc_types::*;
+
+/// What a member does with a request.
+#[derive(Clone, Debug)]
+#[allow(dead_code, reason = "the load example uses only `Echo`")]
+pub enum Behaviour {
+    Echo,
+    Certify(RequestOutcome),
+    /// Certifies the echo, and then alters the message.
+    Forge(fn(&mut CertifiedReplies)),
+    Decline(DeclineReason),
+    Stall,
+    Close,
+    SendGarbage,
+}
+
+pub struct Script {
+    /// By member.
+    pub behaviours: Vec<Behaviour>,
+    /// The next requests get these behaviours instead, last first, whichever member receives them.
+    pub next_behaviours: Vec<Behaviour>,
+    /// The member and the request of each attempt, or `None` to record nothing.
+    pub attempts: Option<Vec<(usize, Request)>>,
+}
+
+pub struct MockGroup {
+    script: Arc<Mutex<Script>>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl MockGroup {
+    pub fn lock_script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock().unwrap()
+    }
+}
+
+impl Drop for MockGroup {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Starts one thread per group, which certifies a block every `block_interval` with the requests of the previous one.
+pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Registry, Vec<MockGroup>) {
+    let (mut registry, keys) = deal_cluster(group_sizes, |_| String::new(), rand::random());
+    let dealt_registry = Arc::new(registry.clone());
+    let mut groups = Vec::new();
+    for ((id, group), keys) in (0..).map(GroupId).zip(&mut registry.groups).zip(&keys) {
+        let mut endpoints = Vec::new();
+        for ((member, entry), keys) in (0..).zip(&mut group.members).zip(keys) {
+            let identity = Some((ReplicaId { group: id, member }, &keys.identity));
+            let mut endpoint = Endpoint::new(dealt_registry.clone(), identity, EndpointSettings::default()).unwrap();
+            entry.address = endpoint.listen(([127, 0, 0, 1], 0).into()).unwrap().to_string();
+            endpoints.push(endpoint);
+        }
+        let key = SigningKey::generate();
+        group.key = key.get_public_key();
+        let script = Script {
+            behaviours: vec![Behaviour::Echo; keys.len()],
+            next_behaviours: Vec::new(),
+            attempts: Some(Vec::new()),
+        };
+        let handle = MockGroup { script: Arc::new(script.into()), is_stopping: Arc::default() };
+        let (script, is_stopping) = (handle.script.clone(), handle.is_stopping.clone());
+        let mut server = Server {
+            scope: dealt_registry.get_scope(id),
+            key,
+            endpoints,
+            height: 0,
+            leaves: Vec::new(),
+            answers: Vec::new(),
+        };
+        std::thread::spawn(move || {
+            while !is_stopping.load(Ordering::Relaxed) {
+                server.certify_block();
+                server.read_requests(&mut script.lock().unwrap());
+                std::thread::sleep(block_interval);
+            }
+        });
+        groups.push(handle);
+    }
+    (registry, groups)
+}
+
+struct Answer {
+    destination: (usize, ConnectionId),
+    reply: Reply,
+    forge: Option<fn(&mut CertifiedReplies)>,
+}
+
+struct Server {
+    scope: Scope,
+    key: SigningKey,
+    endpoints: Vec<Endpoint>,
+    height: Height,
+    leaves: Vec<Digest>,
+    answers: Vec<Answer>,
+}
+
+impl Server {
+    fn read_requests(&mut self, script: &mut Script) {
+        for member in 0..self.endpoints.len() {
+            self.endpoints[member].wait(Some(Duration::ZERO)).unwrap();
+            while let Some(event) = self.endpoints[member].poll_event() {
+                if let EventKind::Message(message) = event.kind
+                    && let ClientMessage::Submit { tag, request } = codec::decode(&message).unwrap()
+                {
+                    let behaviour = script.next_behaviours.pop().unwrap_or_else(|| script.behaviours[member].clone());
+                    self.handle_request((member, event.connection), tag, &request, behaviour);
+                    script.attempts.iter_mut().for_each(|attempts| attempts.push((member, request.clone())));
+                }
+            }
+            self.endpoints[member].flush();
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        destination: (usize, ConnectionId),
+        tag: RequestTag,
+        request: &Request,
+        behaviour: Behaviour,
+    ) {
+        let (endpoint, connection) = (&mut self.endpoints[destination.0], destination.1);
+        let echo = RequestOutcome::Completed(CallOutcome::Replied(match &request.action {
+            Action::Update(call) | Action::Query(call) => call.argument.clone(),
+            _ => Bytes::new(),
+        }));
+        let (outcome, forge) = match behaviour {
+            Behaviour::Echo => (echo, None),
+            Behaviour::Certify(outcome) => (outcome, None),
+            Behaviour::Forge(forge) => (echo, Some(forge)),
+            Behaviour::Decline(reason) => {
+                return endpoint.send(
+                    connection,
+                    codec::encode(&ServerMessage::Declined { tag, reason }),
+                    Priority::Bulk,
+                );
+            }
+            Behaviour::Stall => return,
+            Behaviour::Close => return endpoint.close(connection),
+            Behaviour::SendGarbage => return endpoint.send(connection, vec![0xff; 9].into(), Priority::Bulk),
+        };
+        let leaf_index = self.leaves.len() as u32;
+        self.leaves
+            .push(outcome.compute_leaf(&request.compute_id(self.scope.cluster, self.scope.group), &request.nonce));
+        self.answers.push(Answer { destination, reply: Reply { tag, leaf_index, outcome }, forge });
+    }
+
+    fn certify_block(&mut self) {
+        if self.answers.is_empty() {
+            return;
+        }
+        // The leaf of another client, so that every proof has a node.
+        self.leaves.push(Digest([7; 32]));
+        let tree = MerkleTree::new(std::mem::take(&mut self.leaves));
+        self.height += 1;
+        let header = Header { height: self.height, reply_root: tree.get_root(), ..Header::default() };
+        let signature = self.key.sign(&self.scope.build_statement(Purpose::Header, &header.compute_digest()));
+        for answers in std::mem::take(&mut self.answers).chunk_by(|left, right| left.destination == right.destination) {
+            let replies = Vec::from_iter(answers.iter().map(|answer| answer.reply.clone()));
+            let proof = tree.build_proof(&Vec::from_iter(replies.iter().map(|reply| reply.leaf_index)));
+            let mut replies = CertifiedReplies {
+                header: header.summarize(),
+                signature,
+                leaf_count: tree.get_leaf_count(),
+                replies,
+                proof,
+            };
+            answers[0].forge.inspect(|forge| forge(&mut replies));
+            let (member, connection) = answers[0].destination;
+            self.endpoints[member].send(connection, codec::encode(&ServerMessage::Replies(replies)), Priority::Bulk);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The client against mock replicas that decline, stall, disconnect and lie.
+
+mod mock;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use mock::{Behaviour, MockGroup, start_cluster};
+use ssc_client::{CertifiedOutcome, Client, ClientError, ClientSettings, SigningKey, build_call, encode_cbor};
+use ssc_types::*;
+use tokio::task::JoinSet;
+
+const OVERLOADED: Behaviour = Behaviour::Decline(DeclineReason::Overloaded { retry_after_ms: 5 });
+const UNAVAILABLE: Behaviour = Behaviour::Decline(DeclineReason::Unavailable);
+
+struct Fixture {
+    client: Client,
+    group: MockGroup,
+    key: SigningKey,
+}
+
+impl Fixture {
+    fn new(member_count: usize, settings: ClientSettings) -> Self {
+        let (registry, mut groups) = start_cluster(&[member_count], Duration::from_millis(1));
+        let client = Client::new(registry.into(), settings).unwrap();
+        Self { client, group: groups.remove(0), key: SigningKey::from_seed([1; 32]) }
+    }
+
+    async fn send_update(&self, value: u32) -> Result<CertifiedOutcome, ClientError> {
+        self.client.update(&self.key, build_echo(value)).await
+    }
+
+    async fn assert_echo(&self, value: u32) {
+        assert_eq!(self.send_update(value).await.unwrap().decode_reply(), Ok(value));
+    }
+
+    fn spawn_updates(&self, count: u32) -> JoinSet<Result<bool, ClientError>> {
+        JoinSet::from_iter((0..count).map(|value| {
+            let (client, key) = (self.client.clone(), self.key.clone());
+            async move { Ok(client.update(&key, build_echo(value)).await?.decode_reply() == Ok(value)) }
+        }))
+    }
+
+    fn take_attempts(&self) -> Vec<(usize, Request)> {
+        self.group.lock_script().attempts.replace(Vec::new()).unwrap()
+    }
+}
+
+fn build_echo(value: u32) -> MethodCall {
+    build_call("dev/echo", "echo", &value).unwrap()
+}
+
+/// Returns settings under which a slow test host causes no retry.
+fn build_settings() -> ClientSettings {
+    ClientSettings { min_attempt_timeout: Duration::from_secs(100), ..ClientSettings::default() }
+}
+
+#[tokio::test]
+async fn requests_are_routed_by_name_and_spread_over_all_members() {
+    let (registry, groups) = start_cluster(&[4, 7, 1], Duration::from_millis(1));
+    let client = Client::new(registry.clone().into(), build_settings()).unwrap();
+    let is_used = |group: &MockGroup| {
+        let script = group.lock_script();
+        BTreeSet::from_iter(script.attempts.iter().flatten().map(|(member, _)| member)).len() == script.behaviours.len()
+    };
+    for round in 0.. {
+        assert!(round < 200, "some members received no request");
+        let queries = JoinSet::from_iter((0..500).map(|index| {
+            let (client, call) = (client.clone(), build_call(&format!("dev/{index}"), "echo", &index).unwrap());
+            async move { (index, call.service.clone(), client.query(None, call).await.unwrap()) }
+        }));
+        for (index, service, outcome) in queries.join_all().await {
+            assert_eq!((outcome.decode_reply(), outcome.group), (Ok(index), registry.route_service(&service)));
+        }
+        if groups.iter().all(is_used) {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_faulty_attempt_is_followed_by_the_same_request() {
+    let forgeries: [fn(&mut CertifiedReplies); 10] = [
+        |message| {
+            message.replies[0].outcome = RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(&0).unwrap()))
+        },
+        |message| message.replies[0].outcome = RequestOutcome::Expired,
+        |message| message.replies[0].tag += 1,
+        |message| message.replies[0].leaf_index += 1,
+        |message| message.replies.clear(),
+        |message| message.proof.clear(),
+        |message| message.header.height += 1,
+        |message| message.header.time.0 += 1,
+        |message| message.header.epoch += 1,
+        |message| message.signature = [1; 64].into(),
+    ];
+    let other_faults = [
+        Behaviour::Close,
+        Behaviour::SendGarbage,
+        OVERLOADED,
+        UNAVAILABLE,
+        Behaviour::Decline(DeclineReason::Overloaded { retry_after_ms: u32::MAX }),
+        Behaviour::Decline(DeclineReason::Invalid("a lie".into())),
+        Behaviour::Decline(DeclineReason::ExpiryTooLate { time: Timestamp(0) }),
+    ];
+    for fault in forgeries.map(Behaviour::Forge).into_iter().chain(other_faults) {
+        for fail_fast in [false, true] {
+            let fixture = Fixture::new(4, ClientSettings { fail_fast, ..build_settings() });
+            fixture.group.lock_script().next_behaviours.push(fault.clone());
+            fixture.assert_echo(7).await;
+            let attempts = fixture.take_attempts();
+            assert!(attempts.len() == 2 && attempts[0].1 == attempts[1].1, "{fault:?}: {attempts:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn verified_certificate_does_not_cover_a_forged_reply_at_its_height() {
+    let fixture = Fixture::new(4, build_settings());
+    fixture.assert_echo(1).await;
+    fixture.group.lock_script().next_behaviours.push(Behaviour::Forge(|message| {
+        message.header.height = 1;
+        message.replies[0].outcome = RequestOutcome::Expired;
+    }));
+    fixture.assert_echo(2).await;
+}
+
+#[tokio::test]
+async fn all_operations_complete_with_f_stalling_members() {
+    let fixture =
+        Fixture::new(7, ClientSettings { min_attempt_timeout: Duration::from_millis(50), ..build_settings() });
+    fixture.group.lock_script().behaviours[..2].fill(Behaviour::Stall);
+    fixture.group.lock_script().next_behaviours.push(Behaviour::Stall);
+    assert!(fixture.spawn_updates(3000).join_all().await.into_iter().all(|result| result == Ok(true)));
+}
+
+#[tokio::test]
+async fn signed_query_gets_a_new_nonce_per_attempt() {
+    let fixture = Fixture::new(4, build_settings());
+    let replayed = Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed));
+    fixture.group.lock_script().next_behaviours = vec![replayed, Behaviour::Close];
+    assert_eq!(fixture.client.query(Some(&fixture.key), build_echo(3)).await.unwrap().decode_reply(), Ok(3));
+    let attempts = fixture.take_attempts();
+    assert_eq!(BTreeSet::from_iter(attempts.iter().map(|(_, request)| request.nonce)).len(), 3);
+    let (cluster, group) = (fixture.client.get_registry().cluster, GroupId(0));
+    for (_, request) in attempts {
+        let statement = request.get_signed_statement(cluster, group, &request.compute_id(cluster, group));
+        assert!(ssc_crypto::verify_signature(&statement.unwrap()));
+    }
+}
+
+#[tokio::test]
+async fn certified_outcomes_map_to_errors_by_what_they_prove() {
+    let fixture = Fixture::new(1, build_settings());
+    let certify = |outcome| fixture.group.lock_script().next_behaviours.push(Behaviour::Certify(outcome));
+    certify(RequestOutcome::Expired);
+    assert_eq!(fixture.send_update(1).await, Err(ClientError::Expired { group: GroupId(0) }));
+    certify(RequestOutcome::Unknown(UnknownReason::RetentionPassed));
+    assert!(matches!(fixture.send_update(1).await, Err(ClientError::Unknown { .. })));
+    certify(RequestOutcome::Unknown(UnknownReason::Overloaded));
+    fixture.assert_echo(1).await;
+    certify(RequestOutcome::Pending);
+    let reference = fixture.client.prepare_update(&fixture.key, build_echo(1)).get_reference();
+    assert_eq!(
+        fixture.client.lookup(&fixture.key, GroupId(0), reference).await.unwrap().outcome,
+        RequestOutcome::Pending
+    );
+}
+
+#[tokio::test]
+async fn timeout_yields_unknown_with_the_reference_and_never_expired() {
+    for behaviour in [Behaviour::Stall, Behaviour::Close, UNAVAILABLE] {
+        let settings =
+            ClientSettings { request_lifetime: Duration::ZERO, timeout: Duration::from_secs(1), ..build_settings() };
+        let fixture = Fixture::new(4, settings);
+        fixture.group.lock_script().behaviours.fill(behaviour);
+        let request = fixture.client.prepare_update(&fixture.key, build_echo(1));
+        let result = fixture.client.submit(request.clone()).await;
+        assert!(
+            matches!(result, Err(ClientError::Unknown { reference, .. }) if reference == request.get_reference()),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn invalid_needs_f_plus_one_members_or_the_client_itself() {
+    let fixture = Fixture::new(7, build_settings());
+    fixture
+        .group
+        .lock_script()
+        .behaviours
+        .fill(Behaviour::Decline(DeclineReason::Invalid("wrong\x1b signature".into())));
+    assert_eq!(fixture.send_update(1).await, Err(ClientError::Invalid("wrong signature".into())));
+    assert_eq!(BTreeSet::from_iter(fixture.take_attempts().iter().map(|(member, _)| member)).len(), 3);
+
+    let call = MethodCall { argument: vec![0; MAX_PAYLOAD_BYTES + 1].into(), ..build_echo(1) };
+    let error = fixture.client.update(&fixture.key, call).await.unwrap_err();
+    assert_eq!(error.to_string(), "invalid request: the argument has 1048577 bytes; the limit is 1048576 bytes");
+    assert_eq!(fixture.take_attempts(), []);
+}
+
+#[tokio::test]
+async fn fail_fast_returns_unavailable_after_enough_declines() {
+    for behaviour in [OVERLOADED, UNAVAILABLE] {
+        let fixture = Fixture::new(7, ClientSettings { fail_fast: true, ..build_settings() });
+        fixture.group.lock_script().behaviours.fill(behaviour);
+        let result = fixture.send_update(1).await;
+        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
+        assert!(BTreeSet::from_iter(fixture.take_attempts().iter().map(|(member, _)| member)).len() >= 3);
+    }
+}
+
+#[tokio::test]
+async fn retries_during_overload_stay_within_the_budget_and_drain_afterwards() {
+    const OPERATION_COUNT: u32 = 2000;
+    let (fixture, start_time) = (Fixture::new(4, build_settings()), Instant::now());
+    fixture.group.lock_script().behaviours.fill(OVERLOADED);
+    let updates = fixture.spawn_updates(OPERATION_COUNT);
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let attempt_count = fixture.take_attempts().len() as f64;
+    let limit = f64::from(OPERATION_COUNT) + 256.0 + 50.0 * start_time.elapsed().as_secs_f64();
+    assert!(attempt_count <= limit, "{attempt_count} attempts exceed {limit}");
+    fixture.group.lock_script().behaviours.fill(Behaviour::Echo);
+    assert!(updates.join_all().await.into_iter().all(|result| result == Ok(true)));
+}
+
+#[tokio::test]
+async fn operations_beyond_max_pending_bytes_wait_or_fail_fast() {
+    let fixture = Fixture::new(1, ClientSettings { max_pending_bytes: 2048, ..build_settings() });
+    assert!(fixture.spawn_updates(50).join_all().await.into_iter().all(|result| result == Ok(true)));
+
+    let fixture = Fixture::new(1, ClientSettings { max_pending_bytes: 2048, fail_fast: true, ..build_settings() });
+    fixture.group.lock_script().behaviours.fill(Behaviour::Stall);
+    let error = fixture.spawn_updates(3).join_next().await.unwrap().unwrap().unwrap_err();
+    assert!(error.to_string().contains("max_pending_bytes = 2048"), "{error}");
+}
+
+#[tokio::test]
+async fn wrong_cluster_file_and_stopped_cluster_are_named() {
+    let (registry, groups) = start_cluster(&[4], Duration::from_millis(1));
+    let client =
+        Client::new(Registry { cluster: ClusterId([9; 16]), ..registry.clone() }.into(), build_settings()).unwrap();
+    let error = client.query(None, build_echo(1)).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("belongs to cluster {}", registry.cluster)), "{error}");
+
+    drop(groups);
+    let client = Client::new(
+        registry.into(),
+        ClientSettings { connect_timeout: Duration::from_millis(100), ..build_settings() },
+    )
+    .unwrap();
+    let replica = ReplicaId { group: GroupId(0), member: 0 };
+    assert!(matches!(client.get_status(replica).await, Err(ClientError::Unreachable { .. })));
+    let error = client.query(None, build_echo(1)).await.unwrap_err().to_string();
+    assert!(error.starts_with("group 0 is unavailable: replica 0."), "{error}");
+}

@@ -1,0 +1,205 @@
+//! The thread that owns the sockets and the replica.
+//!
+//! A round reads all that is ready, advances the replica once, and writes what that produced. No message changes
+//! threads, and all messages of a round share one write per connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use ssc_replica::{Action, ClientId, Replica};
+use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
+use ssc_types::{Bytes, ClientMessage, Now, ReplicaId, ReplicaStatus, ServerMessage, codec};
+
+use crate::NodeError;
+use crate::lanes::Lanes;
+use crate::peers::{PeerChange, Peers};
+use crate::process::{measure_cpu_time, measure_max_rss_bytes};
+
+/// The source of [`Now`].
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub(crate) fn read_time(self) -> Now {
+        Now { monotonic: self.origin.elapsed(), wall: SystemTime::now().into() }
+    }
+
+    pub(crate) fn convert_to_instant(self, now: Now) -> Instant {
+        self.origin + now.monotonic
+    }
+}
+
+pub(crate) struct EventLoop {
+    clock: Clock,
+    endpoint: Endpoint,
+    peers: Peers,
+    lanes: Lanes,
+    replica: Replica,
+    /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
+    has_input: bool,
+    /// The encoded status of this round, so that a flood of requests reads the process statistics once.
+    status: Option<Bytes>,
+}
+
+impl EventLoop {
+    pub(crate) fn new(clock: Clock, endpoint: Endpoint, peers: Peers, lanes: Lanes, replica: Replica) -> Self {
+        Self { clock, endpoint, peers, lanes, replica, has_input: true, status: None }
+    }
+
+    /// Runs until `is_stopping` is set and the waker of the endpoint fires, or until an error.
+    pub(crate) fn run(mut self, is_stopping: Arc<AtomicBool>) -> Result<(), NodeError> {
+        while !is_stopping.load(Ordering::Relaxed) {
+            self.run_round()?;
+        }
+        // Peers and clients fail over as soon as the connections close.
+        drop(self.endpoint);
+        self.lanes.stop();
+        Ok(())
+    }
+
+    fn run_round(&mut self) -> Result<(), NodeError> {
+        self.endpoint
+            .wait(self.compute_timeout())
+            .map_err(|cause| NodeError::from_system("poll the sockets", cause))?;
+        let now = self.clock.read_time();
+        while let Some(result) = self.lanes.poll_result() {
+            self.replica.handle_job_result(now, result?);
+            self.has_input = true;
+        }
+        while let Some(event) = self.endpoint.poll_event() {
+            self.handle_event(now, event);
+        }
+        self.status = None;
+
+        let now = self.clock.read_time();
+        let is_due = self.replica.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic);
+        if std::mem::take(&mut self.has_input) || is_due {
+            self.replica.advance(now).map_err(NodeError::Replica)?;
+        }
+        self.perform_actions(now);
+        self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
+        self.endpoint.flush();
+        Ok(())
+    }
+
+    fn compute_timeout(&self) -> Option<Duration> {
+        if self.has_input {
+            return Some(Duration::ZERO);
+        }
+        let redial_deadline = self.peers.get_next_deadline().map(|deadline| deadline - self.clock.origin);
+        let deadline = self.replica.get_next_deadline().into_iter().chain(redial_deadline).min()?;
+        Some(deadline.saturating_sub(self.clock.origin.elapsed()))
+    }
+
+    fn handle_event(&mut self, now: Now, Event { connection, remote, kind }: Event) {
+        match (remote, kind) {
+            (Remote::Replica(peer), EventKind::Message(message)) => {
+                self.handle_peer_message(now, peer, connection, message)
+            }
+            (Remote::Replica(peer), kind) => self.handle_peer_event(now, peer, connection, kind),
+            (Remote::Client, EventKind::Message(message)) => self.handle_client_message(now, connection, &message),
+            (Remote::Client, EventKind::Closed(error)) => tracing::debug!("a client connection ended: {error}"),
+            (Remote::Client, EventKind::Connected | EventKind::Signal(_)) => {}
+        }
+    }
+
+    fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, connection: ConnectionId, message: Bytes) {
+        let result = if self.peers.get_connection(peer) == Some(connection) {
+            self.has_input = true;
+            self.replica.handle_peer_message(now, peer, message).map_err(|error| error.to_string())
+        } else {
+            Err("a message arrived before the connection was selected".into())
+        };
+        if let Err(cause) = result {
+            self.peers.handle_violation(
+                self.clock.convert_to_instant(now),
+                &mut self.endpoint,
+                peer,
+                connection,
+                &cause,
+            );
+            self.report_peer_changes(now);
+        }
+    }
+
+    fn handle_peer_event(&mut self, now: Now, peer: ReplicaId, connection: ConnectionId, kind: EventKind) {
+        // A message that was meant for the old connection must not leave on the new one.
+        self.perform_actions(now);
+        let (instant, endpoint) = (self.clock.convert_to_instant(now), &mut self.endpoint);
+        match kind {
+            EventKind::Closed(error) => self.peers.handle_closed(instant, peer, connection, &error),
+            // The actions above may have cancelled the dial.
+            _ if !endpoint.is_open(connection) => {}
+            EventKind::Connected => self.peers.handle_connected(instant, endpoint, peer, connection),
+            EventKind::Signal(signal) => self.peers.handle_signal(instant, endpoint, peer, connection, signal),
+            EventKind::Message(_) => unreachable!("messages of replica {peer} have their own handler"),
+        }
+        self.report_peer_changes(now);
+    }
+
+    fn report_peer_changes(&mut self, now: Now) {
+        while let Some(change) = self.peers.poll_change() {
+            match change {
+                PeerChange::Connected(peer) => self.replica.handle_peer_connected(now, peer),
+                PeerChange::Disconnected(peer) => self.replica.handle_peer_disconnected(now, peer),
+            }
+            self.has_input = true;
+        }
+    }
+
+    fn handle_client_message(&mut self, now: Now, connection: ConnectionId, message: &[u8]) {
+        match codec::decode(message) {
+            Ok(ClientMessage::GetStatus) => {
+                let status = self.status.get_or_insert_with(|| encode_status(self.replica.get_status(now)));
+                self.endpoint.send(connection, status.clone(), Priority::High);
+            }
+            Ok(message) => {
+                self.replica.handle_client_message(now, ClientId(connection.0), message);
+                self.has_input = true;
+            }
+            Err(error) => {
+                tracing::debug!("closing a client connection: {error}");
+                self.endpoint.close(connection);
+            }
+        }
+    }
+
+    fn perform_actions(&mut self, now: Now) {
+        while let Some(action) = self.replica.poll_action() {
+            match action {
+                Action::SendPeer { peer, message, priority } => {
+                    let priority = match priority {
+                        ssc_replica::Priority::High => Priority::High,
+                        ssc_replica::Priority::Bulk => Priority::Bulk,
+                    };
+                    if let Some(connection) = self.peers.get_connection(peer) {
+                        self.endpoint.send(connection, message, priority);
+                    }
+                }
+                Action::SendClient { client, message } => {
+                    self.endpoint.send(ConnectionId(client.0), message, Priority::Bulk)
+                }
+                Action::Connect(peer) => {
+                    self.peers.retain_peer(self.clock.convert_to_instant(now), &mut self.endpoint, peer)
+                }
+                Action::Disconnect(peer) => {
+                    self.peers.release_peer(&mut self.endpoint, peer);
+                    self.report_peer_changes(now);
+                }
+                Action::RunJob(job) => self.lanes.submit_job(job),
+            }
+        }
+    }
+}
+
+fn encode_status(status: ReplicaStatus) -> Bytes {
+    let (cpu_time_us, max_rss_bytes) = (measure_cpu_time().as_micros() as u64, measure_max_rss_bytes());
+    codec::encode(&ServerMessage::Status(Box::new(ReplicaStatus { cpu_time_us, max_rss_bytes, ..status })))
+}

@@ -1,0 +1,76 @@
+//! One thread per job lane.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use ssc_replica::{Job, JobResult, Lane};
+use ssc_transport::Waker;
+
+use crate::NodeError;
+use crate::process::{STACK_BYTES, lower_thread_priority};
+
+/// The replica bounds its jobs far below this. The limit turns a leak into an error.
+const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
+
+pub(crate) struct Lanes {
+    /// Indexed by lane.
+    lanes: Vec<(mpsc::Sender<Job>, JoinHandle<()>)>,
+    results: mpsc::Receiver<Result<JobResult, NodeError>>,
+    pending_job_count: usize,
+}
+
+impl Lanes {
+    /// Starts the threads, which fire `waker` after each job.
+    pub(crate) fn start(waker: &Arc<Waker>) -> std::io::Result<Self> {
+        let (result_sender, results) = mpsc::channel();
+        let start_lane = |lane: Lane| {
+            let (job_sender, jobs) = mpsc::channel::<Job>();
+            let (result_sender, waker) = (result_sender.clone(), waker.clone());
+            let name = format!("ssc-{lane:?}").to_lowercase();
+            let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
+                if matches!(lane, Lane::Background | Lane::Sync) {
+                    lower_thread_priority();
+                }
+                for job in jobs {
+                    let result = catch_unwind(AssertUnwindSafe(|| job.run()));
+                    let result = result.map_err(|payload| NodeError::from_panic(&name, &*payload));
+                    let has_panicked = result.is_err();
+                    let is_stopping = result_sender.send(result).is_err();
+                    // If this fails, the event loop finds the result at its next keep-alive tick.
+                    let _ = waker.wake();
+                    if has_panicked || is_stopping {
+                        return;
+                    }
+                }
+            })?;
+            Ok((job_sender, thread))
+        };
+        let lanes = Lane::ALL.into_iter().map(start_lane).collect::<std::io::Result<_>>()?;
+        Ok(Self { lanes, results, pending_job_count: 0 })
+    }
+
+    pub(crate) fn submit_job(&mut self, job: Job) {
+        let lane = job.get_lane();
+        self.pending_job_count += 1;
+        assert!(
+            self.pending_job_count <= MAX_PENDING_JOB_COUNT,
+            "{} jobs are pending, the last on lane {lane:?}",
+            self.pending_job_count
+        );
+        // A lane ends only after a panic, which `poll_result` reports.
+        let _ = self.lanes[lane as usize].0.send(job);
+    }
+
+    pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
+        self.results.try_recv().ok().inspect(|_| self.pending_job_count -= 1)
+    }
+
+    /// Waits for the running log write, so that the log has no torn tail. Any other job is safe to interrupt.
+    pub(crate) fn stop(mut self) {
+        drop(self.results);
+        let (job_sender, thread) = self.lanes.swap_remove(Lane::Log as usize);
+        drop(job_sender);
+        let _ = thread.join();
+    }
+}

@@ -1,0 +1,173 @@
+//! The start and the end of a replica process.
+
+use std::io::{self, ErrorKind};
+use std::net::ToSocketAddrs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use ssc_client::{FileError, load_registry, load_secret_file};
+use ssc_crypto::ReplicaKeys;
+use ssc_replica::{Replica, ReplicaConfig, ReplicaSettings};
+use ssc_store::OsFileSystem;
+use ssc_transport::{Endpoint, EndpointSettings};
+use ssc_types::ReplicaId;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::cluster_directory::{build_data_path, build_key_path};
+use crate::event_loop::{Clock, EventLoop};
+use crate::lanes::Lanes;
+use crate::peers::Peers;
+use crate::process::{STACK_BYTES, exit_with_parent};
+use crate::{NodeArguments, NodeError, raise_descriptor_limit};
+
+/// How long a node waits for its port and its data directory, which its killed predecessor may still hold.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs one replica until SIGINT or SIGTERM, and blocks meanwhile. The process should exit when this returns.
+///
+/// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
+/// installed a subscriber.
+pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
+    if let Some(parent_pid) = arguments.parent_pid {
+        exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
+    }
+    let mut signals =
+        Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
+    initialize_logging()?;
+    let config = load_config(&arguments)?;
+    let endpoint = create_endpoint(&arguments, &config)?;
+    let (waker, is_stopping) = (endpoint.get_waker(), Arc::new(AtomicBool::new(false)));
+
+    let (signal_guard, stop_flag) = (SignalGuard(signals.handle()), is_stopping.clone());
+    let thread = std::thread::Builder::new().name("ssc-event-loop".into()).stack_size(STACK_BYTES).spawn(move || {
+        let _signal_guard = signal_guard;
+        create_event_loop(&arguments, config, endpoint)?.run(stop_flag)
+    });
+    let thread = thread.map_err(|cause| NodeError::from_system("start the event loop", cause))?;
+    for signal in &mut signals {
+        if is_stopping.swap(true, Ordering::Relaxed) {
+            return Err(NodeError::Interrupted);
+        }
+        tracing::info!("stopping on signal {signal}");
+        let _ = waker.wake();
+    }
+    thread.join().map_err(|payload| NodeError::from_panic("ssc-event-loop", &*payload))?
+}
+
+/// Ends the wait for signals when the event loop ends, also by a panic.
+struct SignalGuard(signal_hook::iterator::Handle);
+
+impl Drop for SignalGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+fn initialize_logging() -> Result<(), NodeError> {
+    let filter = match std::env::var("SSC_LOG") {
+        Ok(text) if !text.is_empty() => {
+            text.parse().map_err(|error| NodeError::LogFilter(format!("{text:?}: {error}")))?
+        }
+        _ => Targets::new().with_default(LevelFilter::WARN).with_target("ssc", LevelFilter::INFO),
+    };
+    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
+    let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
+    Ok(())
+}
+
+fn get_cluster_directory(arguments: &NodeArguments) -> &Path {
+    arguments.cluster.parent().unwrap_or(Path::new(""))
+}
+
+fn load_config(arguments: &NodeArguments) -> Result<ReplicaConfig, FileError> {
+    let (registry, id) = (load_registry(&arguments.cluster)?, arguments.replica);
+    let Some(member) = registry.get_member(id) else {
+        return Err(FileError::new(&arguments.cluster, format_args!("the cluster has no replica {id}")));
+    };
+    let key_path = arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id));
+    let keys: ReplicaKeys = load_secret_file(&key_path)?;
+    if keys.identity.get_public_key() != member.key
+        || keys.group_share.get_group_key() != registry.groups[id.group.to_index()].key
+        || keys.group_share.get_member() != id.member
+    {
+        let cause = format_args!("these are not the keys of replica {id} in {}", arguments.cluster.display());
+        return Err(FileError::new(&key_path, cause));
+    }
+    let mut settings = ReplicaSettings::default();
+    if let Some(cache_bytes) = arguments.cache_bytes {
+        settings.tree.cache_bytes = cache_bytes as u64;
+    }
+    Ok(ReplicaConfig { registry: registry.into(), id, keys, settings })
+}
+
+/// Leaves descriptors for the state files and the peers, so that clients cannot use them all.
+fn create_endpoint(arguments: &NodeArguments, config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
+    let mut settings = EndpointSettings { relay: arguments.relay, ..EndpointSettings::default() };
+    let descriptor_limit = usize::try_from(raise_descriptor_limit()).unwrap_or(usize::MAX);
+    let peer_count = config.registry.iter_replicas().count();
+    let reserved_count = config.settings.tree.max_open_files + settings.max_handshake_count + peer_count + 128;
+    if descriptor_limit < reserved_count + settings.max_client_count {
+        settings.max_client_count = descriptor_limit.saturating_sub(reserved_count).max(64);
+        tracing::warn!("the limit of {descriptor_limit} descriptors allows only {} clients", settings.max_client_count);
+    }
+    Endpoint::new(config.registry.clone(), Some((config.id, &config.keys.identity)), settings)
+        .map_err(NodeError::Transport)
+}
+
+fn create_event_loop(
+    arguments: &NodeArguments,
+    config: ReplicaConfig,
+    mut endpoint: Endpoint,
+) -> Result<EventLoop, NodeError> {
+    let (registry, id, clock) = (config.registry.clone(), config.id, Clock::start());
+    let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
+    let file_system =
+        retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&data_path)).map_err(NodeError::DataDirectory)?;
+    let replica = Replica::open(config, Arc::new(file_system), rand::random(), clock.read_time());
+    let replica = replica.map_err(|error| FileError::new(&data_path, error))?;
+
+    // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
+    let address = arguments.listen.as_ref().unwrap_or(&registry.get_member(id).expect("the ID is validated").address);
+    let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
+        .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
+    tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
+
+    let lanes =
+        Lanes::start(&endpoint.get_waker()).map_err(|cause| NodeError::from_system("start a job lane", cause))?;
+    let (mut peers, now) = (Peers::new(id), Instant::now());
+    for member in 0..registry.groups[id.group.to_index()].members.len() as u8 {
+        peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
+    }
+    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica))
+}
+
+/// Listens at the first address of the name that belongs to this host.
+fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::SocketAddr> {
+    let mut result = Err(io::Error::other("the host name has no address"));
+    for address in address.to_socket_addrs()? {
+        result = endpoint.listen(address);
+        if result.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::AddrInUse) {
+            break;
+        }
+    }
+    result
+}
+
+fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let deadline = Instant::now() + TAKEOVER_TIMEOUT;
+    loop {
+        match acquire() {
+            Err(error) if error.kind() == held_kind && Instant::now() < deadline => {
+                std::thread::sleep(TAKEOVER_POLL_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
