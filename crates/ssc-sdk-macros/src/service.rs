@@ -29,7 +29,7 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
         #client
         #(#exports)*
         #resume_export
-        #(impl #marker_traits for #service {})*
+        #(#[allow(clippy::unused_unit)] impl #marker_traits for #service {})*
         #(#interface_checks)*
         #description
     })
@@ -81,7 +81,7 @@ fn wrap_export(export_name: &str, body: TokenStream) -> TokenStream {
     quote! {
         const _: () = {
             #[cfg_attr(target_arch = "wasm32", unsafe(export_name = #export_name))]
-            #[allow(dead_code, unused_mut, unused_imports, clippy::let_unit_value, clippy::unit_arg)]
+            #[allow(dead_code, unused_mut, unused_imports, clippy::let_unit_value, clippy::unit_arg, clippy::unused_unit)]
             extern "C" fn run_export() {
                 #body
             }

@@ -2,7 +2,6 @@
 
 /// The first allocation for a value of unknown length. A longer value costs a second host call.
 const INITIAL_CAPACITY: usize = 128;
-const MAX_SUSPEND_HANDLE_COUNT: usize = 4096;
 
 macro_rules! declare_imports {
     ($(fn $name:ident($($parameter:ident: $parameter_type:ty),*) $(-> $result:ty)?;)*) => {
@@ -198,10 +197,9 @@ pub fn drop_handle(handle: u32) {
     unsafe { import::drop_handle(handle) }
 }
 
-/// Handles beyond the limit are left out: their futures are polled again when the others are ready.
 pub fn suspend(handles: &[u32], mode: ResumeMode) {
     // SAFETY: the import only reads `handles`.
-    unsafe { import::suspend(handles.as_ptr(), handles.len().min(MAX_SUSPEND_HANDLE_COUNT), mode as u32) }
+    unsafe { import::suspend(handles.as_ptr(), handles.len(), mode as u32) }
 }
 
 pub fn reply(value: &[u8], is_error: bool) {

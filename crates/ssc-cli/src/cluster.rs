@@ -1,0 +1,66 @@
+//! The options that select a cluster and a key.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use ssc_client::{Client, ClientSettings, SigningKey, load_registry, load_signing_key};
+
+#[derive(Args)]
+pub struct ClusterArguments {
+    /// The cluster file
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE", default_value = ".ssc/cluster.toml")]
+    cluster: PathBuf,
+}
+
+impl ClusterArguments {
+    pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
+        ensure!(
+            self.cluster.try_exists().unwrap_or(true),
+            "the cluster file {} does not exist; start `ssc dev`, or set --cluster or SSC_CLUSTER",
+            self.cluster.display()
+        );
+        Ok(Client::new(load_registry(&self.cluster)?.into(), ClientSettings { max_thread_count: 1, ..settings })?)
+    }
+}
+
+#[derive(Args)]
+pub struct RequestArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The key that signs the request [default: developer.key beside the cluster file]
+    #[arg(long, env = "SSC_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// How long to wait for a certified outcome. The request expires after half of it
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_s: u32,
+}
+
+impl RequestArguments {
+    pub fn create_client(&self) -> Result<Client> {
+        let timeout = Duration::from_secs(self.timeout_s.into());
+        let connect_timeout = timeout.min(Duration::from_secs(5));
+        let settings = ClientSettings { timeout, request_lifetime: timeout / 2, connect_timeout, ..Default::default() };
+        self.cluster.create_client(settings)
+    }
+
+    fn get_default_key_path(&self) -> PathBuf {
+        self.cluster.cluster.with_file_name("developer.key")
+    }
+
+    /// Returns `None` if no key is named and the default key file does not exist.
+    pub fn find_key(&self) -> Result<Option<SigningKey>> {
+        let path = self.key.clone().or_else(|| Some(self.get_default_key_path()).filter(|path| path.exists()));
+        Ok(path.map(load_signing_key).transpose()?)
+    }
+
+    pub fn load_key(&self) -> Result<SigningKey> {
+        self.find_key()?.ok_or_else(|| {
+            anyhow::anyhow!(
+                "the key file {} does not exist; set --key or SSC_KEY",
+                self.get_default_key_path().display()
+            )
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! `ssc dev`: a cluster on this host, with one process per replica.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use serde_json::json;
+use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
+use ssc_types::{Limits, Registry};
+
+use crate::output::{ExitStatus, Printer, print_diagnostic, print_error};
+use crate::signal::StopSignals;
+
+const DEFAULT_GROUP_COUNT: u16 = 2;
+const DEFAULT_GROUP_SIZE: u8 = 4;
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub struct DevArguments {
+    /// The number of groups of a new cluster [default: 2]
+    #[arg(long, value_name = "N")]
+    groups: Option<u16>,
+    /// The number of replicas per group of a new cluster: 1, 4, 7, 10 or 13 [default: 4]
+    #[arg(long, value_name = "N")]
+    replicas: Option<u8>,
+    /// The directory for the cluster file, keys, data and logs
+    #[arg(long, value_name = "DIR", default_value = ".ssc")]
+    data_dir: PathBuf,
+    /// The first of the consecutive ports of a new cluster [default: any free ports]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+}
+
+impl DevArguments {
+    fn open_or_create_directory(&self) -> Result<ClusterDirectory> {
+        if ClusterDirectory::contains_cluster(&self.data_dir) {
+            let directory = ClusterDirectory::open(&self.data_dir)?;
+            self.check_options(directory.get_registry()).with_context(|| {
+                format!(
+                    "cannot resume the cluster in {}; omit the option or use another --data-dir",
+                    self.data_dir.display()
+                )
+            })?;
+            return Ok(directory);
+        }
+        let group_size = self.replicas.unwrap_or(DEFAULT_GROUP_SIZE);
+        let group_sizes = vec![group_size.into(); self.groups.unwrap_or(DEFAULT_GROUP_COUNT).into()];
+        Ok(ClusterDirectory::create(&self.data_dir, &group_sizes, self.base_port.unwrap_or(0), Limits::default())?)
+    }
+
+    fn check_options(&self, registry: &Registry) -> Result<()> {
+        if let Some(groups) = self.groups {
+            let group_count = registry.groups.len();
+            ensure!(group_count == usize::from(groups), "--groups is {groups}, but it has {group_count} groups");
+        }
+        if let Some(replicas) = self.replicas
+            && let Some((id, group)) =
+                registry.iter_groups().find(|(_, group)| group.members.len() != usize::from(replicas))
+        {
+            bail!("--replicas is {replicas}, but group {id} has {} replicas", group.members.len());
+        }
+        if let Some(port) = self.base_port.filter(|port| *port != 0) {
+            let address = &registry.groups[0].members[0].address;
+            ensure!(address.ends_with(&format!(":{port}")), "--base-port is {port}, but replica 0.0 is at {address}");
+        }
+        Ok(())
+    }
+}
+
+/// Without the lock, a second `ssc dev` would take the replicas of the first for its own.
+fn lock_directory(path: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let lock = lock.with_context(|| format!("cannot open the directory {}", path.display()))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another `ssc dev` is running in {}", path.display()),
+        result => result.map(|()| lock).with_context(|| format!("cannot lock the directory {}", path.display())),
+    }
+}
+
+/// Starts the replicas of `directory` from this executable and waits until all are serving.
+pub async fn start_cluster(directory: ClusterDirectory) -> Result<LocalCluster> {
+    let executable = std::env::current_exe().context("cannot find the ssc executable")?;
+    let cluster = LocalCluster::start(executable, directory, LocalClusterOptions::default())?;
+    cluster.wait_until_ready(READY_TIMEOUT).await?;
+    Ok(cluster)
+}
+
+pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitStatus> {
+    let mut signals = StopSignals::install()?;
+    let _lock = lock_directory(&arguments.data_dir)?;
+    let directory = arguments.open_or_create_directory()?;
+    // Dropping the cluster stops its replicas.
+    tokio::select! {
+        result = serve_cluster(directory, printer) => result?,
+        () = signals.wait_for_signal() => {}
+    }
+    printer.print_result(&json!({ "event": "stopped" }), "stopped");
+    Ok(ExitStatus::Success)
+}
+
+/// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.
+async fn serve_cluster(directory: ClusterDirectory, printer: Printer) -> Result<()> {
+    let cluster = start_cluster(directory).await?;
+    print_ready(&cluster, printer);
+    loop {
+        tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
+        while let Err(error) = cluster.check_processes() {
+            let ClusterError::Exited { replica, .. } = error else { return Err(error.into()) };
+            cluster.kill(replica)?;
+            print_error(&error.to_string());
+            let cluster_path = cluster.get_directory().get_cluster_path();
+            print_diagnostic(format_args!(
+                "To restart it: ssc node run --cluster {} --replica {replica}",
+                cluster_path.display()
+            ));
+        }
+    }
+}
+
+fn print_ready(cluster: &LocalCluster, printer: Printer) {
+    let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
+    let replicas = Vec::from_iter(registry.iter_replicas().map(|(id, member)| {
+        json!({ "replica": id.to_string(), "address": member.address, "pid": cluster.get_process_id(id) })
+    }));
+    let (cluster_path, group_count) = (directory.get_cluster_path(), registry.groups.len());
+    let text = format!(
+        "ready: groups={group_count} replicas={} cluster={}",
+        registry.groups[0].members.len(),
+        cluster_path.display()
+    );
+    let event = json!({
+        "event": "ready",
+        "cluster": cluster_path.to_string_lossy(),
+        "key": directory.get_developer_key_path().to_string_lossy(),
+        "group_count": group_count,
+        "replicas": replicas,
+    });
+    printer.print_result(&event, &text);
+    if printer.is_json {
+        print_diagnostic(text);
+    }
+}

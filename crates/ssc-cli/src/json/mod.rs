@@ -1,0 +1,98 @@
+//! Converts between JSON and CBOR without a schema and without loss.
+//!
+//! | CBOR | JSON |
+//! |---|---|
+//! | Integer or bignum of up to 128 bits | A number without a fraction or exponent |
+//! | Finite float | A number with a fraction or exponent |
+//! | Byte string | `{"$bytes": "HEX"}` |
+//! | Map with a key that is not text, a duplicate key, or only one key that starts with `$` | `{"$map": [[KEY, VALUE], ...]}` |
+//! | Any other tag, simple value or float, or malformed CBOR | `{"$cbor": "HEX"}` |
+
+mod from_cbor;
+mod to_cbor;
+
+pub use from_cbor::convert_to_json;
+pub use to_cbor::convert_to_cbor;
+
+/// Bounds the recursion over input from users and services.
+const MAX_DEPTH: usize = 64;
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn both_directions_match_known_encodings() {
+        for (json, cbor) in [
+            ("18446744073709551615", "1bffffffffffffffff"),
+            ("-18446744073709551616", "3bffffffffffffffff"),
+            ("18446744073709551616", "c249010000000000000000"),
+            ("-170141183460469231731687303715884105728", "c3507fffffffffffffffffffffffffffffff"),
+            ("1.0", "fb3ff0000000000000"),
+            ("-0.0", "fb8000000000000000"),
+            ("1e300", "fb7e37e43c8800759c"),
+            (r#"[null,true,"é\n"]"#, "83f6f563c3a90a"),
+            (r#"{"b":1,"a":{"$bytes":"00ff"}}"#, "a261620161614200ff"),
+            (r#"{"$map":[[1,2],[[],3]]}"#, "a201028003"),
+            (r#"{"$map":[["$bytes","00"]]}"#, "a166246279746573623030"),
+            (r#"{"$map":[["a",1],["a",2]]}"#, "a2616101616102"),
+            (r#"[{"$cbor":"f97e00"},{"$cbor":"c101"},{"$cbor":"f7"}]"#, "83f97e00c101f7"),
+        ] {
+            assert_eq!(hex::encode(convert_to_cbor(json).unwrap()), cbor, "{json}");
+            assert_eq!(convert_to_json(&hex::decode(cbor).unwrap()).get(), json);
+        }
+    }
+
+    #[test]
+    fn malformed_or_deep_cbor_is_shown_as_hexadecimal() {
+        for cbor in [vec![], vec![0x82, 1], vec![1, 1], vec![0x61, 0xff], vec![0xff], vec![0x81; 100_000]] {
+            assert_eq!(convert_to_json(&cbor).get(), format!(r#"{{"$cbor":"{}"}}"#, hex::encode(&cbor)));
+        }
+    }
+
+    #[test]
+    fn invalid_json_gets_an_error_that_names_the_cause() {
+        for (json, expected) in [
+            ("[1,", "line 1 column 3"),
+            ("1e999", "out of range"),
+            (&"9".repeat(40), "128 bits"),
+            (r#"{"$bytes":"xyz"}"#, "hexadecimal"),
+            (r#"{"$byte":"00"}"#, "unknown form"),
+            (r#"{"$map":[[1]]}"#, "[KEY, VALUE]"),
+            (r#"{"a":1,"a":2}"#, "duplicate key"),
+            (r#"[{"$cbor":"0101"}]"#, "one CBOR item"),
+            (&format!("{}{}", "[".repeat(100), "]".repeat(100)), "nested"),
+        ] {
+            let message = format!("{:#}", convert_to_cbor(json).unwrap_err());
+            assert!(message.contains(expected), "{json}: {message}");
+        }
+    }
+
+    /// Generates CBOR in the form that `convert_to_cbor` writes.
+    fn generate_cbor() -> impl Strategy<Value = Vec<u8>> {
+        let leaf = prop_oneof![
+            any::<i128>().prop_map(|value| ssc_sdk::cbor::encode(&value)),
+            any::<i64>().prop_map(|value| ssc_sdk::cbor::encode(&value)),
+            any::<u64>().prop_map(|bits| ssc_sdk::cbor::encode(&f64::from_bits(bits))),
+            prop_oneof![any::<String>(), "\\$(bytes|map|cbor)", "[ab]"].prop_map(|text| ssc_sdk::cbor::encode(&text)),
+            any::<Vec<u8>>().prop_map(|bytes| ssc_sdk::cbor::encode(&ssc_sdk::Bytes(bytes))),
+        ];
+        leaf.prop_recursive(4, 32, 6, |item| {
+            (prop::collection::vec(item, 0..6), any::<bool>()).prop_map(|(items, is_map)| {
+                let length = items.len() as u8;
+                let head = if is_map && length.is_multiple_of(2) { 0xa0 + length / 2 } else { 0x80 + length };
+                [vec![head], items.concat()].concat()
+            })
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+        #[test]
+        fn cbor_survives_a_round_trip(cbor in generate_cbor()) {
+            prop_assert_eq!(convert_to_cbor(convert_to_json(&cbor).get()).unwrap(), cbor);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The `ssc` command. `docs/cli.md` describes its commands, output and exit codes.
+
+mod cluster;
+mod dev;
+mod json;
+mod output;
+mod reference;
+mod report;
+mod request;
+mod signal;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use serde_json::json;
+
+use crate::output::{ExitStatus, Printer, print_error};
+
+/// A Byzantine fault tolerant platform for stateful Wasm services
+#[derive(Parser)]
+#[command(name = "ssc", version)]
+struct Cli {
+    /// Print the result as one JSON object on the last line
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local cluster until SIGINT or SIGTERM, and resume it if its directory exists
+    Dev(dev::DevArguments),
+    /// Create a service, or replace its module and keep its state
+    Deploy(request::DeployArguments),
+    /// Run an update method exactly once and print its certified reply
+    Call(request::CallArguments),
+    /// Run a query method and print its certified reply
+    Query(request::QueryArguments),
+    /// Delete a service and its state
+    Delete(request::DeleteArguments),
+    /// Print the certified outcome of an earlier request, without running it
+    Lookup(request::LookupArguments),
+    /// Show the phase, role and height of every replica
+    Status(status::StatusArguments),
+}
+
+fn main() -> ExitCode {
+    let Cli { json, command } = Cli::parse();
+    let printer = Printer { is_json: json };
+    ssc_node::raise_descriptor_limit();
+    let status = run_command(command, printer).unwrap_or_else(|error| {
+        let message = format!("{error:#}");
+        print_error(&message);
+        printer.print_json(&json!({ "error": message }));
+        ExitStatus::Error
+    });
+    ExitCode::from(status as u8)
+}
+
+fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
+    match command {
+        Command::Dev(arguments) => block_on(dev::run_dev(arguments, printer)),
+        Command::Deploy(arguments) => block_on(request::run_deploy(arguments, printer)),
+        Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
+        Command::Query(arguments) => block_on(request::run_query(arguments, printer)),
+        Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
+        Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
+        Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.context("cannot start the asynchronous runtime")?.block_on(command)
+}

@@ -1,0 +1,137 @@
+//! Turns the result of a request into output and an exit code.
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use ssc_client::{CertifiedOutcome, ClientError};
+use ssc_types::{CallOutcome, FailureReason, GroupId, Height, RejectionReason, RequestOutcome};
+
+use crate::json::convert_to_json;
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::reference::Reference;
+
+/// The start of the CBOR map `{"Err": ...}`.
+const ERROR_REPLY_PREFIX: &[u8] = b"\xa1\x63Err";
+
+#[derive(Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+enum Outcome {
+    Replied { reply: Box<RawValue>, is_error: bool },
+    Rejected { reason: RejectionReason, message: String },
+    Failed { reason: FailureReason, has_committed: bool, message: String },
+    Expired,
+    Pending,
+    Unknown { message: String },
+}
+
+#[derive(Serialize)]
+struct CertifyingBlock {
+    height: Height,
+    time_ms: u64,
+}
+
+/// The `--json` output of a request.
+#[derive(Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    outcome: Outcome,
+    group: GroupId,
+    #[serde(flatten)]
+    block: Option<CertifyingBlock>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+}
+
+impl From<RequestOutcome> for Outcome {
+    fn from(outcome: RequestOutcome) -> Self {
+        match outcome {
+            RequestOutcome::Completed(CallOutcome::Replied(value)) => {
+                Self::Replied { reply: convert_to_json(&value), is_error: value.starts_with(ERROR_REPLY_PREFIX) }
+            }
+            RequestOutcome::Completed(CallOutcome::Rejected(rejection)) => {
+                Self::Rejected { reason: rejection.reason, message: rejection.message }
+            }
+            RequestOutcome::Completed(CallOutcome::Failed(failure)) => {
+                Self::Failed { reason: failure.reason, has_committed: failure.has_committed, message: failure.message }
+            }
+            RequestOutcome::Expired => Self::Expired,
+            RequestOutcome::Pending => Self::Pending,
+            RequestOutcome::Unknown(reason) => Self::Unknown { message: reason.to_string() },
+        }
+    }
+}
+
+impl Report {
+    /// Returns an error if the request is invalid or the client has failed.
+    pub fn from_lookup(result: Result<CertifiedOutcome<RequestOutcome>, ClientError>) -> Result<Self> {
+        let error = match result {
+            Ok(CertifiedOutcome { outcome, group, height, time }) => {
+                let block = Some(CertifyingBlock { height, time_ms: time.0 });
+                return Ok(Self { outcome: outcome.into(), group, block, reference: None });
+            }
+            Err(error) => error,
+        };
+        match error {
+            ClientError::Expired { group } => {
+                Ok(Self { outcome: Outcome::Expired, group, block: None, reference: None })
+            }
+            ClientError::Unknown { group, reference, cause } => {
+                Ok(Self::create_unknown(Reference { group, request: reference }, cause))
+            }
+            ClientError::Unavailable { group, reference, .. } => {
+                Ok(Self::create_unknown(Reference { group, request: reference }, error.to_string()))
+            }
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Like [`Self::from_lookup`], for any other request.
+    pub fn from_result(result: Result<CertifiedOutcome, ClientError>) -> Result<Self> {
+        Self::from_lookup(result.map(|CertifiedOutcome { outcome, group, height, time }| CertifiedOutcome {
+            outcome: RequestOutcome::Completed(outcome),
+            group,
+            height,
+            time,
+        }))
+    }
+
+    pub fn create_unknown(reference: Reference, message: String) -> Self {
+        let outcome = Outcome::Unknown { message };
+        Self { outcome, group: reference.group, block: None, reference: Some(reference.to_string()) }
+    }
+
+    /// Sets the request that the user can look up, if there is one.
+    pub fn with_reference(self, reference: Option<Reference>) -> Self {
+        Self { reference: reference.map(|reference| reference.to_string()), ..self }
+    }
+
+    /// Prints the reply, or `success_text` in its stead, to standard output, and any other outcome to standard error.
+    pub fn print(&self, printer: Printer, success_text: Option<&str>) -> ExitStatus {
+        printer.print_json(self);
+        let (status, diagnostic) = match &self.outcome {
+            Outcome::Replied { reply, is_error: false } => {
+                printer.print_text(success_text.unwrap_or(reply.get()));
+                return ExitStatus::Success;
+            }
+            Outcome::Replied { reply, is_error: true } => {
+                printer.print_text(reply);
+                (ExitStatus::RepliedError, "the method returned an error".into())
+            }
+            Outcome::Rejected { message, .. } => (ExitStatus::NotExecuted, format!("rejected, never ran: {message}")),
+            Outcome::Failed { has_committed, message, .. } => {
+                let effect = if *has_committed { "after it had committed a transaction" } else { "without any effect" };
+                (ExitStatus::Failed, format!("failed {effect}: {message}"))
+            }
+            Outcome::Expired => (ExitStatus::NotExecuted, "the request expired and never ran".into()),
+            Outcome::Pending => (ExitStatus::Unknown, "the request is accepted and has not finished".into()),
+            Outcome::Unknown { message } => (ExitStatus::Unknown, format!("the outcome is unknown: {message}")),
+        };
+        print_diagnostic(format_args!("error: {diagnostic}"));
+        if let (ExitStatus::Unknown, Some(reference)) = (status, &self.reference) {
+            print_diagnostic(format_args!(
+                "The request may still run. Before sending it again: ssc lookup {reference}"
+            ));
+        }
+        status
+    }
+}
