@@ -1,6 +1,7 @@
 //! The `ssc` command. `docs/cli.md` describes its commands, output and exit codes.
 
 mod cluster;
+mod demo;
 mod dev;
 mod json;
 mod output;
@@ -31,6 +32,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run Beryl on a temporary cluster, kill a leader, and show that nothing is lost
+    Demo,
     /// Run a local cluster until SIGINT or SIGTERM, and resume it if its directory exists
     Dev(dev::DevArguments),
     /// Create a service, or replace its module and keep its state
@@ -45,16 +48,33 @@ enum Command {
     Lookup(request::LookupArguments),
     /// Show the phase, role and height of every replica
     Status(status::StatusArguments),
+    /// Operate one replica
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Run a workload, check its answers, and report throughput and latency
+    Bench(ssc_bench::BenchArguments),
+    /// Check recorded histories for lost, repeated or stale operations
+    Check(ssc_bench::CheckArguments),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Run one replica until SIGINT or SIGTERM
+    Run(ssc_node::NodeArguments),
 }
 
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
+    // These commands print their own report before they fail, and it must stay the last line.
+    let prints_own_report = matches!(command, Command::Bench(_) | Command::Check(_));
     let printer = Printer { is_json: json };
     ssc_node::raise_descriptor_limit();
     let status = run_command(command, printer).unwrap_or_else(|error| {
         let message = format!("{error:#}");
         print_error(&message);
-        printer.print_json(&json!({ "error": message }));
+        if !prints_own_report {
+            printer.print_json(&json!({ "error": message }));
+        }
         ExitStatus::Error
     });
     ExitCode::from(status as u8)
@@ -62,6 +82,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
     match command {
+        Command::Demo => block_on(demo::run_demo(printer)),
         Command::Dev(arguments) => block_on(dev::run_dev(arguments, printer)),
         Command::Deploy(arguments) => block_on(request::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
@@ -69,6 +90,14 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
+        Command::Node(NodeCommand::Run(arguments)) => {
+            let replica = arguments.replica;
+            ssc_node::run_node(arguments)?;
+            printer.print_json(&json!({ "replica": replica.to_string(), "event": "stopped" }));
+            Ok(ExitStatus::Success)
+        }
+        Command::Bench(arguments) => ssc_bench::run_bench(arguments).map(|()| ExitStatus::Success),
+        Command::Check(arguments) => ssc_bench::run_check(arguments).map(|()| ExitStatus::Success),
     }
 }
 
