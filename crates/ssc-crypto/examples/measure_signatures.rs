@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ssc_crypto::{SigningKey, verify_signatures};
-use ssc_types::SignedStatement;
+use ssc_types::{Digest, Purpose, Scope, SignedStatement};
 
 /// Returns the fastest of 30 runs of `operation`, in microseconds.
 fn measure_us<T>(mut operation: impl FnMut() -> T) -> f64 {
@@ -17,11 +17,12 @@ fn measure_us<T>(mut operation: impl FnMut() -> T) -> f64 {
 }
 
 fn main() {
+    let statement = Scope::default().build_statement(Purpose::Request, &Digest::default());
     let key = SigningKey::generate();
-    println!("sign: {:.1} us", measure_us(|| key.sign(&[1; 59])));
+    println!("sign: {:.1} us", measure_us(|| key.sign(&statement)));
     let statements: Vec<_> = (0..1024)
         .map(|_| SigningKey::generate())
-        .map(|key| SignedStatement { key: key.get_public_key(), statement: [1; 59], signature: key.sign(&[1; 59]) })
+        .map(|key| SignedStatement { key: key.get_public_key(), statement, signature: key.sign(&statement) })
         .collect();
     for count in [1, 2, 4, 16, 64, 256, 1024] {
         let batch_us = measure_us(|| assert!(verify_signatures(&statements[..count])));

@@ -37,10 +37,6 @@ pub enum Purpose {
     Request = 1,
     /// A group certifies a header.
     Header = 2,
-    /// A replica originates a batch.
-    Batch = 3,
-    /// A leader proposes a block.
-    Proposal = 4,
     /// A replica votes for a block.
     Vote = 5,
     /// A replica times out of a view.
@@ -50,7 +46,7 @@ pub enum Purpose {
 }
 
 /// The cluster, group and epoch in which a statement is valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Scope {
     /// The cluster.
     pub cluster: ClusterId,
@@ -60,20 +56,41 @@ pub struct Scope {
     pub epoch: Epoch,
 }
 
-/// The bytes that are signed: `ssc1`, purpose, cluster, group, epoch (both little-endian) and a digest.
-pub type Statement = [u8; 59];
+/// Names the protocol at the start of every statement.
+pub const STATEMENT_NAMESPACE: &[u8; 4] = b"ssc1";
+
+/// The bytes that are signed: the length of [`STATEMENT_NAMESPACE`], that namespace, the purpose, the cluster, the
+/// group and the epoch (both little-endian), and a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Statement([u8; 60]);
+
+impl Statement {
+    /// Returns the bytes after the namespace.
+    pub fn get_content(&self) -> &[u8] {
+        &self.0[1 + STATEMENT_NAMESPACE.len()..]
+    }
+}
+
+impl std::ops::Deref for Statement {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 impl Scope {
     /// Returns the bytes to sign in order to assert `purpose` about `digest`.
     pub fn build_statement(&self, purpose: Purpose, digest: &Digest) -> Statement {
-        let mut statement = [0; 59];
-        statement[..4].copy_from_slice(b"ssc1");
-        statement[4] = purpose as u8;
-        statement[5..21].copy_from_slice(&self.cluster.0);
-        statement[21..23].copy_from_slice(&self.group.0.to_le_bytes());
-        statement[23..27].copy_from_slice(&self.epoch.to_le_bytes());
-        statement[27..].copy_from_slice(&digest.0);
-        statement
+        let mut bytes = [0; 60];
+        bytes[0] = STATEMENT_NAMESPACE.len() as u8;
+        bytes[1..5].copy_from_slice(STATEMENT_NAMESPACE);
+        bytes[5] = purpose as u8;
+        bytes[6..22].copy_from_slice(&self.cluster.0);
+        bytes[22..24].copy_from_slice(&self.group.0.to_le_bytes());
+        bytes[24..28].copy_from_slice(&self.epoch.to_le_bytes());
+        bytes[28..].copy_from_slice(&digest.0);
+        Statement(bytes)
     }
 }
 

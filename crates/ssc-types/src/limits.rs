@@ -135,7 +135,7 @@ impl Limits {
         check_ranges! {
             max_request_lifetime_ms: 1, 1 << 40;
             outcome_retention_ms: 1, 1 << 40;
-            max_block_bytes: 1, 1 << 30;
+            max_block_bytes: 1, 8 << 20;
             flush_bytes: 1, 1 << 40;
             flush_log_bytes: 1, 1 << 40;
             max_block_fuel: 1, 1 << 40;

@@ -11,7 +11,9 @@ use super::key_share::encode_point;
 use super::*;
 use crate::verify_signature;
 
-const STATEMENT: Statement = [7; 59];
+fn build_statement(index: u8) -> Statement {
+    ssc_types::Scope::default().build_statement(ssc_types::Purpose::Header, &ssc_types::Digest([index; 32]))
+}
 
 fn generate_nonces(signers: &[&GroupKeyShare]) -> (Vec<SigningNonce>, Vec<(MemberIndex, NonceCommitment)>) {
     let mut generator = ChaCha20Rng::from_seed([1; 32]);
@@ -30,9 +32,9 @@ fn group_signature_verifies_as_ed25519_at_every_group_size() {
     for member_count in GROUP_SIZES {
         let (key, shares) = deal_group_key(member_count, [2; 32]);
         for first_index in 0..=member_count - shares[0].get_threshold() {
-            let signature = sign_with_shares(&shares[first_index..], &STATEMENT);
-            assert!(verify_signature(&SignedStatement { key, statement: STATEMENT, signature }));
-            assert!(!verify_signature(&SignedStatement { key, statement: [8; 59], signature }));
+            let signature = sign_with_shares(&shares[first_index..], &build_statement(7));
+            assert!(verify_signature(&SignedStatement { key, statement: build_statement(7), signature }));
+            assert!(!verify_signature(&SignedStatement { key, statement: build_statement(8), signature }));
         }
     }
 }
@@ -61,7 +63,7 @@ fn shares_and_signature_equal_those_of_the_reference_library() {
             .collect();
         let library_commitments =
             signers.iter().zip(&library_nonces).map(|(signer, nonce)| (get_identifier(signer), *nonce.commitments()));
-        let library_package = frost::SigningPackage::new(library_commitments.collect(), &STATEMENT);
+        let library_package = frost::SigningPackage::new(library_commitments.collect(), &build_statement(7));
         let library_shares: BTreeMap<_, _> = (signers.iter().zip(&library_nonces))
             .map(|(signer, nonce)| {
                 let secret = frost::keys::SigningShare::deserialize(signer.secret.as_bytes()).unwrap();
@@ -73,7 +75,7 @@ fn shares_and_signature_equal_those_of_the_reference_library() {
             .collect();
         let library_signature = frost::aggregate(&library_package, &library_shares, &public_package).unwrap();
 
-        let package = shares[0].build_package(&STATEMENT, &commitments).unwrap();
+        let package = shares[0].build_package(&build_statement(7), &commitments).unwrap();
         let signature_shares = sign_all(&signers, &package, nonces);
         for (share, library_share) in signature_shares.iter().zip(library_shares.values()) {
             assert_eq!(share.0.to_vec(), library_share.serialize());
@@ -88,7 +90,7 @@ fn aggregation_names_the_signers_of_invalid_shares() {
     let (_, shares) = deal_group_key(7, [4; 32]);
     let signers: Vec<_> = shares[2..].iter().collect();
     let (nonces, commitments) = generate_nonces(&signers);
-    let package = shares[0].build_package(&STATEMENT, &commitments).unwrap();
+    let package = shares[0].build_package(&build_statement(7), &commitments).unwrap();
     let mut signature_shares = sign_all(&signers, &package, nonces);
     signature_shares[1].0[0] ^= 1;
     signature_shares[4] = SignatureShare([0xff; 32]);
@@ -103,14 +105,14 @@ fn malformed_packages_are_refused() {
     for signers in
         [&[][..], &[first, second], &[first, first, second], &[second, first, third], &[first, second, (4, third.1)]]
     {
-        assert!(matches!(shares[0].build_package(&STATEMENT, signers), Err(ThresholdError::SignerSet { .. })));
+        assert!(matches!(shares[0].build_package(&build_statement(7), signers), Err(ThresholdError::SignerSet { .. })));
     }
     for point in EIGHT_TORSION {
         let commitment = NonceCommitment([third.1.0[0], point.compress().0]);
-        let error = shares[0].build_package(&STATEMENT, &[first, second, (2, commitment)]).err();
+        let error = shares[0].build_package(&build_statement(7), &[first, second, (2, commitment)]).err();
         assert_eq!(error, Some(ThresholdError::InvalidCommitment(2)));
     }
-    let package = shares[0].build_package(&STATEMENT, &commitments).unwrap();
+    let package = shares[0].build_package(&build_statement(7), &commitments).unwrap();
     assert_eq!(shares[0].sign_package(&package, nonces.remove(1)), Err(ThresholdError::MissingCommitment(0)));
 }
 
