@@ -17,8 +17,9 @@ use crate::{BlockId, SignRequest};
 
 const MAX_ATTEMPTS_PER_BLOCK: usize = 16;
 const MAX_DEBT_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
-/// The share timeout is at least this multiple of the mean duration of an attempt.
-const DURATION_MULTIPLE: u32 = 4;
+/// The share timeout is at least this multiple of the mean time to the median share of an attempt. Faulty signers
+/// cannot delay the median share, but could raise a timeout that follows the last share without limit.
+const SHARE_TIME_MULTIPLE: u32 = 4;
 /// A penalty lasts this many share timeouts, which bounds the share of time that a faulty signer can waste.
 const PENALTY_MULTIPLE: u32 = 100;
 
@@ -55,7 +56,7 @@ pub(crate) struct Coordinator {
     own_member: MemberIndex,
     quorum_size: usize,
     min_share_timeout: Duration,
-    mean_duration: Duration,
+    mean_share_time: Duration,
     signers: Vec<SignerState>,
     targets: Vec<Target>,
     next_attempt_id: u64,
@@ -67,7 +68,7 @@ impl Coordinator {
             own_member: key_share.get_member(),
             quorum_size: key_share.get_threshold(),
             min_share_timeout,
-            mean_duration: Duration::ZERO,
+            mean_share_time: Duration::ZERO,
             signers: vec![SignerState::default(); key_share.get_member_count()],
             targets: Vec::new(),
             next_attempt_id: 0,
@@ -155,7 +156,13 @@ impl Coordinator {
         for target in &mut self.targets {
             let index = target.attempts.iter().position(|attempt| attempt.request.attempt_id == attempt_id);
             match (index, share) {
-                (Some(index), Some(share)) => target.attempts[index].set_share(member, share),
+                (Some(index), Some(share)) => {
+                    let attempt = &mut target.attempts[index];
+                    attempt.set_share(member, share);
+                    if attempt.shares.iter().flatten().count() == self.quorum_size / 2 + 1 {
+                        self.mean_share_time = (self.mean_share_time * 7 + now.saturating_sub(attempt.start)) / 8;
+                    }
+                }
                 (Some(index), None) => {
                     target.attempts.remove(index);
                     signer.penalty_end = penalty_end;
@@ -198,7 +205,6 @@ impl Coordinator {
     /// Blocks are certified in order, because only a block's own certificate proves its replies to clients.
     pub fn aggregate_shares<'a>(
         &mut self,
-        now: MonotonicTime,
         scope: &Scope,
         key_share: &GroupKeyShare,
         get_header: impl Fn(&BlockId) -> Option<&'a Header>,
@@ -212,10 +218,7 @@ impl Coordinator {
             });
             let shares: Vec<_> = attempt.shares.into_iter().flatten().collect();
             match key_share.aggregate_shares(&package, &shares) {
-                Ok(signature) => {
-                    self.mean_duration = (self.mean_duration * 7 + now.saturating_sub(attempt.start)) / 8;
-                    return Some(Certificate { header: header.clone(), signature });
-                }
+                Ok(signature) => return Some(Certificate { header: header.clone(), signature }),
                 Err(ThresholdError::InvalidShares(members)) => {
                     members.into_iter().for_each(|member| self.signers[usize::from(member)].is_excluded = true);
                 }
@@ -226,7 +229,7 @@ impl Coordinator {
     }
 
     fn get_share_timeout(&self) -> Duration {
-        self.min_share_timeout.max(self.mean_duration * DURATION_MULTIPLE)
+        self.min_share_timeout.max(self.mean_share_time * SHARE_TIME_MULTIPLE)
     }
 
     /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.

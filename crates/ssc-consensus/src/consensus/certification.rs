@@ -209,12 +209,11 @@ impl Consensus {
 
     /// Turns complete attempts into certificates, lowest block first, so that each block commits with its own.
     pub(super) fn aggregate_shares(&mut self) {
-        while let Some(certificate) = self.coordinator.aggregate_shares(
-            self.now.monotonic,
-            &self.verifier.scope,
-            &self.signer.key_share,
-            |block| self.tree.get_header(&block.digest),
-        ) {
+        while let Some(certificate) =
+            self.coordinator.aggregate_shares(&self.verifier.scope, &self.signer.key_share, |block| {
+                self.tree.get_header(&block.digest)
+            })
+        {
             self.send(Recipient::AllPeers, Message::Certified(Box::new(certificate.clone())));
             self.adopt_certificate(certificate);
             self.commit_certified_chain();

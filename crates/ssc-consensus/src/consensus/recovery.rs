@@ -9,7 +9,7 @@ use ssc_types::{Epoch, Height, MemberIndex};
 
 use super::{Connection, Consensus, Phase};
 use crate::{
-    Block, BlockId, Lock, Message, MessageError, Progress, Rank, Recipient, Rejoin, SafetyRecord, Vote,
+    Action, Block, BlockId, Lock, Message, MessageError, Progress, Rank, Recipient, Rejoin, SafetyRecord, Vote,
     build_rejoin_statement,
 };
 
@@ -98,11 +98,14 @@ impl Consensus {
         }
     }
 
-    /// Probes the connected peers that have not answered. A late answer may still prove a rollback (R4).
+    /// Probes `member` if it is connected and has not answered. A late answer may still prove a rollback (R4).
     pub(super) fn send_probe(&mut self, member: MemberIndex) {
         let peer = &self.peers[usize::from(member)];
         if member != self.member && peer.connection == Connection::Open && !peer.has_answered_probe {
-            self.send(Recipient::Member(member), Message::Probe { nonce: self.recovery.probe_nonce });
+            // The `recovering` flag becomes durable before the replica fetches anything.
+            let message = Message::Probe { nonce: self.recovery.probe_nonce };
+            let after_persist = self.safety.is_recovering;
+            self.actions.push_back(Action::Send { to: Recipient::Member(member), message, after_persist });
         }
     }
 

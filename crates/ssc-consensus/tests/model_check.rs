@@ -1,0 +1,304 @@
+//! An exhaustive search of the safety rules C1 to C3, C5, R2 and R3 for a group of 4.
+//!
+//! The model has three honest replicas, one of which may lose its disk once. The fourth signs everything, so two
+//! honest signatures make a quorum. The adversary leads every view and controls the network: a replica may act on
+//! any certificate that the signatures so far can form. A leader equivocates by choosing different parents, or
+//! different variants of a block with the same parent.
+//!
+//! Steps that only restrict a replica are merged into the step that follows them or left out: entering a view,
+//! raising a lock without a share, and voting for a block that is already prepared. A share comes with shares for all
+//! ancestors from the same view, which C3 allows. Visited states are stored as 128-bit hashes.
+//!
+//! `SSC_MODEL_BOUNDS=VIEWS,HEIGHT,VARIANTS` overrides the bounds of the search with all rules.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashSet;
+use foldhash::quality::FixedState;
+
+const GENESIS: usize = 0;
+const MAX_VIEW_COUNT: usize = 4;
+
+/// View and height.
+type Rank = (u8, u8);
+/// One bit per block index.
+type BlockSet = u128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Rule {
+    /// C2: a block with a parent from an earlier view gets only the first vote of a view.
+    FirstVote,
+    /// C3: locks only increase.
+    IncreasingLock,
+    /// R2: a replica without its safety record signs nothing.
+    Recovering,
+    /// R3: only a block that is newer than the loss ends the recovery, not just any certified block.
+    FreshRejoin,
+}
+
+struct Block {
+    rank: Rank,
+    parent: usize,
+    /// The variants of a block are adjacent in the list of blocks.
+    variant: u8,
+    /// Includes the block itself.
+    ancestors: BlockSet,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct SafetyRecord {
+    view: u8,
+    has_timed_out: bool,
+    highest_vote: Rank,
+    lock: Rank,
+    is_recovering: bool,
+}
+
+/// The signatures outlive a wipe, because the adversary keeps them.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Replica {
+    safety: SafetyRecord,
+    votes: BlockSet,
+    shares: BlockSet,
+    /// By view, the lowest lock that it signed in a timeout.
+    timeouts: [Option<Rank>; MAX_VIEW_COUNT],
+}
+
+#[derive(Clone, Copy, Default, Hash)]
+struct State {
+    /// Replica 0 is the one that may be wiped. The others are interchangeable.
+    replicas: [Replica; 3],
+    has_wiped: bool,
+    /// While replica 0 recovers, the blocks that existed before its wipe and so cannot carry its rejoin.
+    old_blocks: BlockSet,
+}
+
+#[derive(Clone, Copy, Debug)]
+#[allow(dead_code, reason = "the fields are read by Debug, in counterexamples")]
+enum Step {
+    Vote { replica: usize, block: usize, rank: Rank, parent: usize },
+    Share { replica: usize, block: usize },
+    TimeOut { replica: usize, view: u8 },
+    Wipe,
+    Rejoin { block: usize },
+}
+
+struct Model {
+    view_count: u8,
+    blocks: Vec<Block>,
+    removed_rule: Option<Rule>,
+    visited: HashSet<[u64; 2]>,
+}
+
+fn iter_blocks(mut set: BlockSet) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (set != 0).then(|| set.trailing_zeros() as usize);
+        set &= set.wrapping_sub(1);
+        index
+    })
+}
+
+impl State {
+    fn find_quorums(&self, get_set: impl Fn(&Replica) -> BlockSet) -> BlockSet {
+        let [first, second, third] = self.replicas.each_ref().map(get_set);
+        first & second | first & third | second & third
+    }
+
+    /// Erases what no later step reads: who formed a quorum, and the highest vote in a view that has ended.
+    fn canonicalize(mut self) -> Self {
+        let prepared = self.find_quorums(|replica| replica.votes);
+        let certified = self.find_quorums(|replica| replica.shares);
+        for Replica { safety, votes, shares, .. } in &mut self.replicas {
+            *votes |= prepared;
+            *shares |= certified;
+            if safety.has_timed_out || safety.highest_vote.0 < safety.view {
+                safety.highest_vote = (0, 0);
+            }
+        }
+        self.replicas[1..].sort_unstable();
+        self
+    }
+
+    fn get_voted_blocks(&self) -> BlockSet {
+        self.replicas.iter().fold(0, |set, replica| set | replica.votes)
+    }
+
+    /// Returns the lowest possible highest lock of a timeout certificate for the view before `view`.
+    fn find_min_parent_rank(&self, view: u8) -> Option<Rank> {
+        let mut locks = self.replicas.map(|replica| replica.timeouts[usize::from(view.checked_sub(1)?)]);
+        locks.sort_by_key(|lock| (lock.is_none(), *lock));
+        locks[1]
+    }
+
+    /// Returns the state in which `replica` is in `view` and may sign there.
+    fn enter_view(mut self, replica: usize, view: u8) -> Option<Self> {
+        let is_view_proved = view == 0 || self.find_min_parent_rank(view).is_some();
+        let safety = &mut self.replicas[replica].safety;
+        if view > safety.view && is_view_proved {
+            (safety.view, safety.has_timed_out) = (view, false);
+        }
+        (safety.view == view && !safety.has_timed_out && !safety.is_recovering).then_some(self)
+    }
+
+    fn sign_timeout(&mut self, replica: usize) {
+        let Replica { safety, timeouts, .. } = &mut self.replicas[replica];
+        safety.has_timed_out = true;
+        let timeout = &mut timeouts[usize::from(safety.view)];
+        *timeout = Some(timeout.map_or(safety.lock, |lock| lock.min(safety.lock)));
+    }
+}
+
+impl Model {
+    fn new([view_count, max_height, variant_count]: [u8; 3], removed_rule: Option<Rule>) -> Self {
+        let mut blocks = vec![Block { rank: (0, 0), parent: GENESIS, variant: 0, ancestors: 1 }];
+        let mut parent = GENESIS;
+        while parent < blocks.len() && blocks[parent].rank.1 < max_height {
+            let (parent_view, parent_height) = blocks[parent].rank;
+            for (view, variant) in
+                (parent_view..view_count).flat_map(|view| (0..variant_count).map(move |variant| (view, variant)))
+            {
+                assert!(blocks.len() < BlockSet::BITS as usize, "the bounds allow more than 128 blocks");
+                let ancestors = blocks[parent].ancestors | 1 << blocks.len();
+                blocks.push(Block { rank: (view, parent_height + 1), parent, variant, ancestors });
+            }
+            parent += 1;
+        }
+        assert!(usize::from(view_count) <= MAX_VIEW_COUNT, "view_count is {view_count}");
+        Self { view_count, blocks, removed_rule, visited: HashSet::default() }
+    }
+
+    fn has_rule(&self, rule: Rule) -> bool {
+        self.removed_rule != Some(rule)
+    }
+
+    fn cast_vote(&self, state: &State, replica: usize, block: usize) -> Option<State> {
+        let Block { rank, parent, .. } = self.blocks[block];
+        let parent_rank = self.blocks[parent].rank;
+        let highest_vote = state.replicas[replica].safety.highest_vote;
+        let is_first_vote = highest_vote.0 < rank.0 || !self.has_rule(Rule::FirstVote);
+        let is_justified =
+            || is_first_vote && state.find_min_parent_rank(rank.0).is_some_and(|lock| lock <= parent_rank);
+        if rank <= highest_vote || (parent_rank.0 < rank.0 && !is_justified()) {
+            return None;
+        }
+        let mut next = state.enter_view(replica, rank.0)?;
+        next.replicas[replica].safety.highest_vote = rank;
+        next.replicas[replica].votes |= 1 << block;
+        Some(next)
+    }
+
+    fn sign_share(&self, state: &State, replica: usize, block: usize) -> Option<State> {
+        let rank = self.blocks[block].rank;
+        let mut next = state.enter_view(replica, rank.0)?;
+        let Replica { safety, shares, .. } = &mut next.replicas[replica];
+        safety.lock = if self.has_rule(Rule::IncreasingLock) { safety.lock.max(rank) } else { rank };
+        let ancestors = iter_blocks(self.blocks[block].ancestors & !1);
+        *shares |=
+            ancestors.filter(|&index| self.blocks[index].rank.0 == rank.0).fold(0, |set, index| set | 1 << index);
+        Some(next)
+    }
+
+    fn wipe_disk(&self, mut state: State) -> State {
+        state.replicas[0].safety =
+            SafetyRecord { is_recovering: self.has_rule(Rule::Recovering), ..Default::default() };
+        State { has_wiped: true, old_blocks: state.get_voted_blocks(), ..state }
+    }
+
+    fn finish_recovery(&self, mut state: State, block: usize) -> State {
+        let lock = self.blocks[block].rank;
+        state.replicas[0].safety =
+            SafetyRecord { view: lock.0, highest_vote: (lock.0, u8::MAX), lock, ..Default::default() };
+        state.sign_timeout(0);
+        State { old_blocks: 0, ..state }
+    }
+
+    fn collect_successors(&self, state: &State) -> Vec<(Step, State)> {
+        let (prepared, voted) = (state.find_quorums(|replica| replica.votes), state.get_voted_blocks());
+        let proposals: Vec<_> = (1..self.blocks.len())
+            .filter(|&block| self.blocks[block].parent == GENESIS || prepared >> self.blocks[block].parent & 1 == 1)
+            .filter(|&block| prepared >> block & 1 == 0)
+            .filter(|&block| self.blocks[block].variant == 0 || voted >> (block - 1) & 1 == 1)
+            .collect();
+        let mut successors = Vec::new();
+        for replica in 0..3 {
+            for &block in &proposals {
+                let step =
+                    Step::Vote { replica, block, rank: self.blocks[block].rank, parent: self.blocks[block].parent };
+                successors.extend(self.cast_vote(state, replica, block).map(|next| (step, next)));
+            }
+            for block in iter_blocks(prepared) {
+                successors
+                    .extend(self.sign_share(state, replica, block).map(|next| (Step::Share { replica, block }, next)));
+            }
+            for view in 0..self.view_count - 1 {
+                let Some(mut next) = state.enter_view(replica, view) else { continue };
+                next.sign_timeout(replica);
+                successors.push((Step::TimeOut { replica, view }, next));
+            }
+        }
+        if !state.has_wiped {
+            successors.push((Step::Wipe, self.wipe_disk(*state)));
+        } else if state.replicas[0].safety.is_recovering {
+            let old_blocks = if self.has_rule(Rule::FreshRejoin) { state.old_blocks } else { 0 };
+            let blocks = iter_blocks(state.find_quorums(|replica| replica.shares) & !old_blocks);
+            successors.extend(blocks.map(|block| (Step::Rejoin { block }, self.finish_recovery(*state, block))));
+        }
+        successors
+    }
+
+    /// Ancestors precede their descendants in the list of blocks, so the last certified block must have all others.
+    fn has_fork(&self, state: &State) -> bool {
+        let certified = state.find_quorums(|replica| replica.shares);
+        iter_blocks(certified).last().is_some_and(|last| certified & !self.blocks[last].ancestors != 0)
+    }
+
+    /// A share in the last view disables no other step, so a replica that is in that view signs all that it can at once.
+    fn sign_last_view_shares(&self, mut state: State) -> State {
+        let last_view = self.view_count - 1;
+        for block in iter_blocks(state.find_quorums(|replica| replica.votes)) {
+            for replica in 0..3 {
+                if state.replicas[replica].safety.view == last_view {
+                    state = self.sign_share(&state, replica, block).unwrap_or(state);
+                }
+            }
+        }
+        state
+    }
+
+    /// Searches depth first, and returns the steps to a fork in reverse order.
+    fn find_fork(&mut self, state: &State) -> Option<Vec<Step>> {
+        let canonical = state.canonicalize();
+        if !self.visited.insert([1, 2].map(|seed| FixedState::with_seed(seed).hash_one(canonical))) {
+            return None;
+        }
+        if self.has_fork(state) {
+            return Some(Vec::new());
+        }
+        self.collect_successors(state).into_iter().find_map(|(step, next)| {
+            let mut steps = self.find_fork(&self.sign_last_view_shares(next))?;
+            steps.push(step);
+            Some(steps)
+        })
+    }
+}
+
+#[test]
+fn no_reachable_state_has_a_fork() {
+    let bounds_list = std::env::var("SSC_MODEL_BOUNDS").unwrap_or_else(|_| "2,2,2 2,3,1 3,1,1".into());
+    for bounds in bounds_list.split(' ') {
+        let values: Vec<u8> = bounds.split(',').map(|value| value.parse().unwrap()).collect();
+        let mut model = Model::new(values.try_into().expect("bounds have the form VIEWS,HEIGHT,VARIANTS"), None);
+        let reversed_steps = model.find_fork(&State::default());
+        assert!(reversed_steps.is_none(), "fork, last step first: {reversed_steps:#?}");
+        println!("bounds {bounds}: {} states", model.visited.len());
+    }
+}
+
+#[test]
+fn removing_any_one_rule_forks_the_log() {
+    for rule in [Rule::FirstVote, Rule::IncreasingLock, Rule::Recovering, Rule::FreshRejoin] {
+        let mut steps = Model::new([2, 2, 1], Some(rule)).find_fork(&State::default()).expect("the log forks");
+        steps.reverse();
+        println!("without {rule:?}: {steps:?}");
+    }
+}

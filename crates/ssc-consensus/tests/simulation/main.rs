@@ -1,0 +1,12 @@
+//! Runs groups of production state machines over a simulated network, disk and clock.
+//!
+//! All times in the assertions are simulated. `SSC_CONSENSUS_SEEDS=A..B` selects the seeds of the randomized test.
+
+mod bad_input;
+mod byzantine;
+mod checker;
+mod cluster;
+mod network;
+mod node;
+mod randomized;
+mod scenarios;

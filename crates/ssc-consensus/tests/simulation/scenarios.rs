@@ -1,0 +1,224 @@
+//! One fault per test, with the default settings.
+
+use std::time::Duration;
+
+use ssc_consensus::{ConsensusSettings, Phase};
+use ssc_types::{GROUP_SIZES, Height};
+
+use crate::byzantine::Behaviour;
+use crate::cluster::{Cluster, START_TIME_MS};
+use crate::network::Delays;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn start_honest_cluster(member_count: usize) -> Cluster {
+    let behaviours = vec![Behaviour::Honest; member_count];
+    let mut cluster = Cluster::start(&behaviours, ConsensusSettings::default(), Delays::LOCAL, 1);
+    commit_blocks(&mut cluster, 5, SECOND);
+    cluster.run_for(SECOND / 10);
+    cluster
+}
+
+#[track_caller]
+pub fn commit_blocks(cluster: &mut Cluster, block_count: Height, timeout: Duration) {
+    cluster.submit_work(block_count);
+    let has_committed = cluster.run_until(timeout, |cluster| cluster.get_committed_height() >= cluster.target_height);
+    assert!(has_committed, "no commit within {timeout:?}:\n{}", cluster.describe_nodes());
+}
+
+fn get_view(cluster: &Cluster, index: usize) -> u64 {
+    cluster.get_status(index).unwrap().view
+}
+
+fn set_isolated(cluster: &mut Cluster, index: usize, is_isolated: bool) {
+    for peer in 0..cluster.nodes.len() {
+        cluster.set_silent(index, peer, is_isolated);
+        cluster.set_silent(peer, index, is_isolated);
+    }
+}
+
+#[test]
+fn a_block_takes_the_minimum_number_of_messages_at_every_group_size() {
+    for member_count in GROUP_SIZES {
+        let mut cluster = start_honest_cluster(member_count);
+        cluster.message_count = 0;
+        commit_blocks(&mut cluster, 20, SECOND);
+        cluster.run_for(SECOND);
+        let peer_signer_count = cluster.registry.groups[0].get_quorum_size() - 1;
+        // A follower that sees the prepare certificate before its own payload is stored does not vote.
+        assert!(
+            cluster.message_count <= 20 * (4 * (member_count - 1) + peer_signer_count),
+            "{}",
+            cluster.message_count
+        );
+        assert!(cluster.nodes.iter().all(|node| node.get_height() == 25 && node.get_root().view == 0));
+    }
+}
+
+#[test]
+fn an_idle_group_sends_only_heartbeats() {
+    let mut cluster = start_honest_cluster(7);
+    cluster.message_count = 0;
+    cluster.run_for(65 * SECOND);
+    assert_eq!((cluster.get_committed_height(), cluster.message_count, get_view(&cluster, 1)), (5 + 6, 6 * 28, 0));
+}
+
+#[test]
+fn a_killed_leader_and_its_killed_successor_are_replaced_at_once() {
+    let mut cluster = start_honest_cluster(7);
+    cluster.crash_node(1);
+    cluster.submit_work(10);
+    cluster.run_for(SECOND / 250);
+    cluster.crash_node(0);
+    commit_blocks(&mut cluster, 6, SECOND / 20);
+    assert_eq!(get_view(&cluster, 2), 2);
+}
+
+#[test]
+fn a_paused_leader_is_replaced_once_there_is_work_and_then_follows() {
+    let mut cluster = start_honest_cluster(7);
+    cluster.nodes[0].pause_end = cluster.time + 5 * SECOND;
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_view(&cluster, 1), 0);
+    commit_blocks(&mut cluster, 3, SECOND * 11 / 10);
+    cluster.run_for(2 * SECOND + SECOND / 10);
+    cluster.crash_node(5);
+    cluster.crash_node(6);
+    commit_blocks(&mut cluster, 3, SECOND / 10);
+    assert_eq!(get_view(&cluster, 0), 1);
+}
+
+#[test]
+fn a_cut_off_follower_votes_in_the_same_view_after_it_returns() {
+    let mut cluster = start_honest_cluster(4);
+    set_isolated(&mut cluster, 3, true);
+    commit_blocks(&mut cluster, 30, SECOND);
+    cluster.run_for(5 * SECOND);
+    (0..3).for_each(|peer| cluster.set_connection(3, peer, false));
+    set_isolated(&mut cluster, 3, false);
+    (0..3).for_each(|peer| cluster.set_connection(3, peer, true));
+    cluster.crash_node(2);
+    commit_blocks(&mut cluster, 3, SECOND / 20);
+    assert_eq!(get_view(&cluster, 3), 0);
+}
+
+#[test]
+fn faulty_signers_cause_no_view_change_and_little_delay() {
+    for behaviour in
+        [Behaviour::WithholdShares, Behaviour::CorruptShares, Behaviour::DeclineShares, Behaviour::CorruptVotes]
+    {
+        let mut behaviours = [Behaviour::Honest; 7];
+        behaviours[2..4].fill(behaviour);
+        let mut cluster = Cluster::start(&behaviours, ConsensusSettings::default(), Delays::LOCAL, 1);
+        commit_blocks(&mut cluster, 100, SECOND / 4);
+        assert_eq!(get_view(&cluster, 1), 0, "{behaviour:?}");
+    }
+}
+
+#[test]
+fn a_signer_that_answers_ever_later_does_not_raise_the_share_timeout() {
+    let mut cluster = start_honest_cluster(4);
+    let mut delay = SECOND / 100;
+    while delay < SECOND / 2 {
+        cluster.nodes[2].extra_execution_time = delay;
+        // Member 3 votes last, so the first attempt includes member 2 unless it is penalized.
+        cluster.nodes[3].pause_end = cluster.time + SECOND / 200;
+        commit_blocks(&mut cluster, 1, SECOND / 20);
+        cluster.run_for(SECOND);
+        delay += delay / 10;
+    }
+    assert_eq!(get_view(&cluster, 1), 0);
+}
+
+#[test]
+fn slow_networks_and_disks_cause_no_view_change() {
+    let mut cluster = start_honest_cluster(4);
+    for delay_ms in [80, 150, 250, 400, 600] {
+        let delay = Duration::from_millis(delay_ms);
+        cluster.delays = Delays { network: delay, disk: delay / 2, execution: delay / 2 };
+        (0..8).for_each(|_| commit_blocks(&mut cluster, 1, 10 * SECOND));
+    }
+    assert_eq!(get_view(&cluster, 1), 0);
+}
+
+#[test]
+fn backoff_outlasts_a_sudden_slowdown() {
+    let mut cluster = start_honest_cluster(4);
+    cluster.delays = Delays { network: SECOND, disk: 2 * SECOND, execution: 3 * SECOND };
+    commit_blocks(&mut cluster, 20, 300 * SECOND);
+    assert!(cluster.nodes[0].committed_blocks[5..].iter().filter(|block| !block.executes_nothing).count() >= 10);
+}
+
+#[test]
+fn a_power_loss_on_all_replicas_keeps_a_certified_block_that_none_has_logged_as_committed() {
+    let mut cluster = start_honest_cluster(7);
+    commit_blocks(&mut cluster, 1, SECOND);
+    (0..7).for_each(|index| cluster.stop_node(index, cluster.nodes[index].synced_length));
+    assert!(cluster.nodes.iter().all(|node| node.get_height() == 5));
+    (0..7).for_each(|index| cluster.start_node(index));
+    commit_blocks(&mut cluster, 2, SECOND / 10);
+}
+
+#[test]
+fn a_wiped_or_rolled_back_replica_rejoins_in_a_later_view() {
+    for (index, log_length) in [(0, 0), (2, 0), (0, 1), (2, 4)] {
+        let mut cluster = start_honest_cluster(4);
+        cluster.stop_node(index, log_length);
+        cluster.start_node(index);
+        assert!(cluster.run_until(SECOND, |cluster| cluster.get_status(index).unwrap().phase == Phase::Recovering));
+        assert!(cluster.run_until(SECOND / 10, |cluster| cluster.is_active(index)), "{}", cluster.describe_nodes());
+        cluster.crash_node(3);
+        commit_blocks(&mut cluster, 3, SECOND / 10);
+        let mut rejoin_blocks = cluster.nodes[1].committed_blocks.iter().filter(|block| !block.rejoins.is_empty());
+        assert!(rejoin_blocks.next().is_some_and(|block| block.view < get_view(&cluster, index)));
+        assert_eq!(rejoin_blocks.count(), 0);
+    }
+}
+
+#[test]
+fn rejoins_of_one_member_are_rate_limited() {
+    let mut cluster = start_honest_cluster(4);
+    for _ in 0..40 {
+        cluster.stop_node(3, 0);
+        cluster.start_node(3);
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(get_view(&cluster, 0), 1);
+    assert!(cluster.run_until(2 * SECOND, |cluster| cluster.is_active(3)));
+}
+
+#[test]
+fn more_than_f_recovering_replicas_halt_the_group() {
+    let mut cluster = start_honest_cluster(4);
+    [2, 3].into_iter().for_each(|index| cluster.stop_node(index, 0));
+    [2, 3].into_iter().for_each(|index| cluster.start_node(index));
+    cluster.submit_work(1);
+    cluster.run_for(30 * SECOND);
+    assert_eq!((cluster.get_committed_height(), cluster.get_status(3).unwrap().phase), (5, Phase::Recovering));
+}
+
+#[test]
+fn skewed_leaders_are_replaced_and_block_time_follows_the_honest_clocks() {
+    let mut cluster = start_honest_cluster(7);
+    cluster.run_for(8 * SECOND);
+    cluster.nodes[0].clock_offset_ms = 3_600_000;
+    cluster.nodes[1].clock_offset_ms = -3_600_000;
+    commit_blocks(&mut cluster, 3, 3 * SECOND);
+    let header = cluster.checker.committed_headers.values().last().unwrap();
+    assert_eq!(header.view, 2);
+    assert!(header.time.0.abs_diff(START_TIME_MS as u64 + cluster.time.as_millis() as u64) < 100);
+}
+
+#[test]
+fn a_leader_that_f_plus_one_followers_suspect_is_replaced() {
+    let mut cluster = start_honest_cluster(7);
+    for (suspects, expected_view) in [(&[1, 2][..], 0), (&[3], 0), (&[4, 5, 6], 1)] {
+        for &index in suspects {
+            let now = cluster.get_now(index);
+            cluster.nodes[index].process.as_mut().unwrap().consensus.suspect_leader(now);
+        }
+        commit_blocks(&mut cluster, 1, SECOND);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(get_view(&cluster, 0), expected_view);
+    }
+}
