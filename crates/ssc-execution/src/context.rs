@@ -3,7 +3,7 @@
 use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, Timestamp};
 
-use crate::cost::TASK_FUEL;
+use crate::cost::{LONG_TASK_DIVISOR, TASK_FUEL};
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
@@ -80,7 +80,8 @@ impl BlockContext<'_> {
         let start_fuel = self.output.statistics.fuel_used;
         self.charge_fuel(TASK_FUEL);
         self.run_task(&service, task)?;
-        self.state.scheduler.charge_fuel(queue_index, self.output.statistics.fuel_used - start_fuel);
+        let fuel = self.output.statistics.fuel_used - start_fuel;
+        self.state.scheduler.charge_fuel(queue_index, fuel, fuel > self.limits.max_block_fuel / LONG_TASK_DIVISOR);
         Ok(true)
     }
 

@@ -15,6 +15,11 @@ pub const OUTCOME_BYTE_FUEL: u64 = 2;
 /// Validating one byte of an uploaded module.
 pub const MODULE_BYTE_FUEL: u64 = 20;
 
+/// A task is long if it uses more than `max_block_fuel` divided by this. A block runs one per service.
+pub const LONG_TASK_DIVISOR: u64 = 8;
+/// The scheduler keeps the debt of an idle service if it exceeds `max_block_fuel` divided by this.
+pub const MIN_DEBT_DIVISOR: u64 = 16;
+
 /// What a queued call, request or timer counts beside its argument, against credits and quotas.
 pub const TASK_OVERHEAD_BYTES: usize = 256;
 /// What a storage entry counts beside its key and value, against quotas.

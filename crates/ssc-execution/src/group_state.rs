@@ -7,6 +7,7 @@ use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, StateError, StateWrite, Timestamp, codec};
 
+use crate::cost::MIN_DEBT_DIVISOR;
 use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, read_record};
@@ -101,7 +102,7 @@ impl GroupState {
     /// Writes everything that the block changed, except for the streams.
     pub fn write_changes(&mut self, tree: &mut StateTree, limits: &Limits) {
         self.outbox.finish_block(&mut self.streams);
-        self.scheduler.finish_block(tree, limits.max_block_fuel / 16);
+        self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
         self.invocations.finish_block(tree);
         self.services.finish_block(tree);
         tree.put(&Table::Counters.build_key(&[]), codec::encode(&(FORMAT_VERSION, &self.counters)));

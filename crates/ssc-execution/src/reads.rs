@@ -1,8 +1,9 @@
 //! Queries, lookups and duplicates. They run after the block's tasks, and are answered in this block or not at all.
 //!
 //! Reads have their own fuel budget and share the block's reply bytes. So that no service can use up either, the first
-//! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs what was put
-//! off, with the full limit. A read that finds no budget is answered as overloaded.
+//! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs the deferred
+//! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
+//! no budget is answered as overloaded.
 
 use std::collections::BTreeMap;
 
@@ -23,16 +24,25 @@ use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{InvocationKey, RequestOrigin};
 use crate::transaction::{build_failure, reject_missing_service};
 
-/// In the first pass, a query gets this fraction of its fuel limit.
-const FIRST_PASS_FUEL_DIVISOR: u64 = 32;
-/// In the first pass, a service gets this fraction of the block's fuel and reply bytes.
-const FIRST_PASS_SHARE_DIVISOR: u64 = 8;
+/// The fuel limit of the first pass is `max_query_fuel` divided by this.
+const SHORT_QUERY_DIVISOR: u64 = 32;
+/// The part of one service is the block's fuel or reply bytes divided by this.
+const SERVICE_SHARE_DIVISOR: u64 = 8;
+
+/// What the queries of one service have used in this block.
+#[derive(Default)]
+struct QueryUsage {
+    fuel: u64,
+    /// The fuel of those that exceed the limit of the first pass.
+    long_query_fuel: u64,
+    reply_bytes: u64,
+}
 
 #[derive(Default)]
 struct QueryPass<'a> {
     is_first: bool,
-    /// The fuel and the reply bytes that each service has used in the first pass.
-    usages: HashMap<&'a ServiceName, (u64, u64)>,
+    has_run_deferred_query: bool,
+    usages: HashMap<&'a ServiceName, QueryUsage>,
     /// The outcomes of public queries, which identical queries share.
     outcomes: HashMap<&'a MethodCall, (CallOutcome, Digest)>,
 }
@@ -118,34 +128,39 @@ impl BlockContext<'_> {
         pass: &mut QueryPass<'a>,
     ) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
         let limits = self.limits;
-        let (used_fuel, used_bytes) = pass.usages.entry(&call.service).or_default();
-        if pass.is_first
-            && (*used_fuel > limits.max_block_fuel / FIRST_PASS_SHARE_DIVISOR
-                || *used_bytes > limits.max_block_reply_bytes / FIRST_PASS_SHARE_DIVISOR)
-        {
+        let (short_query_fuel, share_fuel) =
+            (limits.max_query_fuel / SHORT_QUERY_DIVISOR, limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
+        let usage = pass.usages.entry(&call.service).or_default();
+        if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
             return Ok(None);
         }
         let caller = request.get_sender().map_or(Caller::Anonymous, |sender| Caller::User(*sender));
         if caller == Caller::Anonymous
             && let Some(shared) = pass.outcomes.get(call)
         {
-            *used_bytes += measure_outcome(&shared.0);
+            usage.reply_bytes += measure_outcome(&shared.0);
             return Ok(Some(shared.clone()));
         }
-        // The first pass may not use the whole budget, or an expensive query could never run.
-        let max_fuel = if pass.is_first { limits.max_block_fuel.div_ceil(2) } else { limits.max_block_fuel };
-        let max_fuel = max_fuel + if pass.is_first { 0 } else { limits.max_query_fuel / FIRST_PASS_FUEL_DIVISOR };
-        if self.output.statistics.query_fuel_used >= max_fuel {
+        let used_fuel = self.output.statistics.query_fuel_used;
+        let has_budget = if pass.is_first {
+            used_fuel < limits.max_block_fuel.div_ceil(2) && usage.fuel <= share_fuel
+        } else {
+            // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
+            (used_fuel < limits.max_block_fuel || !pass.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
+        };
+        if !has_budget {
             return Ok(None);
         }
-        let fuel_limit = limits.max_query_fuel / if pass.is_first { FIRST_PASS_FUEL_DIVISOR } else { 1 };
+        pass.has_run_deferred_query = !pass.is_first;
+        let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
         let (outcome, guest_fuel) = self.run_query(call, &caller, fuel_limit)?;
         let outcome_bytes = measure_outcome(&outcome);
         let fuel =
             guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
         self.output.statistics.query_fuel_used += fuel;
-        *used_fuel += fuel;
-        *used_bytes += outcome_bytes;
+        usage.fuel += fuel;
+        usage.reply_bytes += outcome_bytes;
+        usage.long_query_fuel += if guest_fuel > short_query_fuel { fuel } else { 0 };
         if pass.is_first
             && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
         {

@@ -3,7 +3,8 @@
 //! Each service with work has a queue with a virtual time, which advances by the fuel that its tasks use. The queue
 //! with the lowest virtual time runs next; ties go in arrival order. A queue that becomes active starts at the
 //! scheduler's own virtual time, so idleness earns nothing. A queue that empties after using much fuel keeps its
-//! lead, its *debt*, as long as other services have work.
+//! lead, its *debt*, as long as other services have work. After a *long* task, a queue waits until the next block, so
+//! that one service cannot make blocks slow.
 //!
 //! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
 //! timers and one for requests. Each lane is a FIFO.
@@ -37,7 +38,7 @@ enum Status {
     Empty,
     InHeap,
     Running,
-    /// All its lanes are blocked for the rest of the block.
+    /// It has run a long task in this block, or all its lanes are blocked.
     Blocked,
 }
 
@@ -60,6 +61,7 @@ struct Queue {
     status: Status,
     is_stored: bool,
     is_changed: bool,
+    has_run_long_task: bool,
     /// Whether the queue is in [`Scheduler::listed`].
     is_listed: bool,
 }
@@ -184,7 +186,7 @@ impl Scheduler {
             self.list_queue(index);
             let queue = &mut self.queues[index];
             let record = &mut queue.record;
-            let Some(lane_index) = record.select_lane(&is_blocked) else {
+            let Some(lane_index) = record.select_lane(&is_blocked).filter(|_| !queue.has_run_long_task) else {
                 queue.status = Status::Blocked;
                 continue;
             };
@@ -210,8 +212,9 @@ impl Scheduler {
     }
 
     /// Accounts for the task that [`Self::pop_task`] took from queue `index`.
-    pub fn charge_fuel(&mut self, index: QueueIndex, fuel: u64) {
+    pub fn charge_fuel(&mut self, index: QueueIndex, fuel: u64, is_long: bool) {
         let queue = &mut self.queues[index];
+        queue.has_run_long_task = is_long;
         let start_time = queue.record.virtual_time.max(self.clock.virtual_time);
         queue.record.virtual_time = start_time + fuel;
         // The clock also advances while only new queues run, so that they cannot starve the older ones.
@@ -232,6 +235,7 @@ impl Scheduler {
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
             queue.is_listed = false;
+            queue.has_run_long_task = false;
             let is_kept = queue.status != Status::Empty || queue.record.virtual_time > debt_threshold;
             if if is_kept { queue.is_changed } else { queue.is_stored } {
                 writes.push((index, is_kept));
@@ -292,6 +296,7 @@ impl Scheduler {
             status: Status::Empty,
             is_stored: false,
             is_changed: false,
+            has_run_long_task: false,
             is_listed: false,
         };
         let index = self.free_indices.pop().unwrap_or(self.queues.len());

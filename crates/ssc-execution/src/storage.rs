@@ -131,3 +131,60 @@ impl StorageBuffer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use ssc_types::MemoryState;
+
+    use super::*;
+
+    fn generate_key() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
+    }
+
+    proptest! {
+        #[test]
+        fn buffer_matches_an_ordered_map(
+            transactions in prop::collection::vec(prop::collection::vec((generate_key(), any::<Option<u8>>()), 0..12), 1..4),
+            (start, end) in (generate_key(), prop::option::of(generate_key())),
+            (is_forward, max_count) in (any::<bool>(), 1..14usize),
+        ) {
+            let (mut state, mut model, mut size_bytes) = (MemoryState::default(), BTreeMap::new(), 0);
+            for other_service_id in [126, 128, 255, 127 + (1 << 14)] {
+                state.put(&build_storage_prefix(other_service_id), Bytes::new());
+            }
+            for writes in transactions {
+                let mut buffer = StorageBuffer::new(127);
+                for (key, length) in writes {
+                    if length.is_some_and(|length| length % 2 == 0) {
+                        prop_assert_eq!(buffer.get_value(&state, &key)?, model.get(&key).cloned());
+                    }
+                    let value = length.map(|length| Bytes::from(vec![length; length.into()]));
+                    buffer.set_value(&state, &key, value.clone())?;
+                    match value {
+                        Some(value) => model.insert(key, value),
+                        None => model.remove(&key),
+                    };
+                }
+                let mut expected: Vec<_> = model.clone().into_iter().collect();
+                expected.retain(|(key, _)| *key >= start && end.as_ref().is_none_or(|end| key < end));
+                let direction = if is_forward { Direction::Forward } else { Direction::Reverse };
+                if !is_forward {
+                    expected.reverse();
+                }
+                expected.truncate(max_count);
+                let mut entries = Vec::new();
+                buffer.scan_values(&state, &start, end.as_deref(), direction, &mut |key, value| {
+                    entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
+                    if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                })?;
+                prop_assert_eq!(entries, expected);
+                size_bytes += buffer.get_growth_bytes();
+                let expected_bytes: u64 = model.iter().map(|(key, value)| compute_entry_bytes(key, value) + 2).sum();
+                prop_assert_eq!(size_bytes, expected_bytes as i64);
+                buffer.commit_writes(&mut state);
+            }
+        }
+    }
+}

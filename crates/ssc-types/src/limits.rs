@@ -81,7 +81,7 @@ impl Default for Limits {
             max_block_bytes: 4 << 20,
             flush_bytes: 16 << 20,
             flush_log_bytes: 32 << 20,
-            max_block_fuel: 40_000_000,
+            max_block_fuel: 100_000_000,
             max_transaction_fuel: 50_000_000,
             max_query_fuel: 25_000_000,
             max_block_reply_bytes: 5 << 20,

@@ -1,0 +1,193 @@
+//! Measures `execute_block` on Beryl's services, without signatures, consensus, network or background jobs.
+//!
+//! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE]]`
+
+#[path = "../tests/execution/harness.rs"]
+#[expect(dead_code, reason = "the tests use more of the harness")]
+mod harness;
+
+use std::time::{Duration, Instant};
+
+use harness::{Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_types::{Action, Bytes, Limits, RequestId};
+
+const PROFILE: &[u8] = include_bytes!("../../../examples/beryl/modules/profile.wasm");
+const FEED: &[u8] = include_bytes!("../../../examples/beryl/modules/feed.wasm");
+const ROOM: &[u8] = include_bytes!("../../../examples/beryl/modules/room.wasm");
+const PAYMENTS: &[u8] = include_bytes!("../../../examples/beryl/modules/payments.wasm");
+const SERVICE_COUNT_PER_ROLE_AND_GROUP: u32 = 222;
+const ROUND_COUNT: u32 = 100;
+
+/// Each case with its operations per group and block, and its weight in `peak`.
+const CASES: [(&str, u32, u32); 9] = [
+    ("set_profile", 500, 30),
+    ("chat_direct", 500, 30),
+    ("chat", 250, 22),
+    ("transfer", 50, 4),
+    ("post", 25, 14),
+    ("read_profile", 500, 60),
+    ("read_feed", 500, 140),
+    ("hot_room", 100, 0),
+    ("peak", 375, 0),
+];
+
+struct Benchmark {
+    cluster: Cluster,
+    random: ChaCha8Rng,
+    service_count: u32,
+}
+
+#[derive(Default)]
+struct Totals {
+    elapsed: Duration,
+    operation_count: u64,
+    transaction_count: u64,
+    fuel: u64,
+    message_count: u64,
+    slice_bytes: usize,
+}
+
+impl Benchmark {
+    fn new(group_count: u32) -> Self {
+        let mut cluster = Cluster::new(group_count as usize, Limits::default());
+        cluster.is_recording = false;
+        let service_count = SERVICE_COUNT_PER_ROLE_AND_GROUP * group_count;
+        let list_names = |role, count| (0..count).map(|index| format!("beryl/{role}/{index}")).collect::<Vec<_>>();
+        let start = Instant::now();
+        cluster.deploy_services(&list_names("profile", service_count), PROFILE, ());
+        cluster.deploy_services(&list_names("feed", service_count), FEED, (64,));
+        cluster.deploy_services(&list_names("room", service_count), ROOM, (64,));
+        cluster.deploy_services(&list_names("payments", 1), PAYMENTS, (64,));
+        println!("{} services deployed in {:.2?}, compilation included", 3 * service_count + 1, start.elapsed());
+        for name in list_names("profile", service_count) {
+            let call = build_call(&name, "mint", ([Bytes::copy_from_slice(&USER.0)], 1u64 << 40));
+            cluster.submit_action(cluster.route_name(&name), Some(OWNER), Action::Update(call));
+        }
+        Self { cluster, random: ChaCha8Rng::seed_from_u64(1), service_count }
+    }
+
+    fn draw_log_uniform(&mut self, minimum: f64, maximum: f64) -> usize {
+        self.random.random_range(minimum.ln()..maximum.ln()).exp() as usize
+    }
+
+    fn submit_operation(&mut self, case: &str) -> RequestId {
+        let [index, other] = [(); 2].map(|()| self.random.random_range(0..self.service_count));
+        let [profile, feed, room] = ["profile", "feed", "room"].map(|role| format!("beryl/{role}/{index}"));
+        let (id, page, user) = (self.random.random::<u64>(), other % 64, Bytes::copy_from_slice(&USER.0));
+        let max_bytes = if matches!(case, "post" | "hot_room") { 280.0 } else { 1024.0 };
+        let text = Bytes::from(vec![b'x'; self.draw_log_uniform(32.0, max_bytes)]);
+        match case {
+            "set_profile" => self.cluster.submit_update(&profile, "set_profile", (id, page, text)),
+            "chat_direct" => self.cluster.submit_update(&room, "send_message", (id, text)),
+            "chat" => self.cluster.submit_update(&profile, "send_chat", (id, other, text)),
+            "hot_room" => self.cluster.submit_update(&profile, "send_chat", (id, 0, text)),
+            "transfer" => self.cluster.submit_update(&profile, "transfer", (id, 0, other, user, 1, text.slice(..32))),
+            "post" => {
+                let target_count = self.draw_log_uniform(1.0, 106.0);
+                let targets: Vec<_> =
+                    (0..target_count).map(|_| self.random.random_range(0..self.service_count)).collect();
+                self.cluster.submit_update(&feed, "post", (id, targets, text))
+            }
+            "read_profile" => self.cluster.submit_query(&profile, "get_profile", (user, page)),
+            "read_feed" => self.cluster.submit_query(&feed, "get_latest", ()),
+            _ => {
+                let (case, ..) = CASES.choose_weighted(&mut self.random, |(.., weight)| *weight).unwrap();
+                self.submit_operation(case)
+            }
+        }
+    }
+
+    fn run_round(&mut self, totals: &mut Totals) {
+        self.cluster.start_round();
+        for index in 0..self.cluster.groups.len() {
+            let group = &mut self.cluster.groups[index];
+            let payload = std::mem::take(&mut group.payload);
+            let start = Instant::now();
+            let block = group.replica.execute_block(self.cluster.time, Some(&payload));
+            totals.elapsed += start.elapsed();
+            let statistics = block.statistics;
+            assert_eq!(statistics.refused_call_count, 0);
+            totals.operation_count += block.replies.len() as u64;
+            totals.transaction_count += statistics.transaction_count;
+            totals.fuel += statistics.fuel_used + statistics.query_fuel_used;
+            totals.message_count += statistics.inducted_message_count;
+            totals.slice_bytes += payload.slices.iter().map(|slice| slice.get_size_bytes()).sum::<usize>();
+            while let Some(job) = group.replica.executor.poll_compile_job() {
+                group.replica.executor.handle_compile_result(job.run());
+            }
+            self.cluster.certify_block(index, None, block);
+        }
+        for (_, outcomes) in self.cluster.outcomes.drain() {
+            decode_reply::<serde::de::IgnoredAny>(&outcomes[0]);
+        }
+    }
+
+    fn run_case(&mut self, case: &str, operation_count_per_block: u32) -> Totals {
+        let mut totals = Totals::default();
+        let group_count = self.cluster.groups.len() as u32;
+        // One service receives all of these, so their rate must not grow with the cluster.
+        let scale = if matches!(case, "hot_room" | "transfer") { group_count.min(5) } else { group_count };
+        for _ in 0..ROUND_COUNT {
+            (0..operation_count_per_block * scale).for_each(|_| _ = self.submit_operation(case));
+            self.run_round(&mut totals);
+        }
+        (0..12).for_each(|_| self.run_round(&mut totals));
+        totals
+    }
+
+    /// Measures the blocks that take longest, and a rollback with many suspended invocations.
+    fn run_extremes(&mut self) {
+        let mut totals = Totals::default();
+        let targets: Vec<_> = (0..10_000).map(|index| index % self.service_count).collect();
+        self.cluster.submit_update("beryl/feed/0", "post", (0, targets, Bytes::from(vec![b'x'; 280])));
+        self.run_round(&mut totals);
+        println!("first block of a post to 10,000 feeds: {:.1?}, {} fuel", totals.elapsed, totals.fuel);
+        (0..8).for_each(|_| self.run_round(&mut totals));
+        println!("all its blocks: {:.1?}, {} transactions", totals.elapsed, totals.transaction_count);
+
+        let burner = self.cluster.find_name(0, "dev/burner");
+        self.cluster.deploy_services(std::slice::from_ref(&burner), TEST_SERVICE, ());
+        self.cluster.submit_update(&burner, "loop_forever", ());
+        let start = Instant::now();
+        self.cluster.run_rounds(1);
+        println!("block with a transaction that runs out of fuel: {:.1?}", start.elapsed());
+
+        for _ in 0..50 {
+            (0..1000).for_each(|_| _ = self.cluster.submit_update(&burner, "append_after_sleep", ("", 1_000_000)));
+            self.cluster.run_rounds(1);
+        }
+        let executor = &mut self.cluster.groups[0].replica.executor;
+        let start = Instant::now();
+        executor.roll_back(&executor.get_header().clone()).unwrap();
+        println!("rollback with 50,000 suspended invocations: {:.1?}", start.elapsed());
+    }
+}
+
+fn main() {
+    let mut arguments = std::env::args().skip(1);
+    let mut benchmark =
+        Benchmark::new(arguments.next().map_or(4, |text| text.parse().expect("GROUP_COUNT is a number")));
+    let selected_case = arguments.next();
+    (0..2).for_each(|_| _ = benchmark.run_case("peak", 375));
+    println!("case          us/operation  us/transaction  fuel/transaction  slice bytes/message");
+    for (case, operation_count, _) in CASES {
+        if selected_case.as_deref().is_some_and(|selected| selected != case) {
+            continue;
+        }
+        let totals = benchmark.run_case(case, operation_count);
+        let elapsed_us = totals.elapsed.as_secs_f64() * 1e6;
+        println!(
+            "{case:13} {:12.2} {:15.2} {:17} {:20}",
+            elapsed_us / totals.operation_count as f64,
+            elapsed_us / totals.transaction_count as f64,
+            totals.fuel / totals.transaction_count,
+            (totals.slice_bytes as u64).checked_div(totals.message_count).unwrap_or(0),
+        );
+    }
+    if selected_case.is_none_or(|selected| selected == "extremes") {
+        benchmark.run_extremes();
+    }
+}

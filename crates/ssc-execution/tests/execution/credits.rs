@@ -1,0 +1,136 @@
+//! Backpressure, and the isolation of healthy groups from a group without quorum.
+
+use ssc_sdk::{CallError, Refusal};
+use ssc_types::*;
+
+use crate::harness::*;
+
+type Results = Vec<Result<u64, CallError>>;
+
+fn count_accepted(results: &Results) -> usize {
+    results.iter().filter(|result| !matches!(result, Err(CallError::Refused(_)))).count()
+}
+
+#[test]
+fn excess_calls_are_refused_at_the_sender() {
+    let limits = Limits { callee_credit_count: 100, ..build_limits() };
+    let (mut cluster, [caller, light_caller, callee]) = Cluster::with_services(limits, [0, 0, 1]);
+    assert_eq!(cluster.call_update::<u32>(&caller, "get_credit", (&callee,)), 40);
+    cluster.groups[1].is_down = true;
+    let heavy = cluster.submit_update(&caller, "append_to_all", ([&callee], 100));
+    let light = cluster.submit_update(&light_caller, "append_to_all", ([&callee], 5));
+    assert_eq!(cluster.call_update::<u32>(&caller, "get_credit", (&callee,)), 0);
+    cluster.groups[1].is_down = false;
+    let results: Results = cluster.wait_for_reply(heavy);
+    assert!(results[..40].iter().all(Result::is_ok));
+    assert!(results[40..].iter().all(|result| *result == Err(CallError::Refused(Refusal::NoCredit))));
+    assert_eq!(count_accepted(&cluster.wait_for_reply(light)), 5);
+    assert_eq!(cluster.list_lines(&callee).len(), 45);
+    cluster.finish_test();
+}
+
+#[test]
+fn waiting_for_credit_delivers_everything_in_order_through_an_outage() {
+    let limits = Limits { callee_credit_count: 20, ..build_limits() };
+    let (mut cluster, [caller, local, remote]) = Cluster::with_services(limits, [0, 0, 1]);
+    for callee in [&local, &remote] {
+        let id = cluster.submit_update(&caller, "send_with_credit", (callee, 300));
+        cluster.run_rounds(5);
+        cluster.groups[1].is_down = true;
+        cluster.run_rounds(10_000 / BLOCK_INTERVAL_MS);
+        cluster.groups[1].is_down = false;
+        assert!(cluster.wait_for_reply::<Result<u32, Refusal>>(id).unwrap() > 0);
+        cluster.drain_work();
+        assert!(cluster.list_lines(callee).into_iter().eq((0..300).map(|index| index.to_string())));
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn waiters_are_bounded_and_time_out() {
+    let limits = Limits { callee_credit_count: 2, max_credit_waiter_count: 4, ..build_limits() };
+    let (mut cluster, [caller, callee]) = Cluster::with_services(limits, [0, 1]);
+    cluster.groups[1].is_down = true;
+    let ids = [(); 3].map(|()| cluster.submit_update(&caller, "send_with_credit", (&callee, 5)));
+    let start_time = cluster.time;
+    assert_eq!(cluster.wait_for_reply::<Result<u32, Refusal>>(ids[2]), Err(Refusal::NoCredit));
+    assert_eq!(cluster.time.get_ms_since(start_time), BLOCK_INTERVAL_MS);
+    for id in &ids[..2] {
+        assert_eq!(cluster.wait_for_reply::<Result<u32, Refusal>>(*id), Err(Refusal::GroupUnavailable));
+    }
+    assert!(cluster.time.get_ms_since(start_time) >= 60_000);
+    cluster.groups[1].is_down = false;
+    cluster.finish_test();
+}
+
+#[test]
+fn calls_that_wait_on_a_dead_group_leave_credit_for_a_healthy_callee() {
+    let limits = Limits { callee_credit_count: 600, ..build_limits() };
+    let (mut cluster, [profile, payments, dead]) = Cluster::with_services(limits, [0, 1, 2]);
+    cluster.groups[2].is_down = true;
+    let mut ids = Vec::new();
+    for _ in 0..400 {
+        ids.push(cluster.submit_update(&profile, "count_hops", ([&payments, &dead],)));
+        cluster.run_rounds(1);
+    }
+    assert_eq!(cluster.call_update::<Result<u32, CallError>>(&profile, "count_hops", ([&payments],)), Ok(1));
+    cluster.groups[2].is_down = false;
+    let results: Vec<Result<u32, CallError>> = ids.into_iter().map(|id| cluster.wait_for_reply(id)).collect();
+    assert!(results[..120].iter().all(|result| *result == Ok(2)));
+    assert!(results[120..].iter().all(|result| *result == Err(CallError::Refused(Refusal::GroupUnavailable))));
+    cluster.drain_work();
+    assert_eq!(cluster.call_update::<Result<u32, CallError>>(&profile, "count_hops", ([&payments, &dead],)), Ok(2));
+    cluster.finish_test();
+}
+
+#[test]
+fn idle_sender_detects_a_dead_group_but_its_own_stall_refuses_nothing() {
+    let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.groups[1].is_down = true;
+    cluster.submit_update(&caller, "count_hops", ([&callee],));
+    cluster.run_rounds(1);
+    cluster.time = cluster.time.add_ms(60_000);
+    assert!(cluster.call_update::<u32>(&caller, "get_credit", (&callee,)) > 0);
+    cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+    assert_eq!(cluster.groups[0].replica.executor.get_next_work_time(), None);
+    cluster.time = cluster.time.add_ms(60_000);
+    assert_eq!(cluster.call_update::<u32>(&caller, "get_credit", (&callee,)), 0);
+    cluster.groups[1].is_down = false;
+    cluster.finish_test();
+}
+
+#[test]
+fn call_cycles_with_full_windows_finish() {
+    let limits = Limits {
+        callee_credit_count: 12,
+        group_credit_count: 12,
+        max_unacknowledged_response_bytes: 1,
+        ..build_limits()
+    };
+    let (mut cluster, names) = Cluster::with_services(limits, [0, 1, 2]);
+    let submit_cycle = |start: usize| {
+        let route: Vec<_> = names.iter().cycle().skip(start + 1).take(9).collect();
+        cluster.submit_update(&names[start % 3], "count_hops", (route,))
+    };
+    for id in (0..30).map(submit_cycle).collect::<Vec<_>>() {
+        let result: Result<u32, CallError> = cluster.wait_for_reply(id);
+        assert!(matches!(result, Ok(9) | Err(CallError::Refused(Refusal::NoCredit))), "{result:?}");
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn unacknowledged_responses_stop_only_the_calls_of_that_group() {
+    let limits = Limits { max_unacknowledged_response_bytes: 1, max_block_fuel: 50_000, ..build_limits() };
+    let (mut cluster, [stalled, healthy, callee]) = Cluster::with_services(limits, [0, 1, 2]);
+    let id = cluster.submit_update(&stalled, "append_to_all", ([&callee], 40));
+    cluster.run_rounds(2);
+    cluster.groups[0].is_down = true;
+    cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+    assert_eq!(cluster.groups[2].replica.executor.get_next_work_time(), None);
+    assert_eq!(count_accepted(&cluster.call_update(&healthy, "append_to_all", ([&callee], 3))), 3);
+    assert!(cluster.list_lines(&callee).len() < 20);
+    cluster.groups[0].is_down = false;
+    assert_eq!(count_accepted(&cluster.wait_for_reply(id)), 40);
+    cluster.finish_test();
+}

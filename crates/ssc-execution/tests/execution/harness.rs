@@ -1,0 +1,390 @@
+//! A cluster of one executor per group, in which every block is certified at once.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ssc_execution::{BlockInput, BlockStatistics, ExecutedBlock, Executor, Payload};
+use ssc_messaging::{CertifiedStreams, Slice};
+use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
+use ssc_types::*;
+
+pub const TEST_SERVICE: &[u8] = include_bytes!("../../../../examples/modules/test-service.wasm");
+pub const OWNER: PublicKey = PublicKey([1; 32]);
+pub const USER: PublicKey = PublicKey([2; 32]);
+pub const BLOCK_INTERVAL_MS: u64 = 25;
+
+/// Returns the default limits, with frequent checkpoints.
+pub fn build_limits() -> Limits {
+    Limits { flush_bytes: 32 << 10, ..Limits::default() }
+}
+
+pub fn encode_cbor(value: &impl Serialize) -> Bytes {
+    ssc_sdk::cbor::encode(value).into()
+}
+
+pub fn build_call(service: &str, method: &str, arguments: impl Serialize) -> MethodCall {
+    MethodCall { service: service.parse().unwrap(), method: method.parse().unwrap(), argument: encode_cbor(&arguments) }
+}
+
+#[track_caller]
+pub fn decode_reply<T: DeserializeOwned>(outcome: &RequestOutcome) -> T {
+    let RequestOutcome::Completed(CallOutcome::Replied(value)) = outcome else { panic!("no reply: {outcome:?}") };
+    ssc_sdk::cbor::decode(value).unwrap()
+}
+
+#[track_caller]
+pub fn expect_failure(outcome: &RequestOutcome) -> (FailureReason, bool) {
+    let RequestOutcome::Completed(CallOutcome::Failed(failure)) = outcome else { panic!("no failure: {outcome:?}") };
+    (failure.reason, failure.has_committed)
+}
+
+#[track_caller]
+pub fn expect_rejection(outcome: &RequestOutcome) -> RejectionReason {
+    let RequestOutcome::Completed(CallOutcome::Rejected(rejection)) = outcome else {
+        panic!("no rejection: {outcome:?}")
+    };
+    rejection.reason
+}
+
+/// An executor and its disk.
+pub struct Replica {
+    pub executor: Executor,
+    file_system: MemoryFileSystem,
+}
+
+impl Replica {
+    pub fn open(registry: &Arc<Registry>, group: GroupId, file_system: MemoryFileSystem) -> Self {
+        let tree = StateTree::open(Arc::new(file_system.clone()), TreeSettings::default(), &registry.limits).unwrap();
+        Self { executor: Executor::open(registry.clone(), group, tree).unwrap(), file_system }
+    }
+
+    /// Executes `payload`, or a block that executes nothing.
+    pub fn execute_block(&mut self, time: Timestamp, payload: Option<&Payload>) -> ExecutedBlock {
+        let input = BlockInput {
+            epoch: 0,
+            view: 0,
+            height: self.executor.get_header().height + 1,
+            time,
+            block_digest: Digest::default(),
+            log_bytes: 100,
+            executes_nothing: payload.is_none(),
+            payloads: payload.as_slice(),
+        };
+        self.executor.execute_block(&input).unwrap()
+    }
+
+    pub fn commit_block(&mut self, header: &Header) {
+        self.executor.commit_block(header);
+        while let Some(job) = self.executor.get_tree_mut().poll_job() {
+            self.executor.get_tree_mut().handle_job_result(job.run()).unwrap();
+        }
+    }
+}
+
+struct RecordedBlock {
+    payload: Option<Payload>,
+    header: Header,
+    statistics: BlockStatistics,
+    next_work_time: Option<Timestamp>,
+}
+
+pub struct TestGroup {
+    pub replica: Replica,
+    /// The content of the next block.
+    pub payload: Payload,
+    /// Whether the group makes no blocks and serves no slices.
+    pub is_down: bool,
+    /// The statistics of the last block.
+    pub statistics: BlockStatistics,
+    streams: Option<CertifiedStreams>,
+    blocks: Vec<RecordedBlock>,
+}
+
+pub struct Cluster {
+    pub registry: Arc<Registry>,
+    pub groups: Vec<TestGroup>,
+    pub time: Timestamp,
+    /// The leaves of each request, oldest first.
+    pub outcomes: HashMap<RequestId, Vec<RequestOutcome>>,
+    pub max_slice_bytes: usize,
+    /// Whether blocks are kept for [`Self::verify_replay`].
+    pub is_recording: bool,
+    request_count: u128,
+}
+
+impl Cluster {
+    pub fn new(group_count: usize, limits: Limits) -> Self {
+        let (mut registry, _) = ssc_crypto::deal_cluster(&vec![1; group_count], |id| id.to_string(), [3; 32]);
+        registry.namespaces.extend(["dev", "beryl"].map(|namespace| (namespace.to_owned(), vec![OWNER])));
+        registry.limits = limits;
+        registry.validate().unwrap();
+        let registry = Arc::new(registry);
+        let groups = registry.iter_groups().map(|(group, _)| TestGroup {
+            replica: Replica::open(&registry, group, MemoryFileSystem::new()),
+            payload: Payload::default(),
+            is_down: false,
+            statistics: BlockStatistics::default(),
+            streams: None,
+            blocks: Vec::new(),
+        });
+        let (groups, time, outcomes) = (groups.collect(), Timestamp(1_000_000), HashMap::new());
+        Self { registry, groups, time, outcomes, max_slice_bytes: usize::MAX, is_recording: true, request_count: 0 }
+    }
+
+    /// Returns a cluster with one test service in each of `service_groups`, and their names.
+    pub fn with_services<const N: usize>(limits: Limits, service_groups: [u16; N]) -> (Self, [String; N]) {
+        let mut cluster = Self::new(usize::from(*service_groups.iter().max().unwrap()) + 1, limits);
+        let names = std::array::from_fn(|index| cluster.find_name(service_groups[index], &format!("dev/s{index}")));
+        cluster.deploy_services(&names, TEST_SERVICE, ());
+        (cluster, names)
+    }
+
+    /// Returns a name that starts with `prefix` and belongs to `group`.
+    pub fn find_name(&self, group: u16, prefix: &str) -> String {
+        (0..).map(|index| format!("{prefix}/{index}")).find(|name| self.route_name(name) == GroupId(group)).unwrap()
+    }
+
+    pub fn route_name(&self, name: &str) -> GroupId {
+        self.registry.route_service(&name.parse().unwrap())
+    }
+
+    pub fn build_request(&mut self, sender: Option<PublicKey>, action: Action) -> Request {
+        self.request_count += 1;
+        let authentication = sender.map(|sender| Authentication { sender, signature: Signature::default() });
+        Request {
+            nonce: Nonce(self.request_count.to_le_bytes()),
+            expiry: self.time.add_ms(10_000),
+            action,
+            authentication,
+        }
+    }
+
+    pub fn submit_request(&mut self, group: GroupId, request: &Request) -> RequestId {
+        let id = request.compute_id(self.registry.cluster, group);
+        self.groups[group.to_index()].payload.requests.push((id, request.clone()));
+        id
+    }
+
+    pub fn submit_action(&mut self, group: GroupId, sender: Option<PublicKey>, action: Action) -> RequestId {
+        let request = self.build_request(sender, action);
+        self.submit_request(group, &request)
+    }
+
+    pub fn submit_update(&mut self, service: &str, method: &str, arguments: impl Serialize) -> RequestId {
+        self.submit_action(self.route_name(service), Some(USER), Action::Update(build_call(service, method, arguments)))
+    }
+
+    pub fn submit_query(&mut self, service: &str, method: &str, arguments: impl Serialize) -> RequestId {
+        self.submit_action(self.route_name(service), None, Action::Query(build_call(service, method, arguments)))
+    }
+
+    pub fn submit_deploy(&mut self, service: &str, module: Digest, arguments: impl Serialize) -> RequestId {
+        let action = Action::Deploy { service: service.parse().unwrap(), module, argument: encode_cbor(&arguments) };
+        self.submit_action(self.route_name(service), Some(OWNER), action)
+    }
+
+    pub fn submit_delete(&mut self, service: &str) -> RequestId {
+        self.submit_action(self.route_name(service), Some(OWNER), Action::Delete(service.parse().unwrap()))
+    }
+
+    /// Uploads `wasm` to all groups.
+    pub fn upload_module(&mut self, wasm: &'static [u8]) -> Digest {
+        let ids: Vec<_> = (0..self.groups.len() as u16)
+            .map(|group| self.submit_action(GroupId(group), Some(OWNER), Action::UploadModule(wasm.into())))
+            .collect();
+        ids.into_iter().for_each(|id| self.wait_for_reply(id));
+        Digest::hash_parts(Domain::Module, &[wasm])
+    }
+
+    pub fn deploy_services(&mut self, names: &[String], wasm: &'static [u8], arguments: impl Serialize) {
+        let module = self.upload_module(wasm);
+        for names in names.chunks(10_000) {
+            let ids: Vec<_> = names.iter().map(|name| self.submit_deploy(name, module, &arguments)).collect();
+            ids.into_iter().for_each(|id| _ = self.wait_for_reply::<serde::de::IgnoredAny>(id));
+        }
+    }
+
+    /// Runs rounds until the request has a leaf, and removes and returns that leaf.
+    #[track_caller]
+    pub fn wait_for_outcome(&mut self, id: RequestId) -> RequestOutcome {
+        for _ in 0..20_000 {
+            if let Some(mut outcomes) = self.outcomes.remove(&id) {
+                assert_eq!(outcomes.len(), 1, "{outcomes:?}");
+                return outcomes.remove(0);
+            }
+            self.run_rounds(1);
+        }
+        panic!("request {id} has no outcome");
+    }
+
+    #[track_caller]
+    pub fn wait_for_reply<T: DeserializeOwned>(&mut self, id: RequestId) -> T {
+        decode_reply(&self.wait_for_outcome(id))
+    }
+
+    #[track_caller]
+    pub fn run_request(&mut self, group: GroupId, request: &Request) -> RequestOutcome {
+        let id = self.submit_request(group, request);
+        self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    pub fn run_update(&mut self, service: &str, method: &str, arguments: impl Serialize) -> RequestOutcome {
+        let id = self.submit_update(service, method, arguments);
+        self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    pub fn call_update<T: DeserializeOwned>(&mut self, service: &str, method: &str, arguments: impl Serialize) -> T {
+        decode_reply(&self.run_update(service, method, arguments))
+    }
+
+    #[track_caller]
+    pub fn call_query<T: DeserializeOwned>(&mut self, service: &str, method: &str, arguments: impl Serialize) -> T {
+        let id = self.submit_query(service, method, arguments);
+        self.wait_for_reply(id)
+    }
+
+    /// Returns the lines of a test service after the one that `init` appends.
+    pub fn list_lines(&mut self, service: &str) -> Vec<String> {
+        self.call_query::<Vec<String>>(service, "list_lines", ()).split_off(1)
+    }
+
+    /// Returns a slice from each running group that has news for `destination`.
+    pub fn pull_slices(&self, destination: GroupId) -> Vec<Slice> {
+        let inducted = self.groups[destination.to_index()].replica.executor.get_stream_snapshot();
+        let sources =
+            (0..).map(GroupId).zip(&self.groups).filter(|(source, group)| *source != destination && !group.is_down);
+        let pull_slice = |(source, group): (GroupId, &TestGroup)| {
+            let (executor, start_index) = (&group.replica.executor, inducted.get_inducted_index(source));
+            let head = *executor.get_stream_snapshot().get_head(destination);
+            let has_news = head.end_index > start_index || head.ack_index > inducted.get_acknowledged_index(source);
+            let streams = group.streams.as_ref().filter(|_| has_news)?;
+            Some(
+                streams
+                    .build_slice(executor.get_tree(), destination, start_index, self.max_slice_bytes)
+                    .unwrap()
+                    .unwrap()
+                    .0,
+            )
+        };
+        sources.filter_map(pull_slice).collect()
+    }
+
+    /// Advances the time and adds the available slices to the next block of each running group.
+    pub fn start_round(&mut self) {
+        self.time = self.time.add_ms(BLOCK_INTERVAL_MS);
+        for index in 0..self.groups.len() {
+            if !self.groups[index].is_down {
+                let slices = self.pull_slices(GroupId(index as u16));
+                self.groups[index].payload.slices.extend(slices);
+            }
+        }
+    }
+
+    /// Lets each running group make one block per round, but only if it has input or announces work.
+    pub fn run_rounds(&mut self, round_count: u64) {
+        for _ in 0..round_count {
+            self.start_round();
+            for index in 0..self.groups.len() {
+                let TestGroup { replica, payload, is_down, .. } = &mut self.groups[index];
+                let has_work = replica.executor.get_next_work_time().is_some_and(|time| time <= self.time);
+                if !*is_down && (has_work || !payload.requests.is_empty() || !payload.slices.is_empty()) {
+                    let payload = std::mem::take(payload);
+                    self.run_block(index, Some(payload));
+                }
+            }
+        }
+    }
+
+    pub fn run_block(&mut self, index: usize, payload: Option<Payload>) {
+        let block = self.groups[index].replica.execute_block(self.time, payload.as_ref());
+        self.certify_block(index, payload, block);
+    }
+
+    pub fn certify_block(&mut self, index: usize, payload: Option<Payload>, block: ExecutedBlock) {
+        let ExecutedBlock { header, replies, streams, statistics, .. } = block;
+        let group = &mut self.groups[index];
+        group.replica.commit_block(&header);
+        let certificate = Certificate { header: header.clone(), signature: Signature::default() };
+        group.streams = Some(CertifiedStreams::new(&self.registry, GroupId(index as u16), &certificate, streams));
+        group.statistics = statistics;
+        for (id, outcome) in replies {
+            self.outcomes.entry(id).or_default().push(outcome);
+        }
+        if self.is_recording {
+            let next_work_time = group.replica.executor.get_next_work_time();
+            group.blocks.push(RecordedBlock { payload, header, statistics, next_work_time });
+        }
+    }
+
+    /// Returns the sum of a statistic over all recorded blocks.
+    pub fn sum_statistic(&self, get_value: impl Fn(&BlockStatistics) -> u64) -> u64 {
+        self.groups.iter().flat_map(|group| &group.blocks).map(|block| get_value(&block.statistics)).sum()
+    }
+
+    /// Runs until no group has work, then checks that no queue, invocation, timer, credit or message remains.
+    pub fn drain_work(&mut self) {
+        let is_idle = |group: &TestGroup| group.replica.executor.get_next_work_time().is_none();
+        let mut idle_round_count = 0;
+        for _ in 0..50_000 {
+            self.run_rounds(1);
+            idle_round_count = if self.groups.iter().all(is_idle) { idle_round_count + 1 } else { 0 };
+            if idle_round_count == 2 {
+                break;
+            }
+        }
+        for group in &self.groups {
+            let executor = &group.replica.executor;
+            assert!(is_idle(group), "{:?}", group.statistics);
+            assert_eq!(executor.get_stream_snapshot().count_unacknowledged_messages(), 0);
+            assert_eq!((group.statistics.open_call_count, group.statistics.queued_request_bytes), (0, 0));
+            let mut reject_key = |key: &[u8], _: &[u8]| -> ControlFlow<()> { panic!("key {key:02x?} remains") };
+            executor.get_tree().scan(&[0x30], &[0x40], Direction::Forward, &mut reject_key).unwrap();
+        }
+    }
+
+    /// Replays all blocks on fresh replicas that roll back forks and restart at random, and compares the results.
+    pub fn verify_replay(&self, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for (group, TestGroup { blocks, .. }) in (0..).map(GroupId).zip(&self.groups) {
+            let mut replica = Replica::open(&self.registry, group, MemoryFileSystem::new());
+            let mut restart_heights: Vec<_> = (0..3).map(|_| random.random_range(0..=blocks.len() as u64)).collect();
+            restart_heights.sort_unstable();
+            while let Some(expected) = blocks.get(replica.executor.get_header().height as usize) {
+                let parent = replica.executor.get_header().clone();
+                if restart_heights.first() == Some(&parent.height) {
+                    restart_heights.remove(0);
+                    drop(replica.executor);
+                    replica = Replica::open(&self.registry, group, replica.file_system);
+                    continue;
+                }
+                if random.random_bool(0.3) {
+                    for _ in 0..random.random_range(0..3) {
+                        let fork = &blocks[(parent.height as usize + random.random_range(0..4)).min(blocks.len() - 1)];
+                        if replica.executor.is_ready_for_block() {
+                            replica.execute_block(expected.header.time.add_ms(100), fork.payload.as_ref());
+                        }
+                    }
+                    replica.executor.roll_back(&parent).unwrap();
+                }
+                let block = replica.execute_block(expected.header.time, expected.payload.as_ref());
+                assert_eq!(block.header, expected.header, "seed {seed}, group {group}");
+                assert_eq!(block.statistics, expected.statistics);
+                assert_eq!(replica.executor.get_next_work_time(), expected.next_work_time);
+                replica.commit_block(&block.header);
+            }
+        }
+    }
+
+    /// The last step of a test: checks for leaks and for determinism.
+    pub fn finish_test(mut self) {
+        self.drain_work();
+        self.verify_replay(0);
+    }
+}

@@ -1,0 +1,10 @@
+//! Tests with real Wasm services on several executors that exchange real slices.
+
+mod calls;
+mod credits;
+mod harness;
+mod induction;
+mod management;
+mod random;
+mod requests;
+mod scheduling;

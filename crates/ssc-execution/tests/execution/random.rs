@@ -1,0 +1,154 @@
+//! Random workloads under random small limits, with outages, deletions, forks and restarts.
+//!
+//! `SSC_EXECUTION_SEEDS=A..B` selects the seeds.
+
+use std::collections::HashMap;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_sdk::CallError;
+use ssc_types::*;
+
+use crate::harness::*;
+
+fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
+    let mut choose = |values: &[u64]| *values.choose(random).unwrap();
+    Limits {
+        flush_bytes: choose(&[4 << 10, 64 << 10]),
+        max_block_fuel: choose(&[1, 60_000, 300_000, 40_000_000]),
+        max_transaction_fuel: choose(&[400_000, 2_000_000]),
+        max_block_reply_bytes: choose(&[1, 2000, 1 << 20]),
+        max_queued_request_bytes: choose(&[4000, 1 << 20]),
+        max_await_count: choose(&[3, 1000]),
+        max_handle_count: choose(&[5, 1000]),
+        max_wait_ms: choose(&[200, 5000]),
+        max_service_timer_count: choose(&[4, 1000]),
+        max_credit_waiter_count: choose(&[3, 1000]),
+        callee_credit_count: choose(&[3, 24, 1000]),
+        callee_credit_bytes: choose(&[8000, 1 << 20]),
+        group_credit_count: choose(&[12, 1000]),
+        acknowledgement_timeout_ms: choose(&[300, 3000]),
+        max_unacknowledged_response_bytes: choose(&[1, 500, 1 << 20]),
+        stream_ack_delay_ms: choose(&[1, 100]),
+        ..Limits::default()
+    }
+}
+
+/// A call from `caller` that makes `callee` append a unique `text`, and whose outcome tells how often it did.
+struct TracedCall {
+    id: RequestId,
+    text: String,
+    should_suspend: bool,
+    should_panic: bool,
+}
+
+struct Workload {
+    cluster: Cluster,
+    random: ChaCha8Rng,
+    /// The first four are never deleted.
+    names: [String; 6],
+    ids: Vec<RequestId>,
+    traced_calls: Vec<TracedCall>,
+}
+
+impl Workload {
+    fn submit_operation(&mut self) {
+        let Self { cluster, random, names, .. } = self;
+        let [service, peer] = [(); 2].map(|()| names.choose(random).unwrap());
+        let peers: Vec<_> = (0..random.random_range(1..6)).map(|_| names.choose(random).unwrap()).collect();
+        let durations_ms: [u64; 3] = std::array::from_fn(|_| random.random_range(0..200));
+        let id = match random.random_range(0..30) {
+            0 => cluster.submit_delete(&names[random.random_range(4..6)]),
+            1..3 => cluster.submit_deploy(service, Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), ()),
+            3 => cluster.submit_update(service, "loop_forever", ()),
+            4..8 => cluster.submit_update(service, "append_to_all", (peers, random.random_range(1..5))),
+            8..11 => cluster.submit_update(service, "count_hops", (peers,)),
+            11..14 => cluster.submit_update(service, "send_with_credit", (peer, random.random_range(1..12))),
+            14..16 => cluster.submit_update(service, "collect_unordered", (peer, durations_ms)),
+            16..18 => cluster.submit_update(service, "call_with_timeout", (peer, durations_ms[0], durations_ms[1])),
+            18 => cluster.submit_update(service, "set_timers", (durations_ms[0], random.random_bool(0.2))),
+            19 => cluster.submit_update(service, "send_in_order", (peer,)),
+            20 => cluster.submit_query(service, "get_line_count", ()),
+            _ => {
+                let text = format!("traced {} {}", self.ids.len(), "x".repeat(*[0, 300, 5000].choose(random).unwrap()));
+                let (should_suspend, should_panic) = (random.random_bool(0.8), random.random_bool(0.3));
+                let arguments = (names[..4].choose(random), "append_and_fail", (&text, should_suspend, should_panic));
+                let id = cluster.submit_update(service, "forward", arguments);
+                self.traced_calls.push(TracedCall { id, text, should_suspend, should_panic });
+                id
+            }
+        };
+        self.ids.push(id);
+    }
+
+    /// Checks that each traced call had exactly the effects that its outcome claims.
+    fn verify_traced_calls(&mut self) {
+        let mut line_counts = HashMap::<String, u32>::new();
+        for name in &self.names[..4] {
+            for index in 0..self.cluster.call_query(name, "get_line_count", ()) {
+                let (_, line, _): (u64, String, Vec<(u64, String)>) =
+                    self.cluster.call_query(name, "read_log", (index,));
+                *line_counts.entry(line).or_default() += 1;
+            }
+        }
+        for call in &self.traced_calls {
+            let line_count = line_counts.get(&call.text).copied().unwrap_or(0);
+            let outcome = &self.cluster.outcomes[&call.id][0];
+            let expected_counts = match outcome {
+                RequestOutcome::Completed(CallOutcome::Replied(_)) => match decode_reply(outcome) {
+                    Ok::<Result<(), String>, _>(Err(text)) if text == call.text && !call.should_panic => {
+                        vec![2 * u32::from(call.should_suspend)]
+                    }
+                    // The sleep was refused, so the error discarded the first transaction.
+                    Ok(_) => vec![0],
+                    Err(CallError::Failed(failure)) => vec![failure.has_committed.into()],
+                    Err(_) => vec![0],
+                },
+                RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.has_committed => vec![0, 1, 2],
+                _ => vec![0],
+            };
+            assert!(expected_counts.contains(&line_count), "{line_count} lines after {outcome:?}");
+        }
+    }
+}
+
+fn run_seed(seed: u64) {
+    println!("seed {seed}");
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (cluster, names) = Cluster::with_services(draw_limits(&mut random), [0, 0, 1, 2, 0, 1]);
+    let mut workload = Workload { cluster, random, names, ids: Vec::new(), traced_calls: Vec::new() };
+    for _ in 0..120 {
+        (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
+        let Workload { cluster, random, .. } = &mut workload;
+        cluster.max_slice_bytes = *[1, usize::MAX].choose(random).unwrap();
+        for index in 0..3 {
+            let is_down = &mut cluster.groups[index].is_down;
+            *is_down = random.random_bool(if *is_down { 0.9 } else { 0.02 });
+            if random.random_bool(0.03) {
+                cluster.run_block(index, None);
+            }
+        }
+        cluster.run_rounds(1);
+    }
+    workload.cluster.groups.iter_mut().for_each(|group| group.is_down = false);
+    workload.cluster.drain_work();
+    for id in &workload.ids {
+        assert_eq!(workload.cluster.outcomes.get(id).map(Vec::len), Some(1), "leaves of request {id}");
+    }
+    workload.cluster.verify_replay(seed);
+    workload.verify_traced_calls();
+
+    workload.names.iter().for_each(|name| _ = workload.cluster.submit_delete(name));
+    workload.cluster.drain_work();
+    for group in &workload.cluster.groups {
+        assert_eq!(group.statistics.storage_bytes, TEST_SERVICE.len() as u64);
+    }
+}
+
+#[test]
+fn random_workloads_run_exactly_once_and_replay_identically() {
+    let seeds = std::env::var("SSC_EXECUTION_SEEDS").unwrap_or_else(|_| "0..6".into());
+    let (start, end) = seeds.split_once("..").expect("SSC_EXECUTION_SEEDS has the form A..B");
+    (start.parse().unwrap()..end.parse().unwrap()).for_each(run_seed);
+}

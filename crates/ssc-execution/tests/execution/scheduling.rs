@@ -1,0 +1,70 @@
+//! Fairness between services and between source groups, and the bounds of a block.
+
+use ssc_types::*;
+
+use crate::harness::*;
+
+fn build_small_limits() -> Limits {
+    Limits { max_block_fuel: 800_000, max_transaction_fuel: 1_000_000, max_query_fuel: 500_000, ..build_limits() }
+}
+
+#[test]
+fn service_that_burns_its_fuel_delays_neighbours_by_at_most_one_block() {
+    for burn_count_per_block in [1, 5] {
+        let (mut cluster, [burner, neighbour]) = Cluster::with_services(build_small_limits(), [0, 0]);
+        let mut previous_ids: Vec<RequestId> = Vec::new();
+        for _ in 0..40 {
+            (0..burn_count_per_block).for_each(|_| _ = cluster.submit_update(&burner, "loop_forever", ()));
+            let ids = (0..20).map(|_| cluster.submit_update(&neighbour, "append", ("x",))).collect();
+            cluster.run_rounds(1);
+            assert!(cluster.groups[0].statistics.fuel_used < 1_900_000);
+            assert!(previous_ids.iter().all(|id| cluster.outcomes.contains_key(id)));
+            previous_ids = ids;
+        }
+        let executor = &cluster.groups[0].replica.executor;
+        assert!(burn_count_per_block == 1 || executor.is_service_backlogged(&burner.parse().unwrap()));
+        assert!(!executor.is_service_backlogged(&neighbour.parse().unwrap()));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn source_groups_share_an_overloaded_callee_equally() {
+    let (mut cluster, [heavy, light, callee]) =
+        Cluster::with_services(Limits { max_block_fuel: 200_000, ..build_limits() }, [0, 1, 2]);
+    cluster.submit_update(&heavy, "append_to_all", ([&callee], 1000));
+    let results: Vec<Result<u64, ssc_sdk::CallError>> = cluster.call_update(&light, "append_to_all", ([&callee], 50));
+    let indices: Vec<_> = results.into_iter().map(Result::unwrap).collect();
+    assert!(indices[0] <= 2 && indices.windows(2).all(|pair| pair[1] == pair[0] + 2), "{indices:?}");
+    cluster.finish_test();
+}
+
+#[test]
+fn full_request_queue_answers_overloaded_only_for_its_service() {
+    let limits = Limits { max_queued_request_bytes: 5000, ..build_small_limits() };
+    let (mut cluster, [burner, neighbour]) = Cluster::with_services(limits, [0, 0]);
+    (0..20).for_each(|_| _ = cluster.submit_update(&burner, "loop_forever", ()));
+    let request = cluster.build_request(Some(USER), Action::Update(build_call(&burner, "append", ("retried",))));
+    let id = cluster.submit_request(GroupId(0), &request);
+    assert_eq!(cluster.call_update::<u64>(&neighbour, "append", ("x",)), 1);
+    assert_eq!(cluster.wait_for_outcome(id), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    cluster.drain_work();
+    assert_eq!(decode_reply::<u64>(&cluster.run_request(GroupId(0), &request)), 1);
+    cluster.finish_test();
+}
+
+#[test]
+fn expensive_queries_do_not_displace_cheap_ones() {
+    let (mut cluster, [expensive, cheap]) = Cluster::with_services(build_small_limits(), [0, 0]);
+    for start in (0..2000).step_by(100) {
+        cluster.call_update::<()>(&expensive, "set_numbers", ((start..start + 100).collect::<Vec<u32>>(), 1));
+    }
+    let scan_from =
+        |start: u32| (std::ops::Bound::Included(start), std::ops::Bound::<u32>::Unbounded, [false], None::<u32>);
+    let ids: Vec<_> = (0..50).map(|start| cluster.submit_query(&expensive, "scan_numbers", scan_from(start))).collect();
+    assert_eq!(cluster.call_query::<u64>(&cheap, "get_line_count", ()), 1);
+    assert!(cluster.groups[0].statistics.query_fuel_used < 1_400_000);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(ids[0])), (FailureReason::OutOfFuel, false));
+    assert_eq!(cluster.wait_for_outcome(ids[49]), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    assert_eq!(cluster.call_query::<Vec<u32>>(&expensive, "scan_numbers", scan_from(1900)).len(), 100);
+}

@@ -1,0 +1,156 @@
+//! The default credits in a queueing model of one source group, beside the simpler schemes of `journal/credits.md`.
+//!
+//! `cargo test -p ssc-messaging --test credits -- --nocapture` prints the comparison.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ssc_messaging::{Callee, CreditWait, CreditWaiter, CreditWaiters, Credits};
+use ssc_types::{GroupId, Limits, Registry, Timestamp};
+
+const CALL_BYTES: u32 = 256 + 300;
+const ROUND_TRIP_MS: u64 = 150;
+
+fn build_registry(group_count: usize, limits: Limits) -> Registry {
+    let (registry, _) = ssc_crypto::deal_cluster(&[1], |id| id.to_string(), [0; 32]);
+    Registry { groups: vec![registry.groups[0].clone(); group_count], limits, ..registry }
+}
+
+fn build_callee(name_hash: u64) -> Callee {
+    Callee { group: GroupId(0), name_hash }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scheme {
+    /// 256 calls per callee and 1,024 per group, whatever the size of the cluster.
+    Constant,
+    /// The default budgets divided among the sources, first come first served.
+    Divided,
+    /// `Divided`, plus the reserve for callees without open calls.
+    DividedWithReserve,
+    /// [`Credits`].
+    DynamicThreshold,
+}
+
+/// Calls at `rate_per_s`, spread evenly over callers and callees.
+struct Flow {
+    rate_per_s: u64,
+    callers: std::ops::Range<u64>,
+    callees: std::ops::Range<u64>,
+}
+
+/// Runs `flows` for 10 s and returns the refused percentage of the last one. Each callee answers in order, at most
+/// `get_capacity(callee, time_ms)` calls per millisecond.
+fn measure_refusals(scheme: Scheme, group_count: u64, flows: &[Flow], get_capacity: fn(u64, u64) -> usize) -> f64 {
+    let limits = Limits::default();
+    let (callee_window, group_window) = match scheme {
+        Scheme::Constant => (256, 1024),
+        _ => (limits.callee_credit_count / group_count, limits.group_credit_count / group_count),
+    };
+    let mut credits = Credits::new(&build_registry(group_count as usize, limits));
+    let mut queues = BTreeMap::<u64, VecDeque<(u64, u64)>>::new();
+    let mut refused_count = 0;
+    for time_ms in 0..10_000 {
+        for (&callee, queue) in &mut queues {
+            for _ in 0..get_capacity(callee, time_ms) {
+                let Some((caller, _)) = queue.pop_front_if(|(_, due_ms)| *due_ms <= time_ms) else { break };
+                credits.release_credit(build_callee(callee), caller, CALL_BYTES);
+            }
+        }
+        let mut open_count: u64 = queues.values().map(|queue| queue.len() as u64).sum();
+        for (flow_index, Flow { rate_per_s, callers, callees }) in flows.iter().enumerate() {
+            for index in time_ms * rate_per_s / 1000..(time_ms + 1) * rate_per_s / 1000 {
+                let [caller, callee] = [callers, callees].map(|range| range.start + index % (range.end - range.start));
+                let queue = queues.entry(callee).or_default();
+                let is_accepted = match scheme {
+                    Scheme::DynamicThreshold => credits.count_available(build_callee(callee), caller) > 0,
+                    Scheme::DividedWithReserve if queue.is_empty() => open_count < group_window * 5 / 4,
+                    _ => (queue.len() as u64) < callee_window && open_count < group_window,
+                };
+                if is_accepted {
+                    credits.acquire_credit(build_callee(callee), caller, CALL_BYTES);
+                    queue.push_back((caller, time_ms + ROUND_TRIP_MS));
+                    open_count += 1;
+                } else if flow_index == flows.len() - 1 {
+                    refused_count += 1;
+                }
+            }
+        }
+    }
+    refused_count as f64 * 10.0 / flows[flows.len() - 1].rate_per_s as f64
+}
+
+fn compare_schemes(case: &str, group_count: u64, flows: &[Flow], get_capacity: fn(u64, u64) -> usize) {
+    let percentages = [Scheme::Constant, Scheme::Divided, Scheme::DividedWithReserve, Scheme::DynamicThreshold]
+        .map(|scheme| (scheme, measure_refusals(scheme, group_count, flows, get_capacity)));
+    println!("{case}, {group_count} groups, % refused: {percentages:.1?}");
+    assert_eq!(percentages[3].1, 0.0, "{case}");
+}
+
+#[test]
+fn stall_of_one_second_refuses_nothing() {
+    for group_count in [2, 6, 60, 142] {
+        // Ten times Beryl's calls per group, and the hot room's share from this source.
+        let background = Flow { rate_per_s: 16_667 / group_count, callers: 0..600, callees: 1..600 };
+        let hot_room = Flow { rate_per_s: 20_000 / (group_count - 1), callers: 0..266, callees: 0..1 };
+        let get_capacity = |_, time_ms| if (5000..6000).contains(&time_ms) { 0 } else { 100 };
+        let mut flows = [background, hot_room];
+        compare_schemes("hot room during a stall", group_count, &flows, get_capacity);
+        flows.reverse();
+        compare_schemes("10x traffic during a stall", group_count, &flows, get_capacity);
+    }
+}
+
+#[test]
+fn stalled_callees_leave_credit_for_their_neighbours() {
+    let flows = [
+        Flow { rate_per_s: 4000, callers: 0..266, callees: 0..8 },
+        Flow { rate_per_s: 200, callers: 0..266, callees: 8..9 },
+    ];
+    compare_schemes("neighbour of 8 stalled callees", 60, &flows, |callee, _| if callee < 8 { 0 } else { 100 });
+}
+
+#[test]
+fn heavy_caller_leaves_credit_for_light_callers() {
+    let flows = [
+        Flow { rate_per_s: 5000, callers: 0..1, callees: 0..1 },
+        Flow { rate_per_s: 50, callers: 1..20, callees: 0..1 },
+    ];
+    compare_schemes("light callers beside a heavy one", 60, &flows, |_, _| 1);
+}
+
+#[test]
+fn available_count_is_exact_and_windows_bound_calls_and_bytes() {
+    let limits =
+        Limits { callee_credit_count: 50, group_credit_count: 200, group_credit_bytes: 400_000, ..Limits::default() };
+    let registry = build_registry(1, limits);
+    for (bytes, expected_count) in [(1, 250), (10_000, 13)] {
+        let mut credits = Credits::new(&registry);
+        let mut calls = Vec::new();
+        for (callee, caller) in (0..1000).map(|index| (build_callee(index / 3), index % 3)) {
+            let (available_count, start_count) = (credits.count_available(callee, caller), calls.len());
+            while credits.count_available(callee, caller) > 0 {
+                credits.acquire_credit(callee, caller, bytes);
+                calls.push((callee, caller));
+            }
+            assert!(bytes > 1 || available_count == (calls.len() - start_count) as u64);
+        }
+        assert_eq!(credits.count_open_calls(), expected_count);
+        calls.into_iter().for_each(|(callee, caller)| credits.release_credit(callee, caller, bytes));
+        assert_eq!(credits, Credits::new(&registry));
+    }
+}
+
+#[test]
+fn waiters_get_credit_in_order_unless_their_caller_has_its_share() {
+    let mut credits = Credits::new(&build_registry(1, Limits { callee_credit_count: 10, ..Limits::default() }));
+    let (mut waiters, callee) = (CreditWaiters::default(), build_callee(0));
+    for (sequence, caller) in (0..).zip([[1; 9].as_slice(), &[3, 2, 4]].concat()) {
+        let wait = CreditWait { callee, bytes: 1, sequence, deadline: Timestamp(100 - sequence) };
+        waiters.insert_waiter(CreditWaiter { wait, caller, invocation: 0, handle: 0 });
+    }
+    let granted = waiters.grant_credits(callee, &mut credits);
+    assert!(granted.iter().map(|waiter| waiter.wait.sequence).eq([0, 1, 2, 3, 4, 5, 6, 7, 9, 10]));
+    assert_eq!(waiters.get_next_deadline(), Some(Timestamp(89)));
+    assert_eq!(waiters.pop_expired(Timestamp(90)).map(|waiter| waiter.caller), Some(4));
+    assert_eq!((waiters.pop_expired(Timestamp(90)), waiters.count_waiters(callee)), (None, (1, 1)));
+}
