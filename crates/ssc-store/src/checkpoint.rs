@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::StoreError;
 use crate::blob::{BlobWriter, TEMPORARY_PREFIX, format_blob_name, read_blob};
 use crate::file_system::Directory;
-use crate::table::{Geometry, Run, Table, find_table};
+use crate::table::{Geometry, Run, Table, compare_keys, find_table};
 
 /// The version of the formats of manifests and tables, and of the flush and compaction plan.
 /// A change to any of them changes checkpoint roots, so a group must activate it at an agreed height.
@@ -39,7 +39,7 @@ impl Level {
     /// Yields the tables that may hold a current entry for `key`, newest first.
     pub fn iter_candidates<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = &'a Table> {
         let runs = match &self.merge {
-            Some(merge) if key >= &merge.next_key[..] => &merge.inputs[..],
+            Some(merge) if compare_keys(key, &merge.next_key).is_ge() => &merge.inputs[..],
             _ => std::slice::from_ref(&self.run),
         };
         runs.iter().filter_map(move |run| find_table(run, key))
@@ -73,8 +73,13 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     /// Yields all tables, those of the deepest level first.
-    pub fn iter_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+    pub fn iter_tables(&self) -> impl DoubleEndedIterator<Item = &Arc<Table>> {
         self.levels.iter().rev().flat_map(|level| level.iter_runs().rev()).flatten()
+    }
+
+    /// Returns the maximum number of runs that a lookup consults.
+    pub fn count_runs(&self) -> usize {
+        self.levels.iter().map(|level| level.merge.as_ref().map_or(1, |merge| merge.inputs.len())).sum()
     }
 
     pub fn compute_table_bytes(&self) -> u64 {

@@ -58,13 +58,18 @@ impl NamedFile {
         self.file.get_length().add_context("get the length of", &self.name)
     }
 
+    /// Fills `buffer` from `offset`. Returns false if the file ends first.
+    pub fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool, StoreError> {
+        match self.file.read_at(offset, buffer) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            result => result.map(|()| true).add_context("read", &self.name),
+        }
+    }
+
     /// Returns `None` if the file ends before `offset + length`.
     pub fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StoreError> {
         let mut buffer = vec![0; length];
-        match self.file.read_at(offset, &mut buffer) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-            result => result.map(|()| Some(buffer)).add_context("read", &self.name),
-        }
+        Ok(self.read_into(offset, &mut buffer)?.then_some(buffer))
     }
 
     pub fn read_all(&self) -> Result<Vec<u8>, StoreError> {

@@ -1,17 +1,27 @@
 //! The format of data and index blocks. Fixed-size integers are little-endian.
 //!
 //! ```text
-//! block = entry+ common_prefix entry_offset:u32+ prefix_length:u32 entry_count:u32
+//! block = entry_count:u32 prefix_length:u32 common_prefix slot+ entry+
+//! slot  = entry_offset:u32 head:u32
 //! entry = suffix_length:varint suffix (value_length << 2 | kind):varint [expiry:varint] value
 //! ```
 //!
 //! Keys share one prefix per block instead of one per neighbour, so a search or a reverse scan decodes only the
-//! entries that it visits. Blocks are decoded only after their checksum has been verified.
+//! entries that it visits. A head is the first 4 bytes of a suffix as a big-endian number, so most steps of a search
+//! stay within the few cache lines of the slots. Blocks are decoded only after their checksum has been verified.
+
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use ssc_types::Timestamp;
 
-use super::{BlockLocation, Entry, NO_EXPIRY};
+use super::{BlockLocation, Entry, NO_EXPIRY, compare_keys};
+
+const HEADER_BYTES: usize = 8;
+const SLOT_BYTES: usize = 8;
+
+/// Shorter values are copied out of their block, so that they do not keep it in memory.
+const MIN_SHARED_VALUE_BYTES: usize = 2 << 10;
 
 const KIND_VALUE: u64 = 0;
 const KIND_EXPIRING: u64 = 1;
@@ -41,6 +51,10 @@ fn read_varint(input: &mut &[u8]) -> u64 {
 #[inline]
 fn read_u32(data: &[u8], offset: usize) -> usize {
     u32::from_le_bytes(data[offset..offset + 4].try_into().expect("the slice has 4 bytes")) as usize
+}
+
+fn compute_head(suffix: &[u8]) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| suffix.get(index).copied().unwrap_or(0)))
 }
 
 #[derive(Default)]
@@ -92,17 +106,20 @@ impl BlockBuilder {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         let first_key = &self.data[..self.entries[0].1];
         let prefix_length = first_key.iter().zip(self.get_last_key()).take_while(|(left, right)| left == right).count();
-        let mut offsets = Vec::with_capacity(4 * self.entries.len());
         output.clear();
-        for &(start, key_end, end) in &self.entries {
-            offsets.put_u32_le(output.len() as u32);
-            write_varint(output, (key_end - start - prefix_length) as u64);
+        output.put_u32_le(self.entries.len() as u32);
+        output.put_u32_le(prefix_length as u32);
+        output.extend_from_slice(&first_key[..prefix_length]);
+        let slots_start = output.len();
+        output.resize(slots_start + SLOT_BYTES * self.entries.len(), 0);
+        for (index, &(start, key_end, end)) in self.entries.iter().enumerate() {
+            let (entry_offset, suffix) = (output.len(), &self.data[start + prefix_length..key_end]);
+            let mut slot = &mut output[slots_start + SLOT_BYTES * index..];
+            slot.put_u32_le(entry_offset as u32);
+            slot.put_u32_le(compute_head(suffix));
+            write_varint(output, suffix.len() as u64);
             output.extend_from_slice(&self.data[start + prefix_length..end]);
         }
-        output.extend_from_slice(&first_key[..prefix_length]);
-        output.extend_from_slice(&offsets);
-        output.put_u32_le(prefix_length as u32);
-        output.put_u32_le(self.entries.len() as u32);
     }
 
     pub fn clear(&mut self) {
@@ -111,19 +128,15 @@ impl BlockBuilder {
     }
 }
 
-#[derive(Clone, Default)]
 pub(super) struct Block {
-    data: Bytes,
-    prefix_start: usize,
-    offsets_start: usize,
+    data: Arc<[u8]>,
+    slots_start: usize,
     entry_count: usize,
 }
 
 impl Block {
-    pub fn new(data: Bytes) -> Self {
-        let entry_count = read_u32(&data, data.len() - 4);
-        let offsets_start = data.len() - 8 - 4 * entry_count;
-        Self { prefix_start: offsets_start - read_u32(&data, data.len() - 8), offsets_start, entry_count, data }
+    pub fn new(data: Arc<[u8]>) -> Self {
+        Self { entry_count: read_u32(&data, 0), slots_start: HEADER_BYTES + read_u32(&data, 4), data }
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -131,13 +144,13 @@ impl Block {
     }
 
     pub fn get_prefix(&self) -> &[u8] {
-        &self.data[self.prefix_start..self.offsets_start]
+        &self.data[HEADER_BYTES..self.slots_start]
     }
 
     /// Returns the key suffix of entry `index`, and the bytes after it.
     #[inline]
     fn split_entry(&self, index: usize) -> (&[u8], &[u8]) {
-        let mut input = &self.data[read_u32(&self.data, self.offsets_start + 4 * index)..];
+        let mut input = &self.data[read_u32(&self.data, self.slots_start + SLOT_BYTES * index)..];
         let suffix_length = read_varint(&mut input) as usize;
         input.split_at(suffix_length)
     }
@@ -163,13 +176,22 @@ impl Block {
 
     /// Returns the index of the first entry whose key is at least `key`, or the entry count.
     pub fn find_lower_bound(&self, key: &[u8]) -> usize {
-        let Some(suffix) = key.strip_prefix(self.get_prefix()) else {
-            return if key < self.get_prefix() { 0 } else { self.entry_count };
-        };
+        let prefix = self.get_prefix();
+        let (key_prefix, suffix) = key.split_at(prefix.len().min(key.len()));
+        let ordering = compare_keys(key_prefix, prefix);
+        if ordering.is_ne() {
+            return if ordering.is_lt() { 0 } else { self.entry_count };
+        }
+        let head = compute_head(suffix) as usize;
         let (mut low, mut high) = (0, self.entry_count);
         while low < high {
             let middle = (low + high) / 2;
-            if self.get_suffix(middle) < suffix { low = middle + 1 } else { high = middle }
+            let ordering = read_u32(&self.data, self.slots_start + SLOT_BYTES * middle + 4).cmp(&head);
+            if ordering.then_with(|| compare_keys(self.get_suffix(middle), suffix)).is_lt() {
+                low = middle + 1
+            } else {
+                high = middle
+            }
         }
         low
     }
@@ -178,6 +200,14 @@ impl Block {
     pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
         let index = self.find_lower_bound(key);
         let is_match = index < self.entry_count && key.strip_prefix(self.get_prefix()) == Some(self.get_suffix(index));
-        is_match.then(|| self.get_entry(index).get_live_value(time).map(|value| self.data.slice_ref(value)))
+        is_match.then(|| self.get_entry(index).get_live_value(time).map(|value| self.share_value(value)))
+    }
+
+    fn share_value(&self, value: &[u8]) -> Bytes {
+        if value.len() < MIN_SHARED_VALUE_BYTES {
+            Bytes::copy_from_slice(value)
+        } else {
+            Bytes::from_owner(self.data.clone()).slice_ref(value)
+        }
     }
 }

@@ -6,10 +6,35 @@ use smallvec::SmallVec;
 use ssc_types::Direction;
 
 use super::block::Block;
-use super::{Entry, Table, TableReader};
+use super::reader::OpenTable;
+use super::{Entry, Table, TableReader, compare_keys};
 use crate::StoreError;
 
-const DATA_DEPTH: usize = 2;
+/// A block, and the index of the current entry in it.
+struct Position {
+    block: Block,
+    index: usize,
+}
+
+impl Position {
+    fn at_start(block: Block, direction: Direction) -> Self {
+        Self { index: if direction == Direction::Forward { 0 } else { block.get_entry_count() - 1 }, block }
+    }
+
+    /// Returns the position of the first entry at or after `key`, or else of the last entry.
+    fn at_key(block: Block, key: &[u8]) -> Self {
+        Self { index: block.find_lower_bound(key).min(block.get_entry_count() - 1), block }
+    }
+
+    fn advance(&mut self, direction: Direction) -> bool {
+        self.index = compute_next_index(self.index, direction);
+        self.index < self.block.get_entry_count()
+    }
+}
+
+fn compute_next_index(index: usize, direction: Direction) -> usize {
+    index.wrapping_add_signed(if direction == Direction::Forward { 1 } else { -1 })
+}
 
 /// A position at an entry of a run.
 pub(crate) struct RunCursor<'a> {
@@ -17,9 +42,11 @@ pub(crate) struct RunCursor<'a> {
     direction: Direction,
     run: &'a [Arc<Table>],
     table_index: usize,
-    /// The root, index and data block, each with the index of the current entry.
-    path: [(Block, usize); DATA_DEPTH + 1],
-    key: SmallVec<[u8; 96]>,
+    table: OpenTable<'a>,
+    root: Position,
+    index: Position,
+    data: Position,
+    key: SmallVec<[u8; 64]>,
 }
 
 impl<'a> RunCursor<'a> {
@@ -31,17 +58,17 @@ impl<'a> RunCursor<'a> {
         direction: Direction,
     ) -> Result<Option<Self>, StoreError> {
         let table_index = match direction {
-            Direction::Forward => run.partition_point(|table| &table.last_key[..] < key),
-            Direction::Reverse => run.partition_point(|table| &table.first_key[..] < key).wrapping_sub(1),
+            Direction::Forward => run.partition_point(|table| compare_keys(&table.last_key, key).is_lt()),
+            Direction::Reverse => {
+                run.partition_point(|table| compare_keys(&table.first_key, key).is_lt()).wrapping_sub(1)
+            }
         };
-        let Some(table) = run.get(table_index) else { return Ok(None) };
-        let mut cursor = Self { reader, direction, run, table_index, path: Default::default(), key: SmallVec::new() };
-        for depth in 0..=DATA_DEPTH {
-            let block = cursor.read_block_at(depth)?;
-            let index = block.find_lower_bound(key).min(block.get_entry_count() - 1);
-            cursor.path[depth] = (block, index);
-        }
-        if direction == Direction::Reverse && key <= &table.last_key[..] {
+        let Some(table) = run.get(table_index).map(|table| reader.open_table(table)) else { return Ok(None) };
+        let root = Position::at_key(table.read_root_block()?, key);
+        let index = Position::at_key(table.read_index_block(&root.block, root.index)?, key);
+        let data = Position::at_key(table.read_data_block(&index.block, index.index)?, key);
+        let mut cursor = Self { reader, direction, run, table_index, table, root, index, data, key: SmallVec::new() };
+        if direction == Direction::Reverse && compare_keys(key, &run[table_index].last_key).is_le() {
             return Ok(cursor.advance()?.then_some(cursor));
         }
         cursor.load_key();
@@ -53,62 +80,53 @@ impl<'a> RunCursor<'a> {
     }
 
     pub fn get_entry(&self) -> Entry<'_> {
-        let (block, index) = &self.path[DATA_DEPTH];
-        block.get_entry(*index)
+        self.data.block.get_entry(self.data.index)
     }
 
     /// Returns the current table, if the cursor is at its first entry.
     pub fn get_starting_table(&self) -> Option<&'a Arc<Table>> {
-        self.path.iter().rev().all(|(_, index)| *index == 0).then(|| &self.run[self.table_index])
+        (self.data.index == 0 && self.index.index == 0 && self.root.index == 0).then(|| &self.run[self.table_index])
     }
 
-    /// Moves to the next entry. Returns false at the end of the run.
+    /// Moves to the next entry. Returns false at the end of the run, after which the cursor must not be used.
     pub fn advance(&mut self) -> Result<bool, StoreError> {
-        for depth in (0..=DATA_DEPTH).rev() {
-            let index = self.compute_next_index(self.path[depth].1);
-            if index < self.path[depth].0.get_entry_count() {
-                self.path[depth].1 = index;
-                self.descend_from(depth + 1)?;
-                return Ok(true);
-            }
+        if self.data.advance(self.direction) {
+            self.load_key();
+        } else if self.index.advance(self.direction) {
+            self.enter_data_block()?;
+        } else if self.root.advance(self.direction) {
+            self.enter_index_block()?;
+        } else {
+            return self.skip_table();
         }
-        self.skip_table()
+        Ok(true)
     }
 
     /// Moves to the next table. Returns false at the end of the run.
     pub fn skip_table(&mut self) -> Result<bool, StoreError> {
-        self.table_index = self.compute_next_index(self.table_index);
-        if self.table_index >= self.run.len() {
-            return Ok(false);
-        }
-        self.descend_from(0)?;
-        Ok(true)
+        self.table_index = compute_next_index(self.table_index, self.direction);
+        let Some(table) = self.run.get(self.table_index) else { return Ok(false) };
+        self.table = self.reader.open_table(table);
+        self.root = Position::at_start(self.table.read_root_block()?, self.direction);
+        self.enter_index_block().map(|()| true)
     }
 
-    fn compute_next_index(&self, index: usize) -> usize {
-        index.wrapping_add_signed(if self.direction == Direction::Forward { 1 } else { -1 })
+    fn enter_index_block(&mut self) -> Result<(), StoreError> {
+        self.index =
+            Position::at_start(self.table.read_index_block(&self.root.block, self.root.index)?, self.direction);
+        self.enter_data_block()
     }
 
-    fn descend_from(&mut self, first_depth: usize) -> Result<(), StoreError> {
-        for depth in first_depth..=DATA_DEPTH {
-            let block = self.read_block_at(depth)?;
-            let index = if self.direction == Direction::Forward { 0 } else { block.get_entry_count() - 1 };
-            self.path[depth] = (block, index);
-        }
+    fn enter_data_block(&mut self) -> Result<(), StoreError> {
+        self.data =
+            Position::at_start(self.table.read_data_block(&self.index.block, self.index.index)?, self.direction);
         self.load_key();
         Ok(())
     }
 
-    fn read_block_at(&self, depth: usize) -> Result<Block, StoreError> {
-        let table = &self.run[self.table_index];
-        let location = self.path[..depth].last().map_or(table.root, |(parent, index)| parent.get_child(*index));
-        self.reader.read_block(table, location)
-    }
-
     fn load_key(&mut self) {
-        let (block, index) = &self.path[DATA_DEPTH];
         self.key.clear();
-        self.key.extend_from_slice(block.get_prefix());
-        self.key.extend_from_slice(block.get_suffix(*index));
+        self.key.extend_from_slice(self.data.block.get_prefix());
+        self.key.extend_from_slice(self.data.block.get_suffix(self.data.index));
     }
 }

@@ -19,27 +19,28 @@ pub(super) fn compute_bucket_offset(hash: u64, bucket_count: usize) -> usize {
     (((hash >> 32) * bucket_count as u64) >> 32) as usize * BUCKET_BYTES
 }
 
-/// Yields the byte index and mask of each bit of `hash` in its bucket.
-fn iter_bits(hash: u64) -> impl Iterator<Item = (usize, u8)> {
-    MULTIPLIERS.into_iter().enumerate().map(move |(word_index, multiplier)| {
-        let bit_index = (hash as u32).wrapping_mul(multiplier) as usize >> 27;
-        (4 * word_index + bit_index / 8, 1 << (bit_index % 8))
-    })
+/// Returns the bit of `hash` in each little-endian word of its bucket.
+fn compute_masks(hash: u64) -> [u32; 8] {
+    MULTIPLIERS.map(|multiplier| 1 << ((hash as u32).wrapping_mul(multiplier) >> 27))
 }
 
 pub(super) fn build_filter(hashes: &[u64]) -> Vec<u8> {
     let bucket_count = (hashes.len() * BITS_PER_KEY).div_ceil(8 * BUCKET_BYTES);
     let mut filter = vec![0; bucket_count * BUCKET_BYTES];
     for &hash in hashes {
-        let bucket = &mut filter[compute_bucket_offset(hash, bucket_count)..][..BUCKET_BYTES];
-        iter_bits(hash).for_each(|(index, mask)| bucket[index] |= mask);
+        let (words, _) = filter[compute_bucket_offset(hash, bucket_count)..][..BUCKET_BYTES].as_chunks_mut();
+        for (word, mask) in words.iter_mut().zip(compute_masks(hash)) {
+            *word = (u32::from_le_bytes(*word) | mask).to_le_bytes();
+        }
     }
     filter
 }
 
+#[inline]
 pub(super) fn probe_bucket(bucket: &[u8], hash: u64) -> bool {
-    let bucket = &bucket[..BUCKET_BYTES];
-    iter_bits(hash).fold(true, |has_all, (index, mask)| has_all & (bucket[index] & mask != 0))
+    let (words, _) = bucket[..BUCKET_BYTES].as_chunks();
+    words.iter().zip(compute_masks(hash)).fold(0, |missing, (word, mask)| missing | (mask & !u32::from_le_bytes(*word)))
+        == 0
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@
 mod block;
 mod cursor;
 mod filter;
+mod key;
 mod reader;
 mod writer;
 
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
 pub(crate) use filter::hash_key;
+pub(crate) use key::{InlineKey, compare_keys};
 pub(crate) use reader::TableReader;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, Limits, Timestamp};
@@ -59,6 +61,9 @@ pub(crate) struct Table {
     pub last_key: Bytes,
     /// The earliest expiry of an entry, or 0 if the table has a tombstone.
     pub earliest_garbage_time: Timestamp,
+    /// The size of the root block, the index blocks and the filter pages.
+    metadata_bytes: u64,
+    index_block_count: u32,
     filter_offset: u64,
     filter_bucket_count: u32,
     root: BlockLocation,
@@ -76,8 +81,8 @@ pub(crate) type Run = Vec<Arc<Table>>;
 
 /// Returns the table of `run` whose key range contains `key`.
 pub(crate) fn find_table<'a>(run: &'a [Arc<Table>], key: &[u8]) -> Option<&'a Table> {
-    let table = run.get(run.partition_point(|table| &table.last_key[..] < key))?;
-    (&table.first_key[..] <= key).then_some(table)
+    let table = run.get(run.partition_point(|table| compare_keys(&table.last_key, key).is_lt()))?;
+    compare_keys(&table.first_key, key).is_le().then_some(table)
 }
 
 /// The sizes that determine the bytes of files. They follow from the limits, so all replicas agree on them.

@@ -1,6 +1,11 @@
 //! Reads blocks through bounded caches of blocks and of open files.
+//!
+//! Every lookup probes the newer levels, so their filter pages and index blocks are pinned once read, and are found
+//! by index instead of through the cache. Pinned blocks take at most half of the cache's capacity.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -17,23 +22,38 @@ use crate::blob::open_blob;
 use crate::file_system::{Directory, NamedFile};
 
 /// The memory that a cached block takes beyond its contents.
-const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 192;
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
-/// The first half of the table's digest, and the offset of the block.
-type BlockKey = (u64, u64, u64);
+/// The first half of a table's digest.
+type TableKey = (u64, u64);
+
+fn get_table_key(table: &Table) -> TableKey {
+    let (words, _) = table.digest.0.as_chunks();
+    (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+}
+
+/// The contents of a block or filter page, followed by the verified checksum.
+type BlockData = Arc<[u8]>;
 
 #[derive(Clone)]
 struct BlockWeighter;
 
-impl Weighter<BlockKey, Bytes> for BlockWeighter {
-    fn weight(&self, _: &BlockKey, block: &Bytes) -> u64 {
+impl Weighter<(TableKey, u64), BlockData> for BlockWeighter {
+    fn weight(&self, _: &(TableKey, u64), block: &BlockData) -> u64 {
         block.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
     }
 }
 
+/// The root block, the index blocks and the filter pages of one table, in that order.
+type PinnedBlocks = Box<[OnceCell<BlockData>]>;
+
 pub(crate) struct TableReader {
     directory: Directory,
-    blocks: RefCell<Cache<BlockKey, Bytes, BlockWeighter, FixedState>>,
+    cache_bytes: u64,
+    pinned_tables: HashMap<TableKey, PinnedBlocks, FixedState>,
+    pinned_bytes: u64,
+    /// By table and offset.
+    blocks: RefCell<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
     files: RefCell<Cache<Digest, NamedFile, UnitWeighter, FixedState>>,
     read_count: Cell<u64>,
 }
@@ -44,21 +64,47 @@ impl TableReader {
         let blocks = Cache::with(block_count, cache_bytes, BlockWeighter, hasher.clone(), DefaultLifecycle::default());
         let files =
             Cache::with(max_open_files, max_open_files as u64, UnitWeighter, hasher, DefaultLifecycle::default());
-        Self { directory, blocks: RefCell::new(blocks), files: RefCell::new(files), read_count: Cell::new(0) }
+        Self {
+            directory,
+            cache_bytes,
+            pinned_tables: HashMap::default(),
+            pinned_bytes: 0,
+            blocks: RefCell::new(blocks),
+            files: RefCell::new(files),
+            read_count: Cell::new(0),
+        }
     }
 
-    /// Closes all files, so that replaced ones are opened again and the space of deleted ones is freed.
-    pub fn close_files(&self) {
-        self.files.borrow_mut().clear();
+    /// Pins the filters and indexes of as many of `tables` as fit, in order, and unpins all others.
+    pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>) {
+        let mut previous = std::mem::take(&mut self.pinned_tables);
+        self.pinned_bytes = 0;
+        for table in tables {
+            if self.pinned_bytes + table.metadata_bytes > self.cache_bytes / 2 {
+                break;
+            }
+            let page_count = (table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES);
+            let create_slots = || vec![OnceCell::new(); 1 + table.index_block_count as usize + page_count].into();
+            let key = get_table_key(table);
+            self.pinned_tables.insert(key, previous.remove(&key).unwrap_or_else(create_slots));
+            self.pinned_bytes += table.metadata_bytes;
+        }
+        self.blocks.get_mut().set_capacity(self.cache_bytes - self.pinned_bytes);
+    }
+
+    /// Closes all files, so that replaced ones are opened again.
+    pub fn close_files(&mut self) {
+        self.files.get_mut().clear();
     }
 
     /// Closes the files for which `is_live` returns false.
-    pub fn retain_files(&self, is_live: impl Fn(&Digest) -> bool) {
-        self.files.borrow_mut().retain(|digest, _| is_live(digest));
+    pub fn retain_files(&mut self, is_live: impl Fn(&Digest) -> bool) {
+        self.files.get_mut().retain(|digest, _| is_live(digest));
     }
 
+    /// Returns the size of the cached blocks and of those that may be pinned.
     pub fn get_cached_bytes(&self) -> u64 {
-        self.blocks.borrow().weight()
+        self.blocks.borrow().weight() + self.pinned_bytes
     }
 
     /// Returns the number of blocks that were read from files.
@@ -66,74 +112,103 @@ impl TableReader {
         self.read_count.get()
     }
 
-    /// Returns the value of `key` at block time `time`, or `None` if `table` has no entry for it.
-    /// `key` must lie in the range of `table`.
-    pub fn find_value(
-        &self,
-        table: &Table,
-        key: &[u8],
-        key_hash: u64,
-        time: Timestamp,
-    ) -> Result<Option<Option<Bytes>>, StoreError> {
-        if !self.probe_filter(table, key_hash)? {
-            return Ok(None);
+    pub fn open_table<'a>(&'a self, table: &'a Table) -> OpenTable<'a> {
+        OpenTable {
+            reader: self,
+            table,
+            pinned_blocks: self.pinned_tables.get(&get_table_key(table)).map_or(&[], |blocks| blocks),
         }
-        let root = self.read_block(table, table.root)?;
-        let index = self.read_block(table, root.get_child(root.find_lower_bound(key)))?;
-        Ok(self.read_block(table, index.get_child(index.find_lower_bound(key)))?.find_value(key, time))
     }
 
-    fn probe_filter(&self, table: &Table, hash: u64) -> Result<bool, StoreError> {
-        let bucket_count = table.filter_bucket_count as usize;
-        let bucket_offset = compute_bucket_offset(hash, bucket_count);
-        let page_index = bucket_offset / PAGE_BYTES;
-        let location = BlockLocation {
-            offset: table.filter_offset + (page_index * (PAGE_BYTES + CHECKSUM_BYTES)) as u64,
-            length: (PAGE_BYTES.min(bucket_count * BUCKET_BYTES - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
-        };
-        self.read_cached(table, location, |page| probe_bucket(&page[bucket_offset % PAGE_BYTES..], hash))
-    }
-
-    pub(super) fn read_block(&self, table: &Table, location: BlockLocation) -> Result<Block, StoreError> {
-        self.read_cached(table, location, |data| Block::new(data.clone()))
-    }
-
-    fn read_cached<T>(
-        &self,
-        table: &Table,
-        location: BlockLocation,
-        decode: impl FnOnce(&Bytes) -> T,
-    ) -> Result<T, StoreError> {
-        let (words, _) = table.digest.0.as_chunks();
-        let key = (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]), location.offset);
+    fn read_cached(&self, table: &Table, location: BlockLocation) -> Result<BlockData, StoreError> {
+        let key = (get_table_key(table), location.offset);
         let mut blocks = self.blocks.borrow_mut();
         if let Some(data) = blocks.get(&key) {
-            return Ok(decode(data));
+            return Ok(data.clone());
         }
-        let data = self.read_uncached(table.digest, location)?;
-        let decoded = decode(&data);
-        blocks.insert(key, data);
-        Ok(decoded)
+        self.read_uncached(table.digest, location).inspect(|data| blocks.insert(key, data.clone()))
     }
 
-    fn read_uncached(&self, digest: Digest, location: BlockLocation) -> Result<Bytes, StoreError> {
+    fn read_uncached(&self, digest: Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
         self.read_count.set(self.read_count.get() + 1);
+        let mut data: BlockData = std::iter::repeat_n(0, location.length as usize).collect();
+        let buffer = Arc::get_mut(&mut data).expect("a new block is not shared");
         let mut files = self.files.borrow_mut();
-        let data = match files.get(&digest) {
-            Some(file) => file.read_range(location.offset, location.length as usize)?,
+        let is_complete = match files.get(&digest) {
+            Some(file) => file.read_into(location.offset, buffer)?,
             None => {
                 let (file, _) = open_blob(&self.directory, digest)?;
                 files.insert(digest, file.clone());
-                file.read_range(location.offset, location.length as usize)?
+                file.read_into(location.offset, buffer)?
             }
         };
-        let mut data = data.ok_or(StoreError::CorruptFile(digest))?;
         match data.split_last_chunk() {
-            Some((contents, checksum)) if compute_checksum(contents, location.offset) == *checksum => {
-                data.truncate(contents.len());
-                Ok(data.into())
+            Some((contents, checksum)) if is_complete && compute_checksum(contents, location.offset) == *checksum => {
+                Ok(data)
             }
             _ => Err(StoreError::CorruptFile(digest)),
         }
+    }
+}
+
+/// Reads the blocks of one table.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenTable<'a> {
+    reader: &'a TableReader,
+    table: &'a Table,
+    /// Empty if the table is not pinned.
+    pinned_blocks: &'a [OnceCell<BlockData>],
+}
+
+impl OpenTable<'_> {
+    /// Returns the value of `key` at block time `time`, or `None` if the table has no entry for it.
+    /// `key` must lie in the range of the table.
+    pub fn find_value(self, key: &[u8], time: Timestamp) -> Result<Option<Option<Bytes>>, StoreError> {
+        let root = self.read_root_block()?;
+        let index = self.read_index_block(&root, root.find_lower_bound(key))?;
+        Ok(self.read_data_block(&index, index.find_lower_bound(key))?.find_value(key, time))
+    }
+
+    /// Returns false if the table has no entry for the key with `hash`.
+    #[inline]
+    pub fn probe_filter(self, hash: u64) -> Result<bool, StoreError> {
+        let bucket_count = self.table.filter_bucket_count as usize;
+        let bucket_offset = compute_bucket_offset(hash, bucket_count);
+        let page_index = bucket_offset / PAGE_BYTES;
+        let locate_page = || BlockLocation {
+            offset: self.table.filter_offset + (page_index * (PAGE_BYTES + CHECKSUM_BYTES)) as u64,
+            length: (PAGE_BYTES.min(bucket_count * BUCKET_BYTES - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
+        };
+        let slot_index = 1 + self.table.index_block_count as usize + page_index;
+        self.read_metadata(slot_index, locate_page, |page| probe_bucket(&page[bucket_offset % PAGE_BYTES..], hash))
+    }
+
+    pub(super) fn read_root_block(self) -> Result<Block, StoreError> {
+        self.read_metadata(0, || self.table.root, |data| Block::new(data.clone()))
+    }
+
+    pub(super) fn read_index_block(self, root: &Block, index: usize) -> Result<Block, StoreError> {
+        self.read_metadata(1 + index, || root.get_child(index), |data| Block::new(data.clone()))
+    }
+
+    pub(super) fn read_data_block(self, parent: &Block, index: usize) -> Result<Block, StoreError> {
+        self.reader.read_cached(self.table, parent.get_child(index)).map(Block::new)
+    }
+
+    #[inline]
+    fn read_metadata<T>(
+        self,
+        slot_index: usize,
+        locate: impl FnOnce() -> BlockLocation,
+        decode: impl FnOnce(&BlockData) -> T,
+    ) -> Result<T, StoreError> {
+        let Some(slot) = self.pinned_blocks.get(slot_index) else {
+            return Ok(decode(&self.reader.read_cached(self.table, locate())?));
+        };
+        if let Some(data) = slot.get() {
+            return Ok(decode(data));
+        }
+        let data = self.reader.read_uncached(self.table.digest, locate())?;
+        Ok(decode(slot.get_or_init(|| data)))
     }
 }

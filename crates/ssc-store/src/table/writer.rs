@@ -25,6 +25,7 @@ pub(crate) struct TableWriter {
     root: BlockBuilder,
     buffer: Vec<u8>,
     key_hashes: Vec<u64>,
+    index_bytes: u64,
     first_key: Bytes,
     earliest_garbage_time: Timestamp,
 }
@@ -39,6 +40,7 @@ impl TableWriter {
             root: BlockBuilder::default(),
             buffer: Vec::new(),
             key_hashes: Vec::new(),
+            index_bytes: 0,
             first_key: Bytes::new(),
             earliest_garbage_time: NO_EXPIRY,
         })
@@ -82,6 +84,7 @@ impl TableWriter {
     fn write_index_block(&mut self) -> Result<(), StoreError> {
         self.index.encode_into(&mut self.buffer);
         self.root.add_child(self.index.get_last_key(), write_block(&mut self.blob, &self.buffer)?);
+        self.index_bytes += (self.buffer.len() + CHECKSUM_BYTES) as u64;
         self.index.clear();
         Ok(())
     }
@@ -104,6 +107,8 @@ impl TableWriter {
             first_key: self.first_key,
             last_key: Bytes::copy_from_slice(self.root.get_last_key()),
             earliest_garbage_time: self.earliest_garbage_time,
+            metadata_bytes: self.index_bytes + blob.length - filter_offset,
+            index_block_count: self.root.get_entry_count() as u32,
             filter_offset,
             filter_bucket_count: (filter.len() / BUCKET_BYTES) as u32,
             root,

@@ -7,7 +7,7 @@ use super::StateTree;
 use super::memtable::{Memtable, Write};
 use super::merging_cursor::{MergingCursor, Source};
 use crate::StoreError;
-use crate::table::{NO_EXPIRY, RunCursor, hash_key};
+use crate::table::{NO_EXPIRY, RunCursor, compare_keys, hash_key};
 
 impl StateTree {
     /// Yields the memtables, newest first.
@@ -19,7 +19,10 @@ impl StateTree {
         let key_hash = hash_key(key);
         for level in &self.checkpointer.newest.manifest.levels {
             for table in level.iter_candidates(key) {
-                if let Some(value) = self.reader.find_value(table, key, key_hash, self.chain.time)? {
+                let table = self.reader.open_table(table);
+                if table.probe_filter(key_hash)?
+                    && let Some(value) = table.find_value(key, self.chain.time)?
+                {
                     return Ok(value);
                 }
             }
@@ -33,7 +36,7 @@ impl StateTree {
         end: &[u8],
         direction: Direction,
     ) -> Result<MergingCursor<'a>, StoreError> {
-        let mut sources = Vec::new();
+        let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
             self.iter_memtables().filter_map(|memtable| memtable.seek(start, end, direction)).map(Source::Memtable),
         );
@@ -42,11 +45,15 @@ impl StateTree {
                 level.merge.iter().flat_map(|merge| merge.inputs.iter().map(|run| (run, start.max(&merge.next_key))));
             for (run, lower_bound) in inputs.chain([(&level.run, start)]).filter(|(_, lower_bound)| *lower_bound < end)
             {
-                let run = &run[run.partition_point(|table| &table.last_key[..] < lower_bound)..];
-                let run = &run[..run.partition_point(|table| &table.first_key[..] < end)];
+                let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];
+                let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
                 let key = if direction == Direction::Forward { lower_bound } else { end };
                 let cursor = RunCursor::seek(&self.reader, run, key, direction)?;
-                sources.extend(cursor.map(|cursor| Source::Run { cursor, lower_bound }));
+                sources.extend(
+                    cursor
+                        .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
+                        .map(|cursor| Source::Run { cursor, lower_bound }),
+                );
             }
         }
         Ok(MergingCursor::new(sources, direction))

@@ -1,9 +1,7 @@
 //! The writes since the last checkpoint.
 
-use std::collections::{BTreeSet, btree_set};
+use std::collections::{BTreeMap, btree_map};
 use std::hash::BuildHasher;
-use std::ops::Bound;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -11,12 +9,13 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
 use ssc_types::{Direction, Timestamp};
 
-use crate::table::Entry;
+use crate::table::{Entry, InlineKey, compare_keys};
 
 /// What an entry counts towards a flush beyond its key and value. It is part of the flush plan.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 
 /// One write operation.
+#[derive(Default)]
 pub(super) struct Write {
     /// `None` deletes the key.
     pub value: Option<Bytes>,
@@ -37,24 +36,32 @@ impl Write {
 
 /// Restores what a key had before one write.
 pub(super) struct Undo {
-    key: Arc<[u8]>,
+    key: InlineKey,
     previous: Option<Write>,
 }
 
+#[derive(Default)]
 struct Slot {
-    hash: u64,
-    key: Arc<[u8]>,
+    key: InlineKey,
     write: Write,
 }
 
-/// Gets and overwrites touch only a hash table. An ordered set of the keys serves scans and flushes.
+/// Gets and overwrites touch only a hash table. An ordered map of the keys serves scans and flushes.
 #[derive(Default)]
 pub(super) struct Memtable {
-    /// Randomly seeded because services choose the keys. The table is never iterated.
+    slots: Vec<Slot>,
+    free_slots: Vec<u32>,
+    /// Randomly seeded because services choose the keys. `hashed_slots` is never iterated.
     hasher: RandomState,
-    slots: HashTable<Slot>,
-    keys: BTreeSet<Arc<[u8]>>,
+    /// The hash of each key, and the index of its slot.
+    hashed_slots: HashTable<(u32, u32)>,
+    ordered_slots: BTreeMap<InlineKey, u32>,
     size_bytes: u64,
+}
+
+/// The hash table uses both the lowest and the highest bits of a hash.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Memtable {
@@ -64,69 +71,76 @@ impl Memtable {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Write> {
-        self.slots.find(self.hasher.hash_one(key), |slot| *slot.key == *key).map(|slot| &slot.write)
+        let hash = widen_hash(self.hasher.hash_one(key) as u32);
+        let (_, index) =
+            self.hashed_slots.find(hash, |(_, index)| compare_keys(&self.slots[*index as usize].key, key).is_eq())?;
+        Some(&self.slots[*index as usize].write)
     }
 
     pub fn apply_write(&mut self, key: &[u8], mut write: Write) -> Undo {
-        self.update(key, |previous| {
+        let previous = self.replace_entry(key, |previous| {
             write.is_new = previous.map_or(write.is_new, |previous| previous.is_new);
             (write.value.is_some() || !write.is_new).then_some(write)
-        })
+        });
+        Undo { key: InlineKey::new(key), previous }
     }
 
     pub fn apply_undo(&mut self, undo: Undo) {
-        self.update(&undo.key, |_| undo.previous);
+        self.replace_entry(&undo.key, |_| undo.previous);
     }
 
-    /// Replaces the entry of `key` by the result of `replace`, or removes it if that is `None`.
-    fn update(&mut self, key: &[u8], replace: impl FnOnce(Option<&Write>) -> Option<Write>) -> Undo {
-        let hash = self.hasher.hash_one(key);
-        match self.slots.entry(hash, |slot| *slot.key == *key, |slot| slot.hash) {
+    /// Replaces the entry of `key` by the result of `replace`, or removes it if that is `None`. Returns the old entry.
+    fn replace_entry(&mut self, key: &[u8], replace: impl FnOnce(Option<&Write>) -> Option<Write>) -> Option<Write> {
+        let hash = self.hasher.hash_one(key) as u32;
+        let is_match = |(_, index): &(u32, u32)| compare_keys(&self.slots[*index as usize].key, key).is_eq();
+        match self.hashed_slots.entry(widen_hash(hash), is_match, |(hash, _)| widen_hash(*hash)) {
             TableEntry::Vacant(vacant) => {
-                let key: Arc<[u8]> = key.into();
-                if let Some(write) = replace(None) {
-                    self.size_bytes += write.compute_size(&key);
-                    self.keys.insert(key.clone());
-                    vacant.insert(Slot { hash, key: key.clone(), write });
-                }
-                Undo { key, previous: None }
+                let write = replace(None)?;
+                self.size_bytes += write.compute_size(key);
+                let index = self.free_slots.pop().unwrap_or_else(|| {
+                    self.slots.push(Slot::default());
+                    self.slots.len() as u32 - 1
+                });
+                self.slots[index as usize] = Slot { key: InlineKey::new(key), write };
+                self.ordered_slots.insert(InlineKey::new(key), index);
+                vacant.insert((hash, index));
+                None
             }
-            TableEntry::Occupied(mut occupied) => {
-                let slot = occupied.get_mut();
+            TableEntry::Occupied(occupied) => {
+                let (_, index) = *occupied.get();
+                let slot = &mut self.slots[index as usize];
                 self.size_bytes -= slot.write.compute_size(key);
                 if let Some(write) = replace(Some(&slot.write)) {
                     self.size_bytes += write.compute_size(key);
-                    return Undo { key: slot.key.clone(), previous: Some(std::mem::replace(&mut slot.write, write)) };
+                    return Some(std::mem::replace(&mut slot.write, write));
                 }
-                self.keys.remove(key);
-                let (slot, _) = occupied.remove();
-                Undo { key: slot.key, previous: Some(slot.write) }
+                occupied.remove();
+                self.ordered_slots.remove(&slot.key);
+                self.free_slots.push(index);
+                Some(std::mem::take(slot).write)
             }
         }
     }
 
     /// Yields all entries in increasing key order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
-        self.keys.iter().map(|key| (&key[..], self.get_existing_entry(key)))
-    }
-
-    fn get_existing_entry(&self, key: &[u8]) -> Entry<'_> {
-        self.get(key).expect("every ordered key has a slot").to_entry()
+        self.ordered_slots.iter().map(|(key, index)| (&key[..], self.slots[*index as usize].write.to_entry()))
     }
 
     /// Returns a cursor over the keys with `start <= key < end`, if there are any.
     pub fn seek(&self, start: &[u8], end: &[u8], direction: Direction) -> Option<MemtableCursor<'_>> {
-        let keys = self.keys.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
-        let mut cursor = MemtableCursor { memtable: self, direction, keys, key: &[] };
+        let range = self.ordered_slots.range(InlineKey::new(start)..InlineKey::new(end));
+        let mut cursor = MemtableCursor { slots: &self.slots, direction, range, key: &[], slot_index: 0 };
         cursor.advance().then_some(cursor)
     }
 }
 
 pub(super) struct MemtableCursor<'a> {
-    memtable: &'a Memtable,
+    slots: &'a [Slot],
     direction: Direction,
-    keys: btree_set::Range<'a, Arc<[u8]>>,
+    range: btree_map::Range<'a, InlineKey, u32>,
     key: &'a [u8],
+    slot_index: u32,
 }
 
 impl MemtableCursor<'_> {
@@ -135,12 +149,12 @@ impl MemtableCursor<'_> {
     }
 
     pub fn get_entry(&self) -> Entry<'_> {
-        self.memtable.get_existing_entry(self.key)
+        self.slots[self.slot_index as usize].write.to_entry()
     }
 
     /// Moves to the next entry. Returns false at the end of the range.
     pub fn advance(&mut self) -> bool {
-        let next = if self.direction == Direction::Forward { self.keys.next() } else { self.keys.next_back() };
-        next.inspect(|key| self.key = key).is_some()
+        let next = if self.direction == Direction::Forward { self.range.next() } else { self.range.next_back() };
+        next.inspect(|(key, index)| (self.key, self.slot_index) = (key, **index)).is_some()
     }
 }

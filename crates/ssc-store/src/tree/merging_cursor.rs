@@ -8,7 +8,7 @@ use ssc_types::Direction;
 
 use super::memtable::MemtableCursor;
 use crate::StoreError;
-use crate::table::{Entry, RunCursor, Table};
+use crate::table::{Entry, RunCursor, Table, compare_keys};
 
 #[expect(clippy::large_enum_variant, reason = "most sources are runs, and boxing them costs an allocation per scan")]
 pub(super) enum Source<'a> {
@@ -36,7 +36,7 @@ impl Source<'_> {
     }
 
     fn is_within_bound(&self) -> bool {
-        !matches!(self, Self::Run { cursor, lower_bound } if cursor.get_key() < *lower_bound)
+        !matches!(self, Self::Run { cursor, lower_bound } if compare_keys(cursor.get_key(), lower_bound).is_lt())
     }
 
     fn advance(&mut self, direction: Direction) -> Result<bool, StoreError> {
@@ -67,7 +67,7 @@ impl<'a> MergingCursor<'a> {
     }
 
     fn compare_sources(&self, left: usize, right: usize) -> Ordering {
-        let ordering = self.sources[left].get_key().cmp(self.sources[right].get_key());
+        let ordering = compare_keys(self.sources[left].get_key(), self.sources[right].get_key());
         (if self.direction == Direction::Forward { ordering } else { ordering.reverse() }).then(left.cmp(&right))
     }
 
@@ -80,7 +80,7 @@ impl<'a> MergingCursor<'a> {
     pub fn advance(&mut self) -> Result<usize, StoreError> {
         let mut shadowed_bytes = 0;
         while let [first, second, ..] = self.order[..]
-            && self.sources[first].get_key() == self.sources[second].get_key()
+            && compare_keys(self.sources[first].get_key(), self.sources[second].get_key()).is_eq()
         {
             let source = &mut self.sources[second];
             shadowed_bytes += source.get_key().len() + source.get_entry().value.map_or(0, <[u8]>::len);

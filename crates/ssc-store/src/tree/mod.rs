@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use checkpointer::Checkpointer;
-use job::Task;
+use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::{Memtable, Undo};
 use retention::Retention;
@@ -154,8 +154,10 @@ impl StateTree {
             Err(error) => return Err(error),
         };
         let has_checkpoint = checkpoint.id.height > 0;
+        let mut reader = TableReader::new(directory.clone(), settings.cache_bytes, settings.max_open_files);
+        reader.pin_tables(checkpoint.manifest.iter_tables().rev());
         Ok(Self {
-            reader: TableReader::new(directory.clone(), settings.cache_bytes, settings.max_open_files),
+            reader,
             directory,
             limits: limits.clone(),
             job_scope: JobScope::default(),
@@ -293,7 +295,11 @@ impl StateTree {
     /// After [`StoreError::CorruptFile`], repair the file and call [`Self::handle_file_repaired`].
     /// After any other error the process must stop.
     pub fn handle_job_result(&mut self, result: TreeJobResult) -> Result<(), StoreError> {
-        self.job_scope.accept_result(result.0).map_or(Ok(()), |output| self.checkpointer.handle_output(output?))
+        let Some(output) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
+        if let Output::Sealed { checkpoint, .. } = &output {
+            self.reader.pin_tables(checkpoint.manifest.iter_tables().rev());
+        }
+        self.checkpointer.handle_output(output)
     }
 
     /// Reopens the files, and retries the jobs that found a corrupt one.
@@ -338,11 +344,7 @@ impl StateTree {
         TreeStatistics {
             table_bytes: manifest.compute_table_bytes(),
             table_count: manifest.iter_tables().count(),
-            run_count: manifest
-                .levels
-                .iter()
-                .map(|level| level.merge.as_ref().map_or(1, |merge| merge.inputs.len()))
-                .sum(),
+            run_count: manifest.count_runs(),
             memtable_bytes: self.memtable.get_size()
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),
