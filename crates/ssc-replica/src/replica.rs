@@ -412,6 +412,18 @@ impl Replica {
         }
     }
 
+    /// Returns the newest header that is both certified and executed, unless the state is being fetched.
+    pub fn get_applied_header(&self) -> Option<&ssc_types::Header> {
+        self.state.get_pipeline().map(Pipeline::get_applied_header)
+    }
+
+    /// Returns whether all outgoing stream messages are acknowledged and no work is queued or scheduled.
+    pub fn is_drained(&self) -> bool {
+        self.state.get_pipeline().is_some_and(|Pipeline { executor, .. }| {
+            executor.get_next_work_time().is_none() && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
+        })
+    }
+
     /// Returns the status of the replica, without the fields that describe its process.
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let consensus = self.consensus.get_status();

@@ -1,0 +1,237 @@
+//! Byzantine replicas. Each runs the production code behind an adversary that holds its keys and rewrites its traffic.
+
+use std::sync::Arc;
+
+use ssc_consensus::{
+    Block, BlockContent, Lock, Message, Progress, Vote, build_timeout_statement, build_vote_statement,
+};
+use ssc_crypto::SigningKey;
+use ssc_messaging::{MessageList, Slice, StreamMessage};
+use ssc_replica::{BatchList, PeerMessage};
+use ssc_types::{Bytes, ReplicaId, RequestOutcome, Scope, ServerMessage, codec};
+
+use crate::event::ProcessIndex;
+use crate::random::Random;
+use crate::simulation::Simulation;
+
+/// How a Byzantine replica deviates from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    /// Two processes with the same keys and separate disks, each connected to some of the other replicas.
+    Twin,
+    /// Proposes different blocks to different peers, and understates its lock when it times out.
+    Equivocator,
+    /// Stays connected and drops its messages.
+    Mute,
+    /// Votes, and withholds its signature shares and the certificates that it aggregates.
+    ShareWithholder,
+    /// Sends invalid signature shares.
+    ShareCorrupter,
+    /// Serves no slices and orders none, while it stays subscribed.
+    SliceWithholder,
+    /// Alters the slices that it serves.
+    SliceForger,
+    /// Ignores requests for state chunks, blocks and batches.
+    ChunkWithholder,
+    /// Answers requests for state chunks, blocks and batches with altered data.
+    ChunkForger,
+    /// Ignores the batches of half of its peers, and so leaves them out of its blocks.
+    Censor,
+    /// Runs with a clock that is wrong by seconds to days.
+    TimeLiar,
+    /// Tells starting peers that nothing has happened, and lagging peers that its log is trimmed.
+    RecoveryLiar,
+    /// Alters the outcomes that it sends to clients.
+    ReplyForger,
+}
+
+impl Behaviour {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 13] = [
+        Self::Twin, Self::Equivocator, Self::Mute, Self::ShareWithholder, Self::ShareCorrupter, Self::SliceWithholder,
+        Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::TimeLiar, Self::RecoveryLiar,
+        Self::ReplyForger,
+    ];
+}
+
+/// Controls the traffic of one process.
+#[derive(Clone)]
+pub struct Adversary {
+    pub behaviour: Behaviour,
+    key: SigningKey,
+    scope: Scope,
+    /// The share of its opportunities in which it deviates.
+    deviation_probability: f64,
+    clock_offset_ms: i64,
+    /// Bit i is set if process i connects to this process and not to its twin.
+    visibility_mask: u64,
+}
+
+impl Adversary {
+    pub fn new(random: &mut Random, behaviour: Behaviour, key: SigningKey, scope: Scope) -> Self {
+        let clock_offset_ms = random.draw_scaled(1000, 1 << 28) as i64 * random.draw_item(&[-1, 1]);
+        Self {
+            behaviour,
+            key,
+            scope,
+            deviation_probability: random.draw_item(&[0.2, 0.7, 1.0, 1.0]),
+            clock_offset_ms: if behaviour == Behaviour::TimeLiar { clock_offset_ms } else { 0 },
+            visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX },
+        }
+    }
+
+    /// Returns the adversary of the second process of a twin.
+    pub fn create_twin(&self) -> Option<Self> {
+        (self.behaviour == Behaviour::Twin).then(|| Self { visibility_mask: !self.visibility_mask, ..self.clone() })
+    }
+
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        self.clock_offset_ms
+    }
+
+    pub fn is_visible_to(&self, process: ProcessIndex) -> bool {
+        self.visibility_mask >> process & 1 == 1
+    }
+
+    /// Returns whether the process never sees `message` from `sender`.
+    pub fn should_ignore(&self, sender: ReplicaId, message: &[u8]) -> bool {
+        let decode_message = || codec::decode(message).ok();
+        match self.behaviour {
+            Behaviour::Censor => sender.member % 2 == 1 && matches!(decode_message(), Some(PeerMessage::Batch(_))),
+            Behaviour::SliceWithholder => {
+                matches!(decode_message(), Some(PeerMessage::Stream(StreamMessage::Slice { .. })))
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns what `recipient` receives instead of `message`.
+    pub fn rewrite_message(
+        &self,
+        random: &mut Random,
+        recipient: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Option<Bytes> {
+        use Behaviour::*;
+        use PeerMessage::{Batch, Blocks, Consensus, Stream, SyncResponse};
+        match (self.behaviour, &mut message) {
+            _ if !random.draw_bool(self.deviation_probability) => {}
+            (Mute, _)
+            | (ShareWithholder, Consensus(Message::Share { .. } | Message::Certified(_)))
+            | (
+                SliceWithholder,
+                Stream(StreamMessage::Slice { .. } | StreamMessage::Probe { .. } | StreamMessage::ProbeReply(_)),
+            )
+            | (ChunkWithholder, SyncResponse(_) | Blocks { .. } | Batch(_) | Consensus(Message::Blocks(_))) => {
+                return None;
+            }
+            (Equivocator, Consensus(message)) => self.equivocate(random, recipient, message),
+            (ShareCorrupter, Consensus(Message::Share { share: Some(share), .. })) => {
+                share.0[random.draw_index(32)] ^= 1
+            }
+            (SliceForger, Stream(StreamMessage::Slice { slice, .. } | StreamMessage::Probe { head: slice, .. })) => {
+                forge_slice(random, slice);
+            }
+            (ChunkForger, SyncResponse(ssc_store::SyncResponse { data: Some(data), .. }) | Batch(data)) => {
+                *data = corrupt_bytes(random, data);
+            }
+            (ChunkForger, Blocks { blocks, .. }) => {
+                let index = random.draw_index(blocks.len());
+                blocks[index] = alter_block(random, &blocks[index]);
+            }
+            (RecoveryLiar, Consensus(Message::ProbeResponse { progress, vote, .. })) => {
+                **progress = Progress { certificate: None, lock: Lock::Genesis, timeout_certificate: None };
+                *vote = None;
+            }
+            (RecoveryLiar, Blocks { blocks, .. }) => message = PeerMessage::Trimmed { height: blocks[0].height },
+            _ => {}
+        }
+        Some(codec::encode(&message))
+    }
+
+    fn equivocate(&self, random: &mut Random, recipient: ReplicaId, message: &mut Message) {
+        match message {
+            Message::Proposal { block, .. } if recipient.member.is_multiple_of(3) => {
+                *block = alter_block(random, block)
+            }
+            Message::Timeout { view, lock, signature } => {
+                *lock = Lock::Genesis;
+                *signature = self.key.sign(&build_timeout_statement(&self.scope, *view, lock.get_rank()));
+            }
+            Message::Vote { vote: Vote { block, signature }, .. } if random.draw_bool(0.3) => {
+                block.digest.0[0] ^= u8::from(random.draw_bool(0.5));
+                *signature = self.key.sign(&build_vote_statement(&self.scope, block));
+                block.rank.view += u64::from(random.draw_bool(0.5));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what a client receives instead of the encoded `reply`.
+    pub fn rewrite_reply(&self, random: &mut Random, reply: Bytes) -> Bytes {
+        match codec::decode(&reply) {
+            Ok(ServerMessage::Replies(mut replies)) if self.behaviour == Behaviour::ReplyForger => {
+                let index = random.draw_index(replies.replies.len());
+                match random.draw_index(3) {
+                    0 => replies.replies[index].outcome = RequestOutcome::Expired,
+                    1 => replies.replies[index].tag ^= 1,
+                    _ => replies.header.height += 1,
+                }
+                codec::encode(&ServerMessage::Replies(replies))
+            }
+            _ => reply,
+        }
+    }
+}
+
+fn corrupt_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    match random.draw_index(4) {
+        _ if bytes.is_empty() => bytes.push(0),
+        0 => bytes.truncate(random.draw_index(bytes.len())),
+        1 => bytes.push(0),
+        _ => {
+            let index = random.draw_index(bytes.len());
+            bytes[index] ^= 1 << random.draw_index(8);
+        }
+    }
+    bytes.into()
+}
+
+/// Returns another block of the same rank and parent.
+fn alter_block(random: &mut Random, block: &Block) -> Arc<Block> {
+    let mut content = BlockContent::clone(block);
+    let mut list: BatchList = codec::decode(&content.payload).unwrap_or_default();
+    match random.draw_index(4) {
+        0 => list.batches.reverse(),
+        1 => list.batches.extend_from_within(..),
+        2 => _ = list.batches.pop(),
+        _ => content.time = content.time.add_ms(1),
+    }
+    list.interval_us ^= 1;
+    content.payload = codec::encode(&list);
+    Arc::new(Block::new(content))
+}
+
+fn forge_slice(random: &mut Random, slice: &mut Slice) {
+    match random.draw_index(7) {
+        0 => slice.messages = MessageList(corrupt_bytes(random, &slice.messages.0)),
+        1 => slice.messages = MessageList::default(),
+        2 => slice.start_index ^= 1,
+        3 => slice.head.ack_index += 1,
+        4 => slice.head.end_index += 1,
+        5 => slice.head.destination.0 ^= 1,
+        _ => slice.body_digest.0[0] ^= 1,
+    }
+}
+
+impl Simulation {
+    /// Moves some replicas from each twin to the other.
+    pub fn reassign_twins(&mut self) {
+        let moved_mask = self.random.draw_u64() & self.random.draw_u64();
+        let adversaries = self.processes.iter_mut().filter_map(|process| process.adversary.as_mut());
+        adversaries
+            .filter(|adversary| adversary.behaviour == Behaviour::Twin)
+            .for_each(|twin| twin.visibility_mask ^= moved_mask);
+    }
+}

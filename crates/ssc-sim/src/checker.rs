@@ -1,0 +1,58 @@
+//! The checks of the promises. They see what replicas and clients did, and know nothing of the injected faults.
+
+mod history;
+mod replicas;
+
+use serde::Serialize;
+
+pub(crate) use self::history::{History, check_history};
+pub(crate) use self::replicas::ReplicaChecker;
+
+/// What a check protects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Property {
+    /// A group has one header per height.
+    Agreement,
+    /// An acknowledged update is never lost.
+    Durability,
+    /// A request or call runs at most once, gets one response, and did not run if that response says so.
+    ExactlyOnce,
+    /// Calls between two services run in the order in which they were sent.
+    Order,
+    /// A read reflects all that was acknowledged before it started.
+    FreshReads,
+    /// A group without quorum commits nothing, and other groups keep serving.
+    Isolation,
+    /// An accepted call is never dropped, and a refused one never runs.
+    Backpressure,
+    /// A replica that lost its disk catches up before it votes, and no replica contradicts its own votes.
+    Recovery,
+    /// The balances of all services add up to zero.
+    Conservation,
+    /// Block time is near the true time.
+    BlockTime,
+    /// After the faults end, all operations finish, all streams drain and all honest replicas serve.
+    Liveness,
+    /// No replica panics, stops without a disk fault, or refuses the message of an honest peer or client.
+    NoCrash,
+}
+
+/// A failed check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{property:?}: {message}")]
+pub struct Violation {
+    /// The property that does not hold.
+    pub property: Property,
+    /// The evidence.
+    pub message: String,
+}
+
+/// Returns a [`Violation`] of `$property` unless `$condition` holds.
+macro_rules! require {
+    ($condition:expr, $property:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::checker::Violation { property: $property, message: format!($($message)+) });
+        }
+    };
+}
+pub(crate) use require;

@@ -1,0 +1,256 @@
+//! Checks what the clients saw against the final journals of all services.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ssc_types::{CallOutcome, RequestOutcome};
+
+use super::{Property, Violation, require};
+use crate::client::Record;
+use crate::guest::{Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
+use crate::workload::Operation;
+
+/// The evidence of a finished run.
+#[derive(Clone)]
+pub struct History {
+    pub records: Vec<Record>,
+    /// By service, read after all streams have drained.
+    pub journals: Vec<Vec<Entry>>,
+}
+
+/// The service and the index of a journal entry.
+type EntryLocation = (ServiceIndex, usize);
+
+struct HistoryChecker<'a> {
+    journals: &'a [Vec<Entry>],
+    /// The entries that no planned invocation has explained yet.
+    unexplained: BTreeMap<(InvocationId, EntryKind), EntryLocation>,
+    /// By service: times at which a client knew that the journal had at least a certain length.
+    known_lengths: Vec<Vec<(Duration, usize)>>,
+    /// By (caller, callee): the index of each call in the caller's journal, and of its start in the callee's.
+    call_indices: BTreeMap<(ServiceIndex, ServiceIndex), Vec<(usize, usize)>>,
+}
+
+/// Checks durability, exactly-once execution, order, the freshness of reads and the conservation of money.
+pub fn check_history(History { records, journals }: &History) -> Result<(), Violation> {
+    let known_lengths = vec![Vec::new(); journals.len()];
+    let mut checker =
+        HistoryChecker { journals, unexplained: BTreeMap::new(), known_lengths, call_indices: BTreeMap::new() };
+    for (service, journal) in journals.iter().enumerate() {
+        for (index, entry) in journal.iter().enumerate() {
+            let previous = checker.unexplained.insert((entry.id, entry.kind), (service, index));
+            require!(previous.is_none(), Property::ExactlyOnce, "{entry:?} occurs twice");
+        }
+    }
+    for record in records {
+        if let Operation::Update { invocation, .. } = &record.operation {
+            checker.check_update(record, invocation)?;
+        }
+    }
+    let unexplained = &checker.unexplained;
+    require!(unexplained.is_empty(), Property::ExactlyOnce, "no accepted call explains the entries {unexplained:?}");
+    for (services, indices) in &mut checker.call_indices {
+        indices.sort_unstable();
+        let is_ordered = indices.is_sorted_by_key(|&(_, start_index)| start_index);
+        require!(is_ordered, Property::Order, "the calls between services {services:?} have the indices {indices:?}");
+    }
+    checker.check_reads(records)?;
+    let total: i32 = journals.iter().filter_map(|journal| journal.last()).map(|entry| entry.balance).sum();
+    require!(total == 0, Property::Conservation, "the balances add up to {total}");
+    Ok(())
+}
+
+impl HistoryChecker<'_> {
+    /// Returns the index of an entry in the journal of `service`, which a client knew to exist from `known_time` on.
+    fn take_entry(
+        &mut self,
+        service: ServiceIndex,
+        id: InvocationId,
+        kind: EntryKind,
+        known_time: Option<Duration>,
+    ) -> Option<usize> {
+        let &(_, index) = self.unexplained.get(&(id, kind)).filter(|location| location.0 == service)?;
+        self.unexplained.remove(&(id, kind));
+        self.known_lengths[service].extend(known_time.map(|time| (time, index + 1)));
+        Some(index)
+    }
+
+    fn check_update(&mut self, record: &Record, invocation: &Invocation) -> Result<(), Violation> {
+        let (id, (outcome, time)) = (invocation.id, record.completion.as_ref().expect("all operations are answered"));
+        let known_time = record.get_reply().map(|_| *time);
+        let start_index = self.check_invocation(invocation, known_time)?;
+        match outcome {
+            RequestOutcome::Completed(CallOutcome::Replied(value)) => {
+                let is_kept = start_index.is_some_and(|index| decode_words(value) == [id, index as u32]);
+                require!(
+                    is_kept,
+                    Property::Durability,
+                    "update {id} replied {:?}, and has index {start_index:?}",
+                    decode_words(value)
+                );
+            }
+            RequestOutcome::Unknown(_) => {}
+            RequestOutcome::Completed(CallOutcome::Failed(failure))
+                if invocation.should_trap && !failure.has_committed => {}
+            _ => {
+                let is_consistent = *outcome == RequestOutcome::Expired && start_index.is_none();
+                require!(
+                    is_consistent,
+                    Property::ExactlyOnce,
+                    "update {id} has the outcome {outcome:?} and index {start_index:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the calls of `invocation` if it has committed, and then returns the index of its start.
+    fn check_invocation(
+        &mut self,
+        invocation: &Invocation,
+        known_time: Option<Duration>,
+    ) -> Result<Option<usize>, Violation> {
+        let Some(index) = self.take_entry(invocation.service, invocation.id, EntryKind::Started, known_time) else {
+            return Ok(None);
+        };
+        let may_commit = !invocation.should_trap && !invocation.has_unknown_method;
+        require!(may_commit, Property::ExactlyOnce, "invocation {} committed although it cannot", invocation.id);
+        invocation.calls.iter().try_for_each(|call| self.check_call(invocation.service, call, known_time))?;
+        Ok(Some(index))
+    }
+
+    fn check_call(
+        &mut self,
+        caller: ServiceIndex,
+        call: &Invocation,
+        known_time: Option<Duration>,
+    ) -> Result<(), Violation> {
+        let id = call.id;
+        let start_index = self.check_invocation(call, known_time.filter(|_| !call.is_one_way))?;
+        let Some(call_index) = self.take_entry(caller, id, EntryKind::Accepted, known_time) else {
+            let is_refused = self.take_entry(caller, id, EntryKind::Refused, known_time).is_some();
+            require!(
+                is_refused && start_index.is_none(),
+                Property::Backpressure,
+                "call {id} was not accepted; index {start_index:?}"
+            );
+            return Ok(());
+        };
+        self.call_indices
+            .entry((caller, call.service))
+            .or_default()
+            .extend(start_index.map(|index| (call_index, index)));
+        let may_be_rejected = call.has_unknown_method || call.start_timeout_ms > 0;
+        let must_commit = !may_be_rejected && !call.should_trap;
+        require!(start_index.is_some() || !must_commit, Property::Backpressure, "accepted call {id} never ran");
+        if call.is_one_way {
+            return Ok(());
+        }
+        let responses: Vec<Entry> = [EntryKind::Replied, EntryKind::Rejected, EntryKind::Failed]
+            .into_iter()
+            .filter_map(|kind| self.take_entry(caller, id, kind, known_time).map(|index| self.journals[caller][index]))
+            .collect();
+        let is_valid = match responses[..] {
+            [Entry { kind: EntryKind::Replied, replier, .. }] => start_index.is_some() && replier == id,
+            [Entry { kind: EntryKind::Rejected, .. }] => start_index.is_none() && may_be_rejected,
+            [Entry { kind: EntryKind::Failed, .. }] => call.should_trap && !call.has_unknown_method,
+            _ => false,
+        };
+        require!(
+            is_valid,
+            Property::ExactlyOnce,
+            "call {id} with index {start_index:?} has the responses {responses:?}"
+        );
+        Ok(())
+    }
+
+    fn check_reads(&mut self, records: &[Record]) -> Result<(), Violation> {
+        let mut reads = Vec::new();
+        for record in records {
+            let Operation::Read(service) = record.operation else { continue };
+            let (value, completion) = (record.get_reply().filter(|value| value.len() == 20), &record.completion);
+            let (Some(value), Some((_, time))) = (value, completion) else {
+                return Err(Violation {
+                    property: Property::FreshReads,
+                    message: format!("a read has the outcome {completion:?}"),
+                });
+            };
+            let (length, last_entry) = (decode_words(value)[0] as usize, decode_entries(&value[4..])[0]);
+            let is_kept = length == 0 || self.journals[service].get(length - 1) == Some(&last_entry);
+            require!(
+                is_kept,
+                Property::Durability,
+                "a read of service {service} saw {last_entry:?} at length {length}"
+            );
+            self.known_lengths[service].push((*time, length));
+            reads.push((service, record.start_time, length));
+        }
+        for (service, start_time, length) in reads {
+            let known_lengths = self.known_lengths[service].iter().filter(|(time, _)| *time < start_time);
+            let expected = known_lengths.map(|&(_, length)| length).max().unwrap_or(0);
+            require!(
+                length >= expected,
+                Property::FreshReads,
+                "the read of service {service} at {start_time:?} saw {length} entries; expected at least {expected}"
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a history in which update 1 of service 0 sends calls 2 and 3 to service 1, which is then read.
+    fn build_history() -> History {
+        use EntryKind::*;
+        let calls = [2, 3].map(|id| Invocation { id, service: 1, amount: 5, ..Invocation::default() }).to_vec();
+        let update =
+            Operation::Update { invocation: Invocation { id: 1, calls, ..Invocation::default() }, must_run: false };
+        let build_record = |operation, start_s, words: &[u32]| {
+            let value = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+            let completion =
+                Some((RequestOutcome::Completed(CallOutcome::Replied(value)), Duration::from_secs(start_s + 1)));
+            Record { operation, group: Default::default(), start_time: Duration::from_secs(start_s), completion }
+        };
+        let build_entry =
+            |(kind, id, balance)| Entry { kind, id, replier: if kind == Replied { id } else { 0 }, balance };
+        let caller_journal =
+            [(Started, 1, 0), (Accepted, 2, -5), (Accepted, 3, -10), (Replied, 2, -10), (Replied, 3, -10)];
+        History {
+            records: vec![build_record(update, 0, &[1, 0]), build_record(Operation::Read(1), 2, &[2, 0, 3, 0, 10])],
+            journals: vec![
+                caller_journal.map(build_entry).to_vec(),
+                [(Started, 2, 5), (Started, 3, 10)].map(build_entry).to_vec(),
+            ],
+        }
+    }
+
+    #[test]
+    fn each_kind_of_wrong_history_is_detected() {
+        assert_eq!(check_history(&build_history()), Ok(()));
+        let check_corrupted = |corrupt: fn(&mut History)| {
+            let mut history = build_history();
+            corrupt(&mut history);
+            check_history(&history).unwrap_err().property
+        };
+        assert_eq!(check_corrupted(|history| history.journals = vec![Vec::new(); 2]), Property::Durability);
+        assert_eq!(check_corrupted(|history| history.journals[1].extend_from_within(..1)), Property::ExactlyOnce);
+        assert_eq!(check_corrupted(|history| history.journals[0].truncate(4)), Property::ExactlyOnce);
+        assert_eq!(check_corrupted(|history| history.journals[0][3].kind = EntryKind::Rejected), Property::ExactlyOnce);
+        assert_eq!(check_corrupted(|history| history.journals[0][3].replier = 3), Property::ExactlyOnce);
+        assert_eq!(check_corrupted(|history| history.journals[0][1].kind = EntryKind::Refused), Property::Backpressure);
+        assert_eq!(check_corrupted(|history| history.journals[1].truncate(1)), Property::Backpressure);
+        assert_eq!(check_corrupted(|history| history.journals[1].swap(0, 1)), Property::Order);
+        assert_eq!(check_corrupted(|history| history.journals[0][4].balance = -5), Property::Conservation);
+        let expire_update =
+            |history: &mut History| history.records[0].completion = Some((RequestOutcome::Expired, Duration::ZERO));
+        assert_eq!(check_corrupted(expire_update), Property::ExactlyOnce);
+        let make_read_stale = |history: &mut History| {
+            let outcome = RequestOutcome::Completed(CallOutcome::Replied(vec![0; 20].into()));
+            history.records[1].completion = Some((outcome, Duration::from_secs(3)));
+        };
+        assert_eq!(check_corrupted(make_read_stale), Property::FreshReads);
+    }
+}

@@ -1,0 +1,128 @@
+//! Checks the headers that replicas apply and the statements that they sign, while the run is in progress.
+
+use std::collections::BTreeMap;
+
+use ssc_consensus::{BlockId, Message, Rank};
+use ssc_replica::PeerMessage;
+use ssc_types::{GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View};
+
+use super::{Property, Violation, require};
+
+/// How far block time may be ahead: the clock error of an honest voter plus the skew that it tolerates.
+const MAX_BLOCK_TIME_LEAD_MS: u64 = 10_000;
+
+/// What one replica has signed over all its restarts.
+#[derive(Default)]
+struct SignedHistory {
+    highest_vote: BlockId,
+    /// The view and the lock of its highest timeout.
+    highest_timeout: Option<(View, Rank)>,
+    /// The certified height of its group when it last lost its disk.
+    disk_loss_height: Height,
+}
+
+pub struct ReplicaChecker {
+    /// The applied headers, by group.
+    headers: Vec<BTreeMap<Height, Header>>,
+    signed: BTreeMap<ReplicaId, SignedHistory>,
+}
+
+impl ReplicaChecker {
+    pub fn new(group_count: usize) -> Self {
+        Self { headers: vec![BTreeMap::new(); group_count], signed: BTreeMap::new() }
+    }
+
+    /// Returns the highest height that a replica of `group` has applied.
+    pub fn get_certified_height(&self, group: GroupId) -> Height {
+        self.headers[group.to_index()].last_key_value().map_or(0, |(&height, _)| height)
+    }
+
+    pub fn count_blocks(&self) -> u64 {
+        (0..self.headers.len()).map(|index| self.get_certified_height(GroupId(index as u16))).sum()
+    }
+
+    pub fn record_disk_loss(&mut self, replica: ReplicaId) {
+        self.signed.entry(replica).or_default().disk_loss_height = self.get_certified_height(replica.group);
+    }
+
+    /// Checks that the header that `replica` has applied lies on the one chain of its group.
+    pub fn check_header(&mut self, replica: ReplicaId, header: &Header, true_time: Timestamp) -> Result<(), Violation> {
+        let headers = &mut self.headers[replica.group.to_index()];
+        if let Some(known) = headers.get(&header.height) {
+            require!(
+                known == header,
+                Property::Agreement,
+                "replica {replica} applied {header:?}, and another {known:?}"
+            );
+            return Ok(());
+        }
+        let parent = header.height.checked_sub(1).and_then(|height| headers.get(&height));
+        for (parent, child) in
+            parent.zip(Some(header)).into_iter().chain(Some(header).zip(headers.get(&(header.height + 1))))
+        {
+            let is_linked = child.parent_header_digest == parent.compute_digest();
+            require!(
+                is_linked,
+                Property::Agreement,
+                "in group {}, {child:?} does not extend {parent:?}",
+                replica.group
+            );
+            require!(child.time >= parent.time, Property::BlockTime, "{child:?} is earlier than {parent:?}");
+        }
+        let lead_ms = header.time.get_ms_since(true_time);
+        require!(lead_ms <= MAX_BLOCK_TIME_LEAD_MS, Property::BlockTime, "{header:?} is {lead_ms} ms ahead");
+        headers.insert(header.height, header.clone());
+        Ok(())
+    }
+
+    /// Checks the header under which a client has verified replies.
+    pub fn check_summary(&self, group: GroupId, summary: &HeaderSummary) -> Result<(), Violation> {
+        let known = self.headers[group.to_index()].get(&summary.height);
+        let is_consistent = known.is_none_or(|header| header.summarize() == *summary);
+        require!(is_consistent, Property::Agreement, "group {group} certified {summary:?} and {known:?}");
+        Ok(())
+    }
+
+    /// Checks a message of a correct replica against all that it has signed, also before it lost its disk.
+    pub fn check_message(&mut self, replica: ReplicaId, message: &PeerMessage) -> Result<(), Violation> {
+        let PeerMessage::Consensus(message) = message else { return Ok(()) };
+        let signed = self.signed.entry(replica).or_default();
+        let highest_timeout = signed.highest_timeout;
+        let is_open = |view: View| highest_timeout.is_none_or(|(timeout_view, _)| view > timeout_view);
+        match message {
+            Message::Vote { vote, .. } if vote.block != signed.highest_vote => {
+                let (block, previous) = (vote.block, signed.highest_vote);
+                require!(
+                    block.rank > previous.rank && is_open(block.rank.view),
+                    Property::Recovery,
+                    "replica {replica} voted for {block:?} after {previous:?} and the timeout {highest_timeout:?}"
+                );
+                require!(
+                    block.rank.height > signed.disk_loss_height,
+                    Property::Recovery,
+                    "replica {replica} voted for {block:?} after it lost its disk at height {}",
+                    signed.disk_loss_height
+                );
+                signed.highest_vote = block;
+            }
+            Message::Share { view, share: Some(_), .. } => {
+                require!(
+                    is_open(*view),
+                    Property::Recovery,
+                    "replica {replica} signed a share after it timed out of view {view}"
+                );
+            }
+            Message::Timeout { view, lock, .. } => {
+                let timeout = (*view, lock.get_rank());
+                require!(
+                    highest_timeout.is_none_or(|(view, lock_rank)| timeout.0 >= view && timeout.1 >= lock_rank),
+                    Property::Recovery,
+                    "replica {replica} sent the timeout {timeout:?} after {highest_timeout:?}"
+                );
+                signed.highest_timeout = Some(timeout);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

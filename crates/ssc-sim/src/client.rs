@@ -1,0 +1,194 @@
+//! Clients that send each operation to random replicas until they hold a certified outcome, and record what they saw.
+
+use std::time::Duration;
+
+use ssc_client::{PreparedRequest, verify_replies};
+use ssc_replica::ClientId;
+use ssc_types::{
+    Action, Bytes, CallOutcome, CertifiedReplies, ClientMessage, DeclineReason, GroupId, Nonce, RequestOutcome,
+    RequestTag, ServerMessage, UnknownReason, codec,
+};
+
+use crate::checker::{Property, Violation, require};
+use crate::event::{Event, ProcessIndex};
+use crate::simulation::Simulation;
+use crate::workload::Operation;
+
+/// How long a client first waits for an answer. The timeout doubles up to three times.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(400);
+/// The share of acknowledged updates that a client sends again.
+const REPLAY_PROBABILITY: f64 = 0.1;
+
+/// What the client of one operation saw.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub operation: Operation,
+    pub group: GroupId,
+    /// When the request that was answered was first sent.
+    pub start_time: Duration,
+    /// The first final outcome and when it arrived.
+    pub completion: Option<(RequestOutcome, Duration)>,
+}
+
+impl Record {
+    pub fn get_reply(&self) -> Option<&Bytes> {
+        match &self.completion {
+            Some((RequestOutcome::Completed(CallOutcome::Replied(value)), _)) => Some(value),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Attempts {
+    /// The index of the current request in [`Clients::requests`].
+    request: Option<usize>,
+    count: u32,
+    timeout_count: u32,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    /// By operation.
+    pub records: Vec<Record>,
+    attempts: Vec<Attempts>,
+    /// Each request with the index of its operation.
+    requests: Vec<(usize, PreparedRequest)>,
+    /// The index of the request and the attempt, by tag.
+    tags: Vec<(usize, u32)>,
+}
+
+impl Clients {
+    pub fn iter_unanswered(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter().filter(|record| record.completion.is_none())
+    }
+}
+
+impl Simulation {
+    /// Makes a client start `operation` after `delay`.
+    pub fn schedule_operation(&mut self, delay: Duration, operation: Operation) {
+        let group = operation.get_group(&self.scenario);
+        self.queue.schedule_after(delay, Event::SubmitOperation { operation: self.clients.records.len(), attempt: 0 });
+        self.clients.records.push(Record {
+            operation,
+            group,
+            start_time: self.queue.get_time() + delay,
+            completion: None,
+        });
+        self.clients.attempts.push(Attempts::default());
+    }
+
+    fn prepare_request(&mut self, operation: usize) -> usize {
+        let (scenario, record) = (&self.scenario, &mut self.clients.records[operation]);
+        let action = record.operation.build_action(scenario);
+        let is_signed = !matches!(action, Action::Query(_)) || self.random.draw_bool(0.2);
+        let max_lifetime_ms = scenario.registry.limits.max_request_lifetime_ms * 3 / 4;
+        let may_expire = self.is_fault_phase && self.random.draw_bool(0.1);
+        let lifetime_ms = if may_expire { self.random.draw_scaled(5, 2000) } else { max_lifetime_ms };
+        let (nonce, expiry) = (Nonce(self.random.draw_bytes()), self.queue.get_wall_time().add_ms(lifetime_ms));
+        let key = is_signed.then_some(&scenario.user_key);
+        record.start_time = self.queue.get_time();
+        let request = PreparedRequest::new(scenario.registry.cluster, record.group, key, action, nonce, expiry);
+        self.clients.requests.push((operation, request));
+        self.clients.requests.len() - 1
+    }
+
+    pub fn submit_operation(&mut self, operation: usize, attempt: u32) {
+        if self.clients.attempts[operation].count != attempt {
+            return;
+        }
+        let request_index = self.clients.attempts[operation].request.unwrap_or_else(|| self.prepare_request(operation));
+        let attempts = &mut self.clients.attempts[operation];
+        (attempts.request, attempts.count) = (Some(request_index), attempt + 1);
+        if self.clients.records[operation].completion.is_none() {
+            let timeout = (ATTEMPT_TIMEOUT + 20 * self.scenario.network_delay) * (1 << attempts.timeout_count.min(3));
+            attempts.timeout_count += 1;
+            self.queue.schedule_after(timeout, Event::SubmitOperation { operation, attempt: attempt + 1 });
+        }
+        let (tag, request) = (self.clients.tags.len() as RequestTag, &self.clients.requests[request_index].1);
+        self.clients.tags.push((request_index, attempt + 1));
+        let message = Box::new(ClientMessage::Submit { tag, request: request.get_request().clone() });
+        let recipient = self.random.draw_item(&self.list_group_processes(request.get_group()));
+        tracing::trace!(time = ?self.queue.get_time(), operation, tag, replica = %self.processes[recipient].config.id, "submit");
+        let (delay, client) = (self.draw_network_delay(recipient), ClientId(operation as u64 % 3));
+        self.queue.schedule_after(delay, Event::DeliverRequest { recipient, client, message });
+    }
+
+    /// Sends the operation again soon, if `tag` is its newest attempt.
+    fn retry_attempt(&mut self, tag: RequestTag) {
+        let (request_index, attempt) = self.clients.tags[tag as usize];
+        let operation = self.clients.requests[request_index].0;
+        if self.clients.records[operation].completion.is_none() {
+            self.queue
+                .schedule_after(self.random.draw_duration_ms(50, 400), Event::SubmitOperation { operation, attempt });
+        }
+    }
+
+    pub fn handle_server_message(&mut self, sender: ProcessIndex, message: &[u8]) -> Result<(), Violation> {
+        let (replica, is_honest) = (self.processes[sender].config.id, self.processes[sender].adversary.is_none());
+        let message = codec::decode(message).expect("replicas encode valid messages");
+        tracing::trace!(time = ?self.queue.get_time(), %replica, "answers {:.500}", format!("{message:?}"));
+        match message {
+            ServerMessage::Declined { tag, reason } => {
+                let is_invalid = matches!(reason, DeclineReason::Invalid(_));
+                require!(!is_invalid, Property::NoCrash, "replica {replica} declined a valid request: {reason}");
+                self.retry_attempt(tag);
+            }
+            ServerMessage::Replies(replies) => {
+                let find_request = |tag: RequestTag| {
+                    let (_, request) = &self.clients.requests[self.clients.tags.get(tag as usize)?.0];
+                    Some((request.get_id(), request.get_request().nonce))
+                };
+                match verify_replies(&self.scenario.registry, replica.group, &replies, find_request) {
+                    Ok(()) => self.handle_certified_replies(replica.group, replies)?,
+                    Err(error) => {
+                        require!(!is_honest, Property::Agreement, "replica {replica} sent invalid replies: {error}");
+                        self.count_occurrence("forged_reply");
+                    }
+                }
+            }
+            ServerMessage::Status(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_certified_replies(&mut self, group: GroupId, replies: CertifiedReplies) -> Result<(), Violation> {
+        self.replica_checker.check_summary(group, &replies.header)?;
+        replies.replies.into_iter().try_for_each(|reply| self.handle_outcome(reply.tag, reply.outcome))
+    }
+
+    fn handle_outcome(&mut self, tag: RequestTag, outcome: RequestOutcome) -> Result<(), Violation> {
+        let request_index = self.clients.tags[tag as usize].0;
+        let operation = self.clients.requests[request_index].0;
+        let (record, attempts) = (&mut self.clients.records[operation], &mut self.clients.attempts[operation]);
+        let is_update = matches!(record.operation, Operation::Update { .. });
+        match (&outcome, &record.completion) {
+            _ if attempts.request != Some(request_index) => {}
+            (RequestOutcome::Completed(_) | RequestOutcome::Expired, Some((first, _))) if is_update => {
+                let is_consistent = *first == outcome || matches!(first, RequestOutcome::Unknown(_));
+                require!(
+                    is_consistent,
+                    Property::ExactlyOnce,
+                    "operation {operation} has outcomes {first:?} and {outcome:?}"
+                );
+            }
+            (_, Some(_)) | (RequestOutcome::Pending, _) => {}
+            (RequestOutcome::Unknown(UnknownReason::Overloaded | UnknownReason::ExpiryTooLate), _) => {
+                self.retry_attempt(tag)
+            }
+            (RequestOutcome::Expired | RequestOutcome::Unknown(_), _) if !record.operation.may_expire() => {
+                attempts.request = None;
+                self.retry_attempt(tag);
+            }
+            _ => {
+                record.completion = Some((outcome, self.queue.get_time()));
+                attempts.count += 1;
+                if is_update && self.random.draw_bool(REPLAY_PROBABILITY) {
+                    let event = Event::SubmitOperation { operation, attempt: attempts.count };
+                    self.queue.schedule_after(self.random.draw_duration_ms(1, 8000), event);
+                }
+            }
+        }
+        Ok(())
+    }
+}

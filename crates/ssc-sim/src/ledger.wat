@@ -1,0 +1,104 @@
+;; The guest of the simulator: an account with a journal of all that it does. guest.rs describes the formats.
+;;
+;; Memory:  64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 result
+;;          256 awaited handles   512 their call records   1024 argument, or the journal in `list`
+(module
+  (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
+  (import "ssc" "get_time_ms" (func $get_time_ms (result i64)))
+  (import "ssc" "storage_get" (func $storage_get (param i32 i32 i32 i32) (result i32)))
+  (import "ssc" "storage_put" (func $storage_put (param i32 i32 i32 i32)))
+  (import "ssc" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
+  (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
+  (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+  (memory (export "memory") 2 2)
+  (data (i32.const 16) "hrunx")
+
+  (func $load_head
+    (drop (call $storage_get (i32.const 16) (i32.const 1) (i32.const 64) (i32.const 20))))
+
+  ;; Appends an entry to the journal, and adds $amount to the balance.
+  (func $append_entry (param $kind i32) (param $id i32) (param $detail i32) (param $amount i32)
+    (i32.store (i32.const 68) (local.get $kind))
+    (i32.store (i32.const 72) (local.get $id))
+    (i32.store (i32.const 76) (local.get $detail))
+    (i32.store (i32.const 80) (i32.add (i32.load (i32.const 80)) (local.get $amount)))
+    (call $storage_put (i32.const 64) (i32.const 4) (i32.const 68) (i32.const 16))
+    (i32.store (i32.const 64) (i32.add (i32.load (i32.const 64)) (i32.const 1)))
+    (call $storage_put (i32.const 16) (i32.const 1) (i32.const 64) (i32.const 20)))
+
+  ;; Sends the call of $record. Returns its handle, or a negative refusal.
+  (func $send_call (param $record i32) (result i32)
+    (local $status i32)
+    (local.set $status
+      (call $call
+        (i32.add (local.get $record) (i32.const 20)) (i32.load offset=4 (local.get $record))
+        (i32.const 17) (i32.load offset=8 (local.get $record))
+        (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))
+        (i32.load offset=12 (local.get $record))
+        (select (i64.add (call $get_time_ms) (i64.load32_u offset=16 (local.get $record))) (i64.const 0)
+          (i32.load offset=16 (local.get $record)))))
+    (if (i32.lt_s (local.get $status) (i32.const 0))
+      (then (call $append_entry (i32.const 2) (i32.load offset=36 (local.get $record)) (i32.const 0) (i32.const 0)))
+      (else (call $append_entry (i32.const 1) (i32.load offset=36 (local.get $record)) (i32.const 0)
+        (i32.sub (i32.const 0) (i32.load offset=40 (local.get $record))))))
+    (local.get $status))
+
+  (func (export "ssc_update_run")
+    (local $length i32) (local $record i32) (local $remaining i32) (local $handle i32) (local $offset i32)
+    (local.set $length (call $get_argument (i32.const 1024) (i32.const 100000)))
+    (call $load_head)
+    (i32.store (i32.const 112) (i32.load (i32.const 1024)))
+    (i32.store (i32.const 116) (i32.load (i32.const 64)))
+    (call $append_entry (i32.const 0) (i32.load (i32.const 1024)) (i32.const 0) (i32.load (i32.const 1028)))
+    ;; The argument overwrites one of 64 values, so that the state has several files and compactions drop data.
+    (i32.store (i32.const 96) (i32.and (i32.load (i32.const 1024)) (i32.const 63)))
+    (call $storage_put (i32.const 96) (i32.const 2) (i32.const 1024) (local.get $length))
+    (local.set $record (i32.const 1040))
+    (local.set $remaining (i32.load (i32.const 1036)))
+    (block $done (loop $next
+      (br_if $done (i32.eqz (local.get $remaining)))
+      (local.set $handle (call $send_call (local.get $record)))
+      (if (i32.and (i32.ge_s (local.get $handle) (i32.const 0)) (i32.eqz (i32.load offset=12 (local.get $record))))
+        (then
+          (i32.store offset=256 (local.get $offset) (local.get $handle))
+          (i32.store offset=512 (local.get $offset) (local.get $record))
+          (local.set $offset (i32.add (local.get $offset) (i32.const 4)))))
+      (local.set $record (i32.add (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))))
+      (local.set $remaining (i32.sub (local.get $remaining) (i32.const 1)))
+      (br $next)))
+    (if (i32.load (i32.const 1032)) (then unreachable))
+    (if (local.get $offset)
+      (then (call $suspend (i32.const 256) (i32.shr_u (local.get $offset) (i32.const 2)) (i32.const 0)))
+      (else (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))))
+
+  (func (export "ssc_resume")
+    (local $offset i32) (local $record i32) (local $tag i32)
+    (call $load_head)
+    (block $done (loop $next
+      (br_if $done (i32.eqz (local.tee $record (i32.load offset=512 (local.get $offset)))))
+      (i32.store8 (i32.const 128) (i32.const 255))
+      (drop (call $take_result (i32.load offset=256 (local.get $offset)) (i32.const 128) (i32.const 128)))
+      (local.set $tag (i32.load8_u (i32.const 128)))
+      ;; A reply names the invocation that made it. Any other response is refunded.
+      (call $append_entry (i32.add (i32.const 3) (local.get $tag)) (i32.load offset=36 (local.get $record))
+        (select (i32.const 0) (i32.load (i32.const 129)) (local.get $tag))
+        (select (i32.load offset=40 (local.get $record)) (i32.const 0) (local.get $tag)))
+      (local.set $offset (i32.add (local.get $offset) (i32.const 4)))
+      (br $next)))
+    (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))
+
+  (func (export "ssc_query_read")
+    (call $load_head)
+    (call $reply (i32.const 64) (i32.const 20) (i32.const 0)))
+
+  (func (export "ssc_query_list")
+    (local $offset i32)
+    (block $done (loop $next
+      (i32.store (i32.const 96) (i32.shr_u (local.get $offset) (i32.const 4)))
+      (br_if $done (i32.lt_s
+        (call $storage_get (i32.const 96) (i32.const 4) (i32.add (i32.const 1024) (local.get $offset)) (i32.const 16))
+        (i32.const 0)))
+      (local.set $offset (i32.add (local.get $offset) (i32.const 16)))
+      (br $next)))
+    (call $reply (i32.const 1024) (local.get $offset) (i32.const 0))))

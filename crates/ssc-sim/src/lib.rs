@@ -1,0 +1,61 @@
+//! The deterministic simulator: it drives the production replica over a simulated network, disks and clocks.
+//!
+//! A seed determines the cluster, its limits, the workload, the faults and every delay, so a seed and a commit
+//! reproduce a run exactly. `docs/simulator.md` lists the faults and the checks.
+
+mod byzantine;
+mod checker;
+mod client;
+mod command;
+mod event;
+mod fault;
+mod guest;
+mod network;
+mod process;
+mod random;
+mod scenario;
+mod simulation;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use serde::Serialize;
+
+pub use crate::checker::{Property, Violation};
+pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
+use crate::simulation::Simulation;
+
+/// The result of one seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SeedReport {
+    /// The seed.
+    pub seed: u64,
+    /// The first failed check, which ended the run.
+    pub violation: Option<Violation>,
+    /// The simulated duration.
+    pub simulated_ms: u64,
+    /// The number of certified blocks of all groups.
+    pub block_count: u64,
+    /// A hash of every message that a replica sent, and of its time.
+    pub trace_digest: u64,
+    /// How often each fault, Byzantine behaviour and rare state occurred.
+    pub occurrence_counts: BTreeMap<String, u64>,
+}
+
+/// Runs the simulation of `seed`. A panic is reported as a violation.
+pub fn run_seed(seed: u64) -> SeedReport {
+    let mut simulation = Simulation::new(seed);
+    let result = catch_unwind(AssertUnwindSafe(|| simulation.run_scenario())).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Err(Violation { property: Property::NoCrash, message: format!("panic: {}", text.unwrap_or_default()) })
+    });
+    SeedReport {
+        seed,
+        violation: result.err(),
+        simulated_ms: simulation.queue.get_time().as_millis() as u64,
+        block_count: simulation.replica_checker.count_blocks(),
+        trace_digest: simulation.get_trace_digest(),
+        occurrence_counts: simulation.occurrence_counts,
+    }
+}

@@ -1,0 +1,371 @@
+//! One process: the production replica, its disk and its clocks, driven as the node drives it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_replica::{
+    Action, ClientId, Job, JobResult, Lane, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
+};
+use ssc_store::{MemoryFileSystem, MemorySnapshot};
+use ssc_types::{Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp, codec};
+
+use crate::byzantine::Adversary;
+use crate::checker::{Property, Violation, require};
+use crate::event::{Event, ProcessIndex};
+use crate::fault::Repair;
+use crate::network::ConnectionId;
+use crate::simulation::Simulation;
+
+/// The number of consecutive steps without input, action or waiting at which a replica counts as spinning.
+const MAX_BUSY_STEP_COUNT: u32 = 20_000;
+
+pub enum Input {
+    Connected { connection: ConnectionId, peer: ReplicaId },
+    Disconnected { connection: ConnectionId, peer: ReplicaId },
+    PeerMessage { connection: ConnectionId, sender: ProcessIndex, message: Bytes },
+    ClientMessage(ClientId, Box<ClientMessage>),
+    JobResult(Box<JobResult>),
+}
+
+/// What a crash loses.
+pub struct Running {
+    pub replica: Replica,
+    inputs: Vec<Input>,
+    connections: BTreeMap<ReplicaId, ConnectionId>,
+    dialed_peers: BTreeSet<ReplicaId>,
+    /// When the last job of each lane runs.
+    lane_times: [Duration; Lane::ALL.len()],
+    step_time: Option<Duration>,
+    busy_step_count: u32,
+    phase: ReplicaPhase,
+}
+
+/// Why the contents of a disk count against the f faults of its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskDamage {
+    None,
+    /// It counts until the replica serves again.
+    Wiped,
+    /// Rolled back or corrupted. The replica may never notice, so it counts for the rest of the run.
+    Altered,
+}
+
+pub struct Process {
+    pub config: ReplicaConfig,
+    pub adversary: Option<Adversary>,
+    pub disk: MemoryFileSystem,
+    pub disk_damage: DiskDamage,
+    /// The contents to which the disk can be rolled back.
+    pub backup: Option<MemorySnapshot>,
+    /// Whether an injected disk fault may stop the replica with an error.
+    pub is_disk_failing: bool,
+    pub running: Option<Box<Running>>,
+    /// Counts the stops.
+    pub incarnation: u32,
+    pub has_power: bool,
+    pub is_paused: bool,
+    pub clock_offset_ms: i64,
+    monotonic_offset: Duration,
+    pub extra_network_delay: Duration,
+    pub extra_disk_delay: Duration,
+}
+
+impl Process {
+    pub fn new(config: ReplicaConfig, adversary: Option<Adversary>) -> Self {
+        let disk = MemoryFileSystem::new();
+        Replica::initialize(Arc::new(disk.clone()), &config).expect("an empty disk can be initialized");
+        Self {
+            config,
+            adversary,
+            disk,
+            disk_damage: DiskDamage::None,
+            backup: None,
+            is_disk_failing: false,
+            running: None,
+            incarnation: 0,
+            has_power: true,
+            is_paused: false,
+            clock_offset_ms: 0,
+            monotonic_offset: Duration::ZERO,
+            extra_network_delay: Duration::ZERO,
+            extra_disk_delay: Duration::ZERO,
+        }
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.running.is_some() && !self.is_paused
+    }
+
+    pub fn is_dialing(&self, peer: ReplicaId) -> bool {
+        self.running.as_ref().is_some_and(|running| running.dialed_peers.contains(&peer))
+    }
+
+    /// Returns whether `other` reaches this process when it connects to its replica.
+    pub fn is_visible_to(&self, other: ProcessIndex) -> bool {
+        self.adversary.as_ref().is_none_or(|adversary| adversary.is_visible_to(other))
+    }
+
+    /// Returns whether the replica is bound by all that it has signed.
+    pub fn is_correct(&self) -> bool {
+        self.adversary.is_none() && self.disk_damage != DiskDamage::Altered
+    }
+}
+
+impl Simulation {
+    fn read_clocks(&self, index: ProcessIndex) -> Now {
+        let process = &self.processes[index];
+        let offset_ms = process.clock_offset_ms + process.adversary.as_ref().map_or(0, Adversary::get_clock_offset_ms);
+        let wall = Timestamp(self.queue.get_wall_time().0.saturating_add_signed(offset_ms));
+        Now { monotonic: self.queue.get_time() + process.monotonic_offset, wall }
+    }
+
+    pub fn get_status(&self, index: ProcessIndex) -> Option<ReplicaStatus> {
+        Some(self.processes[index].running.as_ref()?.replica.get_status(self.read_clocks(index)))
+    }
+
+    pub fn start_process(&mut self, index: ProcessIndex) -> Result<(), Violation> {
+        if self.processes[index].running.is_some() {
+            return Ok(());
+        }
+        self.processes[index].monotonic_offset = self.random.draw_up_to(Duration::from_secs(100));
+        let (now, process) = (self.read_clocks(index), &mut self.processes[index]);
+        let _span = tracing::info_span!("start", time = ?self.queue.get_time(), replica = %process.config.id).entered();
+        tracing::info!("the process starts");
+        process.has_power = true;
+        match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), self.random.draw_bytes(), now) {
+            Ok(replica) => {
+                process.running = Some(Box::new(Running {
+                    replica,
+                    inputs: Vec::new(),
+                    connections: BTreeMap::new(),
+                    dialed_peers: BTreeSet::new(),
+                    lane_times: Default::default(),
+                    step_time: None,
+                    busy_step_count: 0,
+                    phase: ReplicaPhase::Starting,
+                }));
+                self.schedule_step(index, Duration::ZERO);
+                self.schedule_connection_update(self.scenario.network_delay * 4);
+                Ok(())
+            }
+            Err(error) => self.handle_replica_error(index, &error),
+        }
+    }
+
+    /// Kills the process. Its unsynced writes stay in the page cache.
+    pub fn stop_process(&mut self, index: ProcessIndex) {
+        let process = &mut self.processes[index];
+        (process.running, process.is_paused) = (None, false);
+        process.incarnation += 1;
+        let delay = self.draw_network_delay(index);
+        self.schedule_connection_update(delay);
+    }
+
+    /// Restarts the process as a supervisor would, if an injected fault explains `error`.
+    fn handle_replica_error(&mut self, index: ProcessIndex, error: &ReplicaError) -> Result<(), Violation> {
+        let process = &self.processes[index];
+        tracing::info!(%error, "the replica stops");
+        let is_disk_faulty = process.is_disk_failing || process.disk_damage == DiskDamage::Altered;
+        let is_expected = is_disk_faulty && matches!(error, ReplicaError::Store(_) | ReplicaError::Execution(_));
+        require!(is_expected, Property::NoCrash, "replica {} stopped: {error}", process.config.id);
+        self.count_occurrence("disk_error_exit");
+        self.stop_process(index);
+        if self.random.draw_bool(0.5) {
+            self.cut_power(index);
+        }
+        self.queue.schedule_after(self.random.draw_duration_ms(20, 1000), Event::Repair(Repair::Restart(index)));
+        Ok(())
+    }
+
+    /// Schedules a step at `time` or a little later, unless an earlier one is scheduled.
+    pub fn schedule_step(&mut self, index: ProcessIndex, time: Duration) {
+        let Some(running) = &mut self.processes[index].running else { return };
+        let time = time.max(self.queue.get_time())
+            + Duration::from_micros(5)
+            + self.random.draw_up_to(self.scenario.step_delay);
+        if running.step_time.is_none_or(|scheduled| time < scheduled) {
+            running.step_time = Some(time);
+            self.queue.schedule_at(time, Event::Step(index));
+        }
+    }
+
+    pub fn push_input(&mut self, index: ProcessIndex, input: Input) {
+        if let Some(running) = &mut self.processes[index].running {
+            running.inputs.push(input);
+            if running.inputs.len() == 1 {
+                self.schedule_step(index, Duration::ZERO);
+            }
+        }
+    }
+
+    pub fn run_job(&mut self, index: ProcessIndex, incarnation: u32, job: Job) {
+        if self.processes[index].incarnation == incarnation {
+            self.push_input(index, Input::JobResult(Box::new(job.run())));
+        }
+    }
+
+    pub fn step_process(&mut self, index: ProcessIndex) -> Result<(), Violation> {
+        let (time, now, process) = (self.queue.get_time(), self.read_clocks(index), &mut self.processes[index]);
+        let Some(running) = &mut process.running else { return Ok(()) };
+        if running.step_time.take_if(|step_time| *step_time <= time).is_none() || process.is_paused {
+            return Ok(());
+        }
+        let _span = tracing::info_span!("step", ?time, replica = %process.config.id).entered();
+        let mut running = process.running.take().expect("the process runs");
+        let mut is_spinning = running.inputs.is_empty();
+        for input in std::mem::take(&mut running.inputs) {
+            self.handle_input(index, &mut running, now, input)?;
+        }
+        if let Err(error) = running.replica.advance(now) {
+            return self.handle_replica_error(index, &error);
+        }
+        while let Some(action) = running.replica.poll_action() {
+            is_spinning = false;
+            self.perform_action(index, &mut running, action)?;
+        }
+        self.observe_replica(index, &mut running, now)?;
+        let deadline = running.replica.get_next_deadline();
+        is_spinning &= deadline.is_some_and(|deadline| deadline <= now.monotonic);
+        running.busy_step_count = if is_spinning { running.busy_step_count + 1 } else { 0 };
+        let process = &mut self.processes[index];
+        require!(
+            running.busy_step_count < MAX_BUSY_STEP_COUNT,
+            Property::Liveness,
+            "replica {} spins",
+            process.config.id
+        );
+        process.running = Some(running);
+        if let Some(deadline) = deadline.map(|deadline| deadline.saturating_sub(process.monotonic_offset)) {
+            self.schedule_step(index, deadline);
+        }
+        Ok(())
+    }
+
+    fn handle_input(
+        &mut self,
+        index: ProcessIndex,
+        running: &mut Running,
+        now: Now,
+        input: Input,
+    ) -> Result<(), Violation> {
+        let Running { replica, connections, .. } = running;
+        match input {
+            Input::Connected { connection, peer } => {
+                tracing::debug!(%peer, "connected");
+                if connections.insert(peer, connection).is_some() {
+                    replica.handle_peer_disconnected(now, peer);
+                }
+                replica.handle_peer_connected(now, peer);
+            }
+            Input::Disconnected { connection, peer } if connections.get(&peer) == Some(&connection) => {
+                tracing::debug!(%peer, "disconnected");
+                connections.remove(&peer);
+                replica.handle_peer_disconnected(now, peer);
+            }
+            Input::Disconnected { .. } => {}
+            Input::PeerMessage { connection, sender, message } => {
+                let (peer, process) = (self.processes[sender].config.id, &self.processes[index]);
+                let is_ignored =
+                    process.adversary.as_ref().is_some_and(|adversary| adversary.should_ignore(peer, &message));
+                if !is_ignored
+                    && connections.get(&peer) == Some(&connection)
+                    && let Err(error) = replica.handle_peer_message(now, peer, message)
+                {
+                    tracing::info!(%peer, %error, "invalid message");
+                    let is_expected = !self.processes[sender].is_correct() || !process.is_correct();
+                    require!(
+                        is_expected,
+                        Property::NoCrash,
+                        "replica {} refused a message of {peer}: {error}",
+                        process.config.id
+                    );
+                    connections.remove(&peer);
+                    replica.handle_peer_disconnected(now, peer);
+                    self.close_connection(connection);
+                    self.count_occurrence("invalid_peer_message");
+                }
+            }
+            Input::ClientMessage(client, message) => replica.handle_client_message(now, client, *message),
+            Input::JobResult(result) => replica.handle_job_result(now, *result),
+        }
+        Ok(())
+    }
+
+    fn perform_action(&mut self, index: ProcessIndex, running: &mut Running, action: Action) -> Result<(), Violation> {
+        match action {
+            Action::SendPeer { peer, message, priority } => {
+                self.transmit_message(index, peer, running.connections.get(&peer).copied(), message, priority)?;
+            }
+            Action::Connect(peer) => {
+                running.dialed_peers.insert(peer);
+                self.schedule_connection_update(self.scenario.network_delay * 4);
+            }
+            Action::Disconnect(peer) => _ = running.dialed_peers.remove(&peer),
+            Action::SendClient { mut message, .. } => {
+                (self.queue.get_time(), &message).hash(&mut self.trace_hasher);
+                if let Some(adversary) = &self.processes[index].adversary {
+                    message = adversary.rewrite_reply(&mut self.random, message);
+                }
+                let delay = self.draw_network_delay(index);
+                self.queue.schedule_after(delay, Event::DeliverReply { sender: index, message });
+            }
+            Action::RunJob(job) => {
+                let (lane, process) = (job.get_lane(), &self.processes[index]);
+                let max_delay = self.scenario.job_delays[lane as usize] + process.extra_disk_delay;
+                let lane_time = &mut running.lane_times[lane as usize];
+                *lane_time = self.queue.get_time().max(*lane_time) + self.random.draw_up_to(max_delay);
+                self.queue
+                    .schedule_at(*lane_time, Event::RunJob { process: index, incarnation: process.incarnation, job });
+            }
+        }
+        Ok(())
+    }
+
+    fn transmit_message(
+        &mut self,
+        index: ProcessIndex,
+        peer: ReplicaId,
+        connection: Option<ConnectionId>,
+        encoded: Bytes,
+        priority: Priority,
+    ) -> Result<(), Violation> {
+        (self.queue.get_time(), peer, &encoded).hash(&mut self.trace_hasher);
+        let process = &self.processes[index];
+        require!(encoded.len() <= MAX_FRAME_BYTES, Property::Backpressure, "a message has {} bytes", encoded.len());
+        let message: PeerMessage = codec::decode(&encoded).expect("a replica encodes valid messages");
+        tracing::trace!(%peer, "sends {:.400}", format!("{message:?}"));
+        if process.is_correct() {
+            self.replica_checker.check_message(process.config.id, &message)?;
+        }
+        let message = match &process.adversary {
+            Some(adversary) => adversary.rewrite_message(&mut self.random, peer, message),
+            None => Some(encoded),
+        };
+        if let Some((connection, message)) = connection.zip(message) {
+            self.send_peer_message(index, connection, message, priority);
+        }
+        Ok(())
+    }
+
+    fn observe_replica(&mut self, index: ProcessIndex, running: &mut Running, now: Now) -> Result<(), Violation> {
+        let process = &mut self.processes[index];
+        if let Some(header) = running.replica.get_applied_header() {
+            self.replica_checker.check_header(process.config.id, header, self.queue.get_wall_time())?;
+        }
+        let phase = running.replica.get_status(now).phase;
+        if std::mem::replace(&mut running.phase, phase) != phase {
+            tracing::info!(?phase, "the phase changes");
+            match phase {
+                ReplicaPhase::Serving if process.disk_damage == DiskDamage::Wiped => {
+                    process.disk_damage = DiskDamage::None
+                }
+                ReplicaPhase::Syncing => self.count_occurrence("state_sync"),
+                ReplicaPhase::Recovering => self.count_occurrence("recovery"),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

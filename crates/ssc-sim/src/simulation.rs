@@ -1,0 +1,243 @@
+//! One run: deployment, a phase of faults under load, the repair of all faults, and the audit.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use std::time::Duration;
+
+use ssc_types::{GroupId, ReplicaPhase};
+
+use crate::checker::{History, Property, ReplicaChecker, Violation, check_history, require};
+use crate::client::Clients;
+use crate::event::{Event, EventQueue};
+use crate::guest::{EntryKind, decode_entries};
+use crate::network::Network;
+use crate::process::{Input, Process};
+use crate::random::Random;
+use crate::scenario::Scenario;
+use crate::workload::{Operation, Workload};
+
+/// How long each step that must finish may take once the environment is healthy.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// The interval at which the end of a step is checked.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The whole simulated world. The modules of its parts extend it with their behaviour.
+pub struct Simulation {
+    pub scenario: Scenario,
+    pub random: Random,
+    pub queue: EventQueue,
+    pub processes: Vec<Process>,
+    pub network: Network,
+    pub clients: Clients,
+    pub is_fault_phase: bool,
+    pub replica_checker: ReplicaChecker,
+    /// Covers every message that a replica sends, and its time.
+    pub trace_hasher: DefaultHasher,
+    pub occurrence_counts: BTreeMap<String, u64>,
+    workload: Workload,
+}
+
+impl Simulation {
+    pub fn new(seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let (scenario, processes) = Scenario::generate(&mut random);
+        Self {
+            replica_checker: ReplicaChecker::new(scenario.registry.groups.len()),
+            scenario,
+            random,
+            queue: EventQueue::default(),
+            processes,
+            network: Network::default(),
+            clients: Clients::default(),
+            is_fault_phase: false,
+            trace_hasher: DefaultHasher::new(),
+            occurrence_counts: BTreeMap::new(),
+            workload: Workload::default(),
+        }
+    }
+
+    pub fn get_trace_digest(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+
+    /// Counts a fault or a rare state, so that a report shows what the seeds have covered.
+    pub fn count_occurrence(&mut self, name: &str) {
+        *self.occurrence_counts.entry(name.to_owned()).or_default() += 1;
+    }
+
+    pub fn run_scenario(&mut self) -> Result<(), Violation> {
+        let behaviours: Vec<_> =
+            self.processes.iter().filter_map(|process| Some(process.adversary.as_ref()?.behaviour)).collect();
+        behaviours.into_iter().for_each(|behaviour| self.count_occurrence(&format!("{behaviour:?}")));
+        self.repair_all()?;
+        self.deploy_services()?;
+        match self.scenario.outage_group {
+            Some(group) => self.run_outage(group)?,
+            None => self.run_fault_phase()?,
+        }
+        tracing::info!(time = ?self.queue.get_time(), "all faults end");
+        self.repair_all()?;
+        self.wait_for_operations("the operations of the fault phase")?;
+        let service_count = self.scenario.services.len();
+        for service in 0..service_count {
+            let operation = self.workload.create_transfer(service, (service + 1) % service_count);
+            self.schedule_operation(Duration::ZERO, operation);
+        }
+        self.wait_for_operations("the transfers after the faults")?;
+        self.wait_for_convergence()?;
+        self.audit_journals()
+    }
+
+    fn deploy_services(&mut self) -> Result<(), Violation> {
+        for index in 0..self.scenario.registry.groups.len() {
+            self.schedule_operation(POLL_INTERVAL, Operation::UploadModule(GroupId(index as u16)));
+        }
+        self.wait_for_operations("the uploads")?;
+        (0..self.scenario.services.len())
+            .for_each(|service| self.schedule_operation(Duration::ZERO, Operation::Deploy(service)));
+        self.wait_for_operations("the deployments")?;
+        let failure = self.clients.records.iter().find(|record| record.get_reply().is_none());
+        require!(failure.is_none(), Property::NoCrash, "the deployment failed: {failure:?}");
+        Ok(())
+    }
+
+    /// Schedules the operations of the scenario in bursts, which fill batches, queues and windows.
+    fn schedule_workload(&mut self) {
+        let mut delay = Duration::ZERO;
+        for _ in 0..self.scenario.operation_count {
+            if self.random.draw_bool(self.scenario.burst_start_probability) {
+                delay = self.random.draw_up_to(self.scenario.fault_phase_duration);
+            }
+            let operation = self.workload.draw_operation(&mut self.random, &self.scenario);
+            let jitter = self.random.draw_up_to(4 * self.scenario.network_delay);
+            self.schedule_operation(delay + jitter, operation);
+        }
+    }
+
+    fn run_fault_phase(&mut self) -> Result<(), Violation> {
+        self.is_fault_phase = true;
+        self.schedule_workload();
+        self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
+        self.run_for(self.scenario.fault_phase_duration)
+    }
+
+    /// Takes the quorum of `group` away under load, until all operations that avoid it have finished.
+    fn run_outage(&mut self, group: GroupId) -> Result<(), Violation> {
+        self.count_occurrence("QuorumLoss");
+        self.schedule_workload();
+        let delay = self.random.draw_up_to(self.scenario.fault_phase_duration / 2);
+        self.run_for(delay)?;
+        let fault_tolerance = self.scenario.registry.groups[group.to_index()].get_fault_tolerance();
+        let mut processes = self.list_group_processes(group);
+        processes.retain(|&index| self.processes[index].adversary.is_none());
+        for _ in 0..=fault_tolerance {
+            let index = processes.swap_remove(self.random.draw_index(processes.len()));
+            self.cut_power(index);
+        }
+        let outage_time = self.queue.get_time();
+        self.run_for(self.scenario.fault_phase_duration)?;
+        self.wait_until(Property::Isolation, "the operations that avoid the group without quorum", |simulation| {
+            simulation
+                .clients
+                .iter_unanswered()
+                .all(|record| record.operation.involves_group(&simulation.scenario, group))
+        })?;
+        let answered = self
+            .clients
+            .records
+            .iter()
+            .find(|record| record.group == group && record.start_time > outage_time && record.completion.is_some());
+        require!(answered.is_none(), Property::Isolation, "group {group} answered {answered:?} without quorum");
+        Ok(())
+    }
+
+    fn wait_for_operations(&mut self, description: &str) -> Result<(), Violation> {
+        self.wait_until(Property::Liveness, description, |simulation| {
+            simulation.clients.iter_unanswered().next().is_none()
+        })
+    }
+
+    /// Waits until every honest replica serves at the newest height, with all messages acknowledged and no work left.
+    fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+        self.wait_until(Property::Liveness, "the convergence of replicas and streams", |simulation| {
+            simulation.processes.iter().enumerate().all(|(index, process)| {
+                let is_current = simulation.get_status(index).is_some_and(|status| {
+                    let height = simulation.replica_checker.get_certified_height(status.replica.group);
+                    status.phase == ReplicaPhase::Serving && status.height == height
+                });
+                let is_drained = process.running.as_ref().is_some_and(|running| running.replica.is_drained());
+                process.adversary.is_some() || (is_current && is_drained)
+            })
+        })
+    }
+
+    fn audit_journals(&mut self) -> Result<(), Violation> {
+        let first_audit = self.clients.records.len();
+        for service in 0..self.scenario.services.len() {
+            self.schedule_operation(Duration::ZERO, Operation::ListJournal(service));
+        }
+        self.wait_for_operations("the audit")?;
+        let mut records = std::mem::take(&mut self.clients.records);
+        let mut journals = Vec::new();
+        for audit in records.split_off(first_audit) {
+            require!(audit.get_reply().is_some(), Property::NoCrash, "the audit failed: {audit:?}");
+            journals.extend(audit.get_reply().map(|value| decode_entries(value)));
+        }
+        for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
+            self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
+        }
+        check_history(&History { records, journals })
+    }
+
+    fn wait_until(
+        &mut self,
+        property: Property,
+        description: &str,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let end_time = self.queue.get_time() + LIVENESS_TIMEOUT;
+        while !is_done(self) {
+            require!(self.queue.get_time() < end_time, property, "timeout in {description}: {}", self.describe_state());
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn describe_state(&self) -> String {
+        let describe_process = |(index, process): (usize, &Process)| {
+            let role = process
+                .adversary
+                .as_ref()
+                .map_or(format!("{:?}", process.disk_damage), |adversary| format!("{:?}", adversary.behaviour));
+            let state = self.get_status(index).map_or("down".to_owned(), |status| {
+                format!("{:?} view {} height {}", status.phase, status.view, status.height)
+            });
+            format!("{} ({role}) {state}", process.config.id)
+        };
+        let processes: Vec<String> = self.processes.iter().enumerate().map(describe_process).collect();
+        format!("{} operations are unanswered; {}", self.clients.iter_unanswered().count(), processes.join(", "))
+    }
+
+    fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end_time = self.queue.get_time() + duration;
+        while let Some(event) = self.queue.pop_event(end_time) {
+            match event {
+                Event::Step(process) => self.step_process(process)?,
+                Event::RunJob { process, incarnation, job } => self.run_job(process, incarnation, job),
+                Event::DeliverPeerMessage { connection, recipient, message } => {
+                    self.deliver_peer_message(connection, recipient, message)
+                }
+                Event::DeliverDisconnect { connection, recipient } => self.deliver_disconnect(connection, recipient),
+                Event::DeliverRequest { recipient, client, message } => {
+                    self.push_input(recipient, Input::ClientMessage(client, message))
+                }
+                Event::DeliverReply { sender, message } => self.handle_server_message(sender, &message)?,
+                Event::UpdateConnections => self.update_connections(),
+                Event::SubmitOperation { operation, attempt } => self.submit_operation(operation, attempt),
+                Event::InjectFault => self.inject_fault(),
+                Event::Repair(repair) => self.apply_repair(repair)?,
+            }
+        }
+        Ok(())
+    }
+}
