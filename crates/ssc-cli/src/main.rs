@@ -55,6 +55,8 @@ enum Command {
     Bench(ssc_bench::BenchArguments),
     /// Check recorded histories for lost, repeated or stale operations
     Check(ssc_bench::CheckArguments),
+    /// Run seeded simulations of clusters under faults, and check all promises
+    Sim(ssc_sim::SimArguments),
 }
 
 #[derive(Subcommand)]
@@ -66,7 +68,7 @@ enum NodeCommand {
 fn main() -> ExitCode {
     let Cli { json, command } = Cli::parse();
     // These commands print their own report before they fail, and it must stay the last line.
-    let prints_own_report = matches!(command, Command::Bench(_) | Command::Check(_));
+    let prints_own_report = matches!(command, Command::Bench(_) | Command::Check(_) | Command::Sim(_));
     let printer = Printer { is_json: json };
     ssc_node::raise_descriptor_limit();
     let status = run_command(command, printer).unwrap_or_else(|error| {
@@ -98,6 +100,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         }
         Command::Bench(arguments) => ssc_bench::run_bench(arguments).map(|()| ExitStatus::Success),
         Command::Check(arguments) => ssc_bench::run_check(arguments).map(|()| ExitStatus::Success),
+        Command::Sim(arguments) => ssc_sim::run_sim(arguments).map(|()| ExitStatus::Success),
     }
 }
 

@@ -420,7 +420,8 @@ impl Replica {
     /// Returns whether all outgoing stream messages are acknowledged and no work is queued or scheduled.
     pub fn is_drained(&self) -> bool {
         self.state.get_pipeline().is_some_and(|Pipeline { executor, .. }| {
-            executor.get_next_work_time().is_none() && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
+            executor.get_next_work_time().is_none()
+                && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
         })
     }
 
