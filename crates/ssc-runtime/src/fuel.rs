@@ -4,6 +4,8 @@ use wasmparser::Operator;
 
 /// Every transaction.
 pub const TRANSACTION: u64 = 200;
+/// Each transaction whose guest code traps or is interrupted, which takes a signal or an unwind.
+pub const TRAP: u64 = 4000;
 /// Each mutable global, and each page of memory at the start of a transaction.
 pub const RESET_ITEM: u64 = 8;
 /// Each line of memory that a transaction wrote, charged at its end.
@@ -11,7 +13,9 @@ pub const DIRTY_LINE: u64 = 24;
 /// Each `memory.grow` that succeeds, and each resumption with a grown memory.
 pub const GROW: u64 = 4000;
 /// Each page above the initial size, when it is added and at each resumption.
-pub const GROWN_PAGE: u64 = 8000;
+pub const GROWN_PAGE: u64 = 16_000;
+/// A load costs one more unit per `1 << LOADED_MEMORY_SHIFT` bytes of memory, because it may then miss the cache.
+pub const LOADED_MEMORY_SHIFT: u32 = 20;
 /// Each `memory.copy` or `memory.fill`, besides its bytes.
 pub const BULK_OPERATION: u64 = 12;
 /// Copying or filling costs one unit per `1 << COPIED_BYTES_SHIFT` bytes.
@@ -50,7 +54,18 @@ pub fn compute_entry_cost(local_count: u32) -> u64 {
     2 + u64::from(local_count) / 4
 }
 
-/// Returns the cost of one instruction.
+/// Returns whether the cost of `operator` grows with the size of the memory.
+pub fn is_load(operator: &Operator) -> bool {
+    use Operator::*;
+    matches!(operator, I32Load { .. } | I32Load8S { .. } | I32Load8U { .. } | I32Load16S { .. } | I32Load16U { .. })
+        || matches!(operator, I64Load { .. } | I64Load8S { .. } | I64Load8U { .. } | I64Load16S { .. })
+        || matches!(
+            operator,
+            I64Load16U { .. } | I64Load32S { .. } | I64Load32U { .. } | F32Load { .. } | F64Load { .. }
+        )
+}
+
+/// Returns the cost of one instruction in a memory of less than 1 MiB.
 pub fn get_instruction_cost(operator: &Operator) -> u64 {
     use Operator::*;
     match operator {

@@ -3,9 +3,9 @@
 use std::ptr::NonNull;
 
 use ssc_types::{Bytes, FailureReason};
-use wasmtime::{Caller, Global, Val};
+use wasmtime::Caller;
 
-use crate::memory::GuestMemory;
+use crate::memory::{Counter, GuestMemory};
 use crate::{Handle, Host, HostError, RuntimeError, WaitMode, fuel};
 
 /// Why an import ends the transaction.
@@ -72,8 +72,6 @@ unsafe impl Send for TransactionState {}
 /// The parts of an instance that its imports use.
 pub struct InstanceState {
     pub memory: GuestMemory,
-    pub fuel_global: Global,
-    pub memory_bytes_global: Global,
     pub declared_max_pages: u32,
     pub can_resume: bool,
     /// Reused for results and continuations.
@@ -172,17 +170,15 @@ pub fn run_import<R>(
     caller: &mut Caller<'_, StoreState>,
     body: impl FnOnce(&mut Guest) -> Result<R, Interruption>,
 ) -> wasmtime::Result<R> {
-    let fuel_global = caller.data().instance.as_ref().expect("the instance is initialized").fuel_global;
-    let fuel = Fuel(fuel_global.get(&mut *caller).unwrap_i64());
     let StoreState { instance: Some(instance), transaction: Some(transaction) } = caller.data_mut() else {
         unreachable!("guest code runs only within a transaction");
     };
     let TransactionState { is_query, requested_end, pending_result, host } = transaction;
     // SAFETY: `Instance::run` holds the exclusive borrow of the host while guest code runs, and imports do not nest.
     let host = unsafe { host.as_mut() };
+    let fuel = Fuel(instance.memory.get_counter(Counter::Fuel));
     let mut guest = Guest { fuel, host, instance, is_query: *is_query, requested_end, pending_result };
     let result = guest.fuel.charge_cost(fuel::HOST_CALL).and_then(|()| body(&mut guest));
-    let remaining_fuel = guest.fuel.0;
-    fuel_global.set(caller, Val::I64(remaining_fuel))?;
+    guest.instance.memory.set_counter(Counter::Fuel, guest.fuel.0);
     Ok(result?)
 }

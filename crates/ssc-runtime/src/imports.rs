@@ -6,14 +6,14 @@ use std::str::FromStr;
 use ssc_types::{
     Bytes, CallOutcome, Caller, Direction, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Refusal, ServiceName, Timestamp,
 };
-use wasmtime::{Engine, Linker, Val};
+use wasmtime::{Engine, Linker};
 
 use crate::guest::{
     Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
 };
 use crate::{
     Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_SCAN_BYTES, MAX_VALUE_BYTES,
-    MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel, rewrite,
+    MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
 };
 
 type ImportResult<T> = Result<T, Interruption>;
@@ -61,22 +61,12 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         reply([value, value_length]; is_error: u32);
         log([message, message_length];);
         abort([message, message_length];);
+        grow_memory(; added_pages: u32);
     }
-    linker.func_wrap(
-        abi::IMPORT_MODULE,
-        rewrite::GROW_IMPORT,
-        |mut caller: wasmtime::Caller<'_, StoreState>, pages| {
-            let (result, size_global, size_bytes) = run_import(&mut caller, |guest| {
-                let result = grow_memory(guest, pages)?;
-                Ok((result, guest.instance.memory_bytes_global, guest.instance.memory.get_bytes().len()))
-            })?;
-            size_global.set(caller, Val::I64(size_bytes as i64))?;
-            Ok(result)
-        },
-    )?;
     Ok(linker)
 }
 
+/// Replaces `memory.grow`. Only the rewrite imports it.
 fn grow_memory(guest: &mut Guest, added_pages: u32) -> ImportResult<i32> {
     let old_pages = guest.instance.memory.get_bytes().len() / PAGE_BYTES;
     let new_pages = old_pages + added_pages as usize;

@@ -13,7 +13,7 @@ use crate::continuation::{encode_continuation, restore_continuation};
 use crate::guest::{
     Fuel, InstanceState, Interruption, RequestedEnd, StoreState, TransactionState, check_limit, create_trap,
 };
-use crate::memory::{GuestMemory, MemoryImage};
+use crate::memory::{Counter, GuestMemory, MemoryImage};
 use crate::validate::{EntryPoint, ParsedGlobal, ParsedModule};
 use crate::{
     End, Host, MAX_CONTINUATION_BYTES, MAX_MEMORY_BYTES, MAX_STACK_BYTES, PAGE_BYTES, RuntimeError, Transaction, fuel,
@@ -75,7 +75,6 @@ pub struct Instance {
     globals: Vec<(Global, ParsedGlobal)>,
     /// For each of `globals`, its bits XOR its initial bits.
     global_differences: Vec<u64>,
-    stack_global: Global,
     shadow_stack_bytes: usize,
 }
 
@@ -86,31 +85,26 @@ impl Instance {
         let entries = (0..template.entry_count)
             .map(|index| instance.get_typed_func(&mut store, &rewrite::format_entry_export(index)))
             .collect::<Result<_, _>>()?;
-        let mut get_global =
-            |name: &str| instance.get_global(&mut store, name).expect("the rewrite exports the global");
-        let globals: Vec<_> = (template.globals.iter())
-            .map(|&(index, parsed)| (get_global(&rewrite::format_global_export(index)), parsed))
-            .collect();
-        let [fuel_global, stack_global, memory_bytes_global] =
-            [rewrite::FUEL_EXPORT, rewrite::STACK_EXPORT, rewrite::MEMORY_BYTES_EXPORT].map(get_global);
-        let memories = [rewrite::MEMORY_EXPORT, rewrite::DIRTY_MAP_EXPORT]
+        let mut globals = Vec::new();
+        for &(index, parsed) in &template.globals {
+            let global = instance.get_global(&mut store, &rewrite::format_global_export(index));
+            globals.push((global.expect("the rewrite exports the global"), parsed));
+        }
+        let memories = [rewrite::MEMORY_EXPORT, rewrite::CONTROL_EXPORT]
             .map(|name| instance.get_memory(&mut store, name).expect("the rewrite exports the memory"));
         memories[0].grow(&mut store, ((MAX_MEMORY_BYTES - template.image.size_bytes) / PAGE_BYTES) as u64)?;
-        let [base, dirty_map] =
-            memories.map(|memory| NonNull::new(memory.data_ptr(&store)).expect("a memory is mapped"));
+        let [base, control] = memories.map(|memory| NonNull::new(memory.data_ptr(&store)).expect("a memory is mapped"));
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
         // Guest code does not run while the state of the store is borrowed.
-        let memory = unsafe { GuestMemory::new(base, dirty_map, Arc::clone(&template.image)) }?;
+        let memory = unsafe { GuestMemory::new(base, control, Arc::clone(&template.image)) }?;
         store.data_mut().instance = Some(InstanceState {
             memory,
-            fuel_global,
-            memory_bytes_global,
             declared_max_pages: template.declared_max_pages,
             can_resume: template.can_resume,
             buffer: Vec::new(),
         });
         let (global_differences, shadow_stack_bytes) = (vec![0; globals.len()], template.shadow_stack_bytes);
-        Ok(Self { store, entries, globals, global_differences, stack_global, shadow_stack_bytes })
+        Ok(Self { store, entries, globals, global_differences, shadow_stack_bytes })
     }
 
     /// Runs one transaction and resets the instance. After an error or a panic, the instance must be dropped.
@@ -120,6 +114,7 @@ impl Instance {
         let requested_end = self.execute_entry(invocation, &mut fuel, host);
         if requested_end.is_err() {
             self.get_state().memory.mark_last_line();
+            fuel.0 -= fuel::TRAP as i64;
         }
         let line_count = self.get_state().memory.collect_dirty_ranges();
         self.read_globals();
@@ -156,9 +151,9 @@ impl Instance {
                 fuel.charge_cost(fuel::GROW + grown_pages as u64 * fuel::GROWN_PAGE)?;
             }
         }
-        let fuel_global = self.get_state().fuel_global;
-        self.set_counter(fuel_global, fuel.0)?;
-        self.set_counter(self.stack_global, MAX_STACK_BYTES as i64)?;
+        let memory = &mut self.get_state().memory;
+        memory.set_counter(Counter::Fuel, fuel.0);
+        memory.set_counter(Counter::Stack, MAX_STACK_BYTES as i64);
 
         // SAFETY: Only the lifetime changes. Imports use the pointer during the call below, and never afterwards.
         let host = unsafe { std::mem::transmute::<NonNull<dyn Host + '_>, NonNull<dyn Host>>(NonNull::from(host)) };
@@ -168,7 +163,7 @@ impl Instance {
         let result = run_on_native_stack(|| self.entries[invocation.entry_index].call(&mut self.store, ()));
         let requested_end = self.store.data_mut().transaction.take().and_then(|state| state.requested_end);
 
-        fuel.0 = fuel_global.get(&mut self.store).unwrap_i64();
+        fuel.0 = self.get_state().memory.get_counter(Counter::Fuel);
         match result? {
             Ok(()) => requested_end.ok_or_else(|| create_trap("the export returned without calling reply or suspend")),
             Err(error) => Err(self.classify_error(error, fuel)),
@@ -184,7 +179,7 @@ impl Instance {
         };
         create_trap(match error.downcast_ref::<Trap>() {
             Some(Trap::UnreachableCodeReached) if fuel.0 < 0 => return Interruption::OutOfFuel,
-            Some(Trap::UnreachableCodeReached) if self.stack_global.get(&mut self.store).unwrap_i64() < 0 => {
+            Some(Trap::UnreachableCodeReached) if self.get_state().memory.get_counter(Counter::Stack) < 0 => {
                 let message = format!("the call stack exceeded its limit of {MAX_STACK_BYTES} bytes");
                 return Interruption::Failed(FailureReason::LimitExceeded, message);
             }
@@ -216,30 +211,17 @@ impl Instance {
     fn restore_state(&mut self, continuation: &[u8]) -> Result<usize, RuntimeError> {
         let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
         restore_continuation(continuation, &mut state.memory, &mut self.global_differences)?;
-        let (size_global, size_bytes) = (state.memory_bytes_global, state.memory.get_bytes().len());
-        let grown_bytes = size_bytes - state.memory.get_image().size_bytes;
-        if grown_bytes > 0 {
-            self.set_counter(size_global, size_bytes as i64)?;
-        }
+        let grown_bytes = state.memory.get_bytes().len() - state.memory.get_image().size_bytes;
         self.write_changed_globals(|initial_bits, difference| initial_bits ^ difference)?;
         Ok(grown_bytes / PAGE_BYTES)
     }
 
     fn reset_state(&mut self) -> Result<(), RuntimeError> {
         let state = self.get_state();
-        let (size_global, initial_bytes) = (state.memory_bytes_global, state.memory.get_image().size_bytes);
-        let has_grown = state.memory.get_bytes().len() > initial_bytes;
         state.memory.reset_to_image()?;
         state.buffer.clear();
         state.buffer.shrink_to(RETAINED_BUFFER_BYTES);
-        if has_grown {
-            self.set_counter(size_global, initial_bytes as i64)?;
-        }
         self.write_changed_globals(|initial_bits, _| initial_bits)
-    }
-
-    fn set_counter(&mut self, global: Global, value: i64) -> Result<(), RuntimeError> {
-        Ok(global.set(&mut self.store, Val::I64(value))?)
     }
 
     fn read_globals(&mut self) {

@@ -13,6 +13,7 @@
 //!   are part of the protocol. `docs/abi.md` lists them.
 
 mod abi;
+mod complexity;
 mod continuation;
 mod error;
 mod fuel;
@@ -31,7 +32,7 @@ mod validate;
 pub use error::*;
 pub use host::*;
 pub use limits::*;
-pub use module::{CompileJob, CompileResult, Module};
+pub use module::{CompileJob, CompileResult, Module, is_optimizable};
 pub use runtime::{Compiler, Runtime};
 pub use transaction::*;
 pub use validate::validate_module;

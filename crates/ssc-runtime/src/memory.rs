@@ -20,11 +20,30 @@ pub const LINE_BYTES: usize = 256;
 pub const WINDOW_BYTES: usize = 64;
 /// How far a store may reach beyond the line that its barrier marks: a window, and the width of a store.
 const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
-pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
+/// The control memory holds the counters, and from this offset the dirty map.
+pub const DIRTY_MAP_OFFSET: usize = 64;
+pub const CONTROL_BYTES: usize = DIRTY_MAP_OFFSET + MAX_MEMORY_BYTES / LINE_BYTES;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 /// How much grown memory stays resident after a reset.
 const RETAINED_GROWN_BYTES: usize = 2 << 20;
+
+/// An `i64` in the control memory. These are not Wasm globals, which cost the host about 25 ns per access.
+#[derive(Clone, Copy)]
+pub enum Counter {
+    /// The remaining fuel. It is negative once the fuel is exhausted.
+    Fuel,
+    /// The stack that remains for the callee of the next call. It is negative after an overflow.
+    Stack,
+    /// The size of the guest's memory.
+    MemoryBytes,
+}
+
+impl Counter {
+    pub fn get_offset(self) -> usize {
+        self as usize * size_of::<i64>()
+    }
+}
 
 /// The initial content of a memory.
 pub struct MemoryImage {
@@ -54,7 +73,7 @@ impl MemoryImage {
 
 pub struct GuestMemory {
     base: NonNull<u8>,
-    dirty_map: NonNull<u8>,
+    control: NonNull<u8>,
     size_bytes: usize,
     image: Arc<MemoryImage>,
     /// The result of [`Self::collect_dirty_ranges`]: sorted, disjoint, and aligned to 8 bytes.
@@ -69,19 +88,25 @@ impl GuestMemory {
     ///
     /// # Safety
     ///
-    /// `base` and `dirty_map` must be zeroed, page-aligned, private anonymous mappings of [`MAX_MEMORY_BYTES`] and
-    /// [`DIRTY_MAP_BYTES`]. They must stay valid while the result is used, and nothing else may access them during a
+    /// `base` and `control` must be zeroed, page-aligned, private anonymous mappings of [`MAX_MEMORY_BYTES`] and
+    /// [`CONTROL_BYTES`]. They must stay valid while the result is used, and nothing else may access them during a
     /// borrow of the result.
-    pub unsafe fn new(
-        base: NonNull<u8>,
-        dirty_map: NonNull<u8>,
-        image: Arc<MemoryImage>,
-    ) -> Result<Self, RuntimeError> {
-        let mut memory = Self { base, dirty_map, size_bytes: MAX_MEMORY_BYTES, image, dirty_ranges: Vec::new() };
+    pub unsafe fn new(base: NonNull<u8>, control: NonNull<u8>, image: Arc<MemoryImage>) -> Result<Self, RuntimeError> {
+        let mut memory = Self { base, control, size_bytes: MAX_MEMORY_BYTES, image, dirty_ranges: Vec::new() };
         let image = Arc::clone(&memory.image);
         memory.set_size(image.size_bytes)?;
         memory.get_parts().0[image.data_range.clone()].copy_from_slice(&image.content[image.data_range.clone()]);
         Ok(memory)
+    }
+
+    pub fn get_counter(&self, counter: Counter) -> i64 {
+        // SAFETY: The counters are aligned and within the control memory, by the contract of `new`.
+        i64::from_le(unsafe { self.control.add(counter.get_offset()).cast().read() })
+    }
+
+    pub fn set_counter(&mut self, counter: Counter, value: i64) {
+        // SAFETY: As in `get_counter`.
+        unsafe { self.control.add(counter.get_offset()).cast().write(value.to_le()) }
     }
 
     pub fn get_image(&self) -> &MemoryImage {
@@ -100,7 +125,10 @@ impl GuestMemory {
         let (bytes, dirty_map) = unsafe {
             (
                 std::slice::from_raw_parts_mut(self.base.as_ptr(), self.size_bytes),
-                std::slice::from_raw_parts_mut(self.dirty_map.as_ptr(), self.size_bytes / LINE_BYTES),
+                std::slice::from_raw_parts_mut(
+                    self.control.add(DIRTY_MAP_OFFSET).as_ptr(),
+                    self.size_bytes / LINE_BYTES,
+                ),
             )
         };
         (bytes, dirty_map, &self.image, &mut self.dirty_ranges)
@@ -140,6 +168,7 @@ impl GuestMemory {
         unsafe { mm::mprotect(self.base.add(start).as_ptr().cast(), length, flags) }
             .map_err(|error| RuntimeError::Engine(format!("cannot resize a memory to {size_bytes} bytes: {error}")))?;
         self.size_bytes = size_bytes;
+        self.set_counter(Counter::MemoryBytes, size_bytes as i64);
         Ok(())
     }
 

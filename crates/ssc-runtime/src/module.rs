@@ -14,7 +14,7 @@ use crate::{Compiler, End, Entry, Host, Method, MethodKind, Runtime, RuntimeErro
 const CBOR_NULL: &[u8] = &[0xf6];
 /// A module is hot once it has used this much fuel per unit of [`estimate_optimization_cost`]. By then, running
 /// Winch's code has lost about as much time as Cranelift needs.
-const HOT_FUEL_PER_COST: u64 = 4000;
+const HOT_FUEL_PER_COST: u64 = 16_000;
 /// Modules above this [`estimate_optimization_cost`] stay on Winch. See `journal/compilers.md`.
 const MAX_OPTIMIZATION_COST: u64 = 600_000;
 
@@ -159,14 +159,11 @@ impl Module {
     }
 }
 
-/// Estimates the time and memory that Cranelift needs, in units of one instruction of an ordinary function.
-///
-/// SSA construction and register allocation grow with the product of the edges and the variables of a function.
+/// Returns whether `wasm` is valid and within the limits for Cranelift, which it then gets once it is hot.
+pub fn is_optimizable(wasm: &[u8]) -> bool {
+    ParsedModule::parse(wasm).is_ok_and(|module| estimate_optimization_cost(&module) <= MAX_OPTIMIZATION_COST)
+}
+
 fn estimate_optimization_cost(module: &ParsedModule) -> u64 {
-    let function_costs = module.functions.iter().map(|function| {
-        let (instruction_count, edge_count) = (u64::from(function.instruction_count), u64::from(function.edge_count));
-        let variable_count = u64::from(function.local_count + function.max_operand_count);
-        32 + instruction_count + edge_count * variable_count / 8 + instruction_count.pow(2) / 4096
-    });
-    function_costs.sum()
+    module.functions.iter().map(|function| function.complexity.estimate_optimization_cost()).sum()
 }

@@ -12,6 +12,7 @@ use wasmparser::{
     Payload, TypeRef, TypeSectionReader, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
 };
 
+use crate::complexity::FunctionComplexity;
 use crate::limits::Limit;
 use crate::{MethodKind, ModuleError, PAGE_BYTES, abi};
 
@@ -49,12 +50,7 @@ pub struct ParsedGlobal {
 pub struct ParsedFunction<'a> {
     pub body: FunctionBody<'a>,
     pub type_index: u32,
-    /// Includes the parameters.
-    pub local_count: u32,
-    pub max_operand_count: u32,
-    pub instruction_count: u32,
-    /// The number of edges in the control flow graph, as an upper bound.
-    pub edge_count: u32,
+    pub complexity: FunctionComplexity,
 }
 
 /// A valid module, with its constant expressions evaluated.
@@ -270,7 +266,7 @@ impl<'a> ParsedModule<'a> {
         self.total_local_count += local_count;
         Limit::TOTAL_LOCALS.check_value(self.total_local_count)?;
 
-        let (mut max_operand_count, mut instruction_count, mut edge_count) = (0, 0, 0);
+        let mut complexity = FunctionComplexity::new(local_count);
         let mut reader = body.get_operators_reader()?;
         while !reader.eof() {
             let (operator, offset) = reader.read_with_offset()?;
@@ -278,23 +274,13 @@ impl<'a> ParsedModule<'a> {
             let operand_count = validator.operand_stack_height();
             Limit::OPERANDS.check_value(operand_count)?;
             Limit::NESTING.check_value(validator.control_stack_height())?;
-            max_operand_count = operand_count.max(max_operand_count);
-            instruction_count += 1;
-            edge_count += count_edges(&operator);
-            // Winch visits or moves the operands at each edge.
-            self.compile_cost += 1 + u64::from(count_edges(&operator)) * u64::from(4 + operand_count / 4);
+            complexity.add_instruction(&operator, operand_count, &self.types);
         }
         reader.finish()?;
+        self.compile_cost += complexity.compile_cost;
         Limit::COMPILE_COST.check_value(self.compile_cost)?;
         let type_index = self.function_types[validator.index() as usize];
-        self.functions.push(ParsedFunction {
-            body,
-            type_index,
-            local_count,
-            max_operand_count,
-            instruction_count,
-            edge_count,
-        });
+        self.functions.push(ParsedFunction { body, type_index, complexity });
         Ok(())
     }
 
@@ -310,18 +296,6 @@ impl<'a> ParsedModule<'a> {
             }
             _ => 0,
         }
-    }
-}
-
-/// Returns the number of control flow edges of `operator`, those of its injected checks included.
-fn count_edges(operator: &Operator) -> u32 {
-    use Operator::*;
-    match operator {
-        Br { .. } | BrIf { .. } | Else | End | Return | Call { .. } => 1,
-        If { .. } | Loop { .. } => 2,
-        CallIndirect { .. } => 4,
-        BrTable { targets } => 1 + targets.len(),
-        _ => 0,
     }
 }
 

@@ -5,10 +5,9 @@
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 
-use super::Layout;
-use super::function::{emit_fuel_check, emit_line_index, emit_mark};
+use super::control::ControlSink;
 use crate::fuel;
-use crate::memory::WINDOW_BYTES;
+use crate::memory::{Counter, WINDOW_BYTES};
 
 const DESTINATION: u32 = 0;
 /// The source address of a copy, or the byte of a fill.
@@ -24,37 +23,29 @@ const MAX_SHORT_BYTES: u32 = 64;
 const _: () = assert!(MAX_SHORT_BYTES as usize <= WINDOW_BYTES);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Operation {
+pub enum Operation {
     Copy,
     Fill,
 }
 
-pub fn build_copy_function(layout: Layout) -> Function {
-    build_function(Operation::Copy, layout)
-}
-
-pub fn build_fill_function(layout: Layout) -> Function {
-    build_function(Operation::Fill, layout)
-}
-
-fn build_function(operation: Operation, layout: Layout) -> Function {
+/// Returns a function with the operands of the instruction as its parameters.
+pub fn build_function(operation: Operation) -> Function {
     let mut function = Function::new([(1, ValType::I32), (MAX_SHORT_BYTES / 8, ValType::I64)]);
     let sink = &mut function.instructions();
-    emit_bounds_check(sink, DESTINATION, layout);
+    emit_bounds_check(sink, DESTINATION);
     if operation == Operation::Copy {
-        emit_bounds_check(sink, SOURCE, layout);
+        emit_bounds_check(sink, SOURCE);
     }
-    sink.global_get(layout.fuel_global).i64_const(fuel::BULK_OPERATION as i64).i64_sub();
+    sink.load_counter(Counter::Fuel).i64_const(fuel::BULK_OPERATION as i64).i64_sub();
     sink.local_get(LENGTH).i32_const(fuel::COPIED_BYTES_SHIFT as i32).i32_shr_u().i64_extend_i32_u().i64_sub();
-    emit_fuel_check(sink, layout.fuel_global);
+    sink.store_and_check_fuel(FIRST_WORD);
 
     sink.local_get(LENGTH).i32_const(MAX_SHORT_BYTES as i32).i32_gt_u().if_(BlockType::Empty);
     emit_long_operation(sink, operation);
     sink.return_().end();
 
     sink.local_get(LENGTH).i32_eqz().br_if(0);
-    emit_line_index(sink.local_get(DESTINATION));
-    emit_mark(sink);
+    sink.local_get(DESTINATION).compute_line_index().mark_line();
     if operation == Operation::Fill {
         sink.local_get(SOURCE).i32_const(0xff).i32_and().i64_extend_i32_u();
         sink.i64_const(0x0101_0101_0101_0101).i64_mul().local_set(FIRST_WORD);
@@ -69,20 +60,20 @@ fn build_function(operation: Operation, layout: Layout) -> Function {
 }
 
 /// Traps as an out-of-bounds store does, unless the range that starts at the local `address` is within the memory.
-fn emit_bounds_check(sink: &mut InstructionSink, address: u32, layout: Layout) {
+fn emit_bounds_check(sink: &mut InstructionSink, address: u32) {
     sink.local_get(address).i64_extend_i32_u().local_get(LENGTH).i64_extend_i32_u().i64_add();
-    sink.global_get(layout.memory_bytes_global).i64_gt_u().if_(BlockType::Empty);
+    sink.load_counter(Counter::MemoryBytes).i64_gt_u().if_(BlockType::Empty);
     sink.i32_const(-1).i32_const(0).i32_store8(MemArg { offset: 0, align: 0, memory_index: 0 }).unreachable().end();
 }
 
 fn emit_long_operation(sink: &mut InstructionSink, operation: Operation) {
     // Marks from the last line down to the first.
     const LINE: u32 = TAIL_OFFSET;
-    emit_line_index(sink.local_get(DESTINATION).local_get(LENGTH).i32_add().i32_const(1).i32_sub());
+    sink.local_get(DESTINATION).local_get(LENGTH).i32_add().i32_const(1).i32_sub().compute_line_index();
     sink.local_set(LINE).loop_(BlockType::Empty);
-    emit_mark(sink.local_get(LINE));
+    sink.local_get(LINE).mark_line();
     sink.local_get(LINE).i32_const(1).i32_sub().local_tee(LINE);
-    emit_line_index(sink.local_get(DESTINATION));
+    sink.local_get(DESTINATION).compute_line_index();
     sink.i32_ge_s().br_if(0).end();
 
     sink.local_get(DESTINATION).local_get(SOURCE).local_get(LENGTH);

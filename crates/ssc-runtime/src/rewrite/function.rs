@@ -1,11 +1,14 @@
 //! Rewrites one function: fuel charges, the stack check, write barriers and canonical NaNs.
 
-use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, MemArg, ValType};
+use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, ValType};
 use wasmparser::Operator;
 
 use super::barrier::{Barrier, BarrierTracker, KnownValue};
-use super::{DIRTY_MAP_MEMORY, Layout, convert_type, metering};
-use crate::memory::LINE_BYTES;
+use super::control::ControlSink;
+use super::metering::Charge;
+use super::{Layout, convert_type, metering};
+use crate::complexity::FunctionComplexity;
+use crate::memory::{Counter, LINE_BYTES};
 use crate::validate::ParsedFunction;
 use crate::{ModuleError, PAGE_BYTES, fuel};
 
@@ -17,6 +20,8 @@ const CANONICAL_F64_NAN: u64 = 0x7ff8_0000_0000_0000;
 enum InjectedLocal {
     /// The stack that remains below this function's frame.
     Stack,
+    /// The remaining fuel, during a charge.
+    Fuel,
     /// The address of a store.
     Address,
     /// The value of a store, or the result of a float instruction.
@@ -34,32 +39,32 @@ struct FunctionRewriter {
 /// Returns what a call of `function` counts against [`crate::MAX_STACK_BYTES`].
 ///
 /// The instructions count, because an optimizing compiler may keep the result of each in a stack slot.
-fn compute_frame_bytes(function: &ParsedFunction) -> i64 {
+fn compute_frame_bytes(function: &FunctionComplexity) -> i64 {
     i64::from(64 + 8 * (function.local_count + function.max_operand_count) + function.instruction_count / 4)
 }
 
 pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Function, ModuleError> {
     let mut reader = function.body.get_operators_reader()?;
-    let mut instructions = Vec::with_capacity(function.instruction_count as usize);
+    let mut instructions = Vec::with_capacity(function.complexity.instruction_count as usize);
     while !reader.eof() {
         let (operator, start) = reader.read_with_offset()?;
         let body_start = function.body.range().start;
         instructions
             .push((operator, &function.body.as_bytes()[start - body_start..reader.original_position() - body_start]));
     }
-    let entry_cost = fuel::compute_entry_cost(function.local_count);
+    let entry_cost = fuel::compute_entry_cost(function.complexity.local_count);
     let mut charges =
         metering::compute_charges(instructions.iter().map(|(operator, _)| operator), entry_cost).into_iter();
     let mut get_next_charge = || charges.next().expect("each region has a charge");
 
     let mut rewriter = FunctionRewriter {
         layout,
-        guest_local_count: function.local_count,
+        guest_local_count: function.complexity.local_count,
         injected_locals: Vec::new(),
-        barriers: BarrierTracker::new(function.local_count),
+        barriers: BarrierTracker::new(function.complexity.local_count),
         code: Vec::new(),
     };
-    rewriter.emit_prologue(compute_frame_bytes(function), get_next_charge());
+    rewriter.emit_prologue(compute_frame_bytes(&function.complexity), get_next_charge());
     for (operator, encoding) in &instructions {
         rewriter.emit_instruction(operator, encoding);
         if metering::starts_region(operator) {
@@ -73,7 +78,7 @@ pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Fun
         locals.push((count, convert_type(value_type)));
     }
     locals.extend(rewriter.injected_locals.iter().map(|local| match *local {
-        InjectedLocal::Stack => (1, ValType::I64),
+        InjectedLocal::Stack | InjectedLocal::Fuel => (1, ValType::I64),
         InjectedLocal::Address => (1, ValType::I32),
         InjectedLocal::Value(value_type) => (1, value_type),
     }));
@@ -96,21 +101,19 @@ impl FunctionRewriter {
     }
 
     /// Charges the first region and the frame, with one branch for both checks.
-    fn emit_prologue(&mut self, frame_bytes: i64, cost: u64) {
-        let (Layout { fuel_global, stack_global, .. }, stack) = (self.layout, self.get_local(InjectedLocal::Stack));
+    fn emit_prologue(&mut self, frame_bytes: i64, charge: Charge) {
+        let (fuel, stack) = (self.get_local(InjectedLocal::Fuel), self.get_local(InjectedLocal::Stack));
         let mut sink = self.get_sink();
-        sink.global_get(fuel_global).i64_const(cost as i64).i64_sub().global_set(fuel_global).global_get(fuel_global);
-        sink.global_get(stack_global).i64_const(frame_bytes).i64_sub().local_tee(stack);
+        sink.compute_remaining_fuel(charge).local_tee(fuel).store_counter(Counter::Fuel, fuel);
+        sink.load_counter(Counter::Stack).i64_const(frame_bytes).i64_sub().local_tee(stack);
         sink.i64_or().i64_const(0).i64_lt_s().if_(BlockType::Empty);
-        sink.local_get(stack).global_set(stack_global).unreachable().end();
+        sink.store_counter(Counter::Stack, stack).unreachable().end();
     }
 
-    fn emit_charge(&mut self, cost: u64) {
-        if cost > 0 {
-            let fuel_global = self.layout.fuel_global;
-            let mut sink = self.get_sink();
-            sink.global_get(fuel_global).i64_const(cost as i64).i64_sub();
-            emit_fuel_check(&mut sink, fuel_global);
+    fn emit_charge(&mut self, charge: Charge) {
+        if charge.cost > 0 {
+            let fuel = self.get_local(InjectedLocal::Fuel);
+            self.get_sink().compute_remaining_fuel(charge).store_and_check_fuel(fuel);
         }
     }
 
@@ -136,7 +139,7 @@ impl FunctionRewriter {
             Operator::MemoryFill { .. } => _ = self.get_sink().call(layout.fill_function),
             Operator::MemorySize { .. } => {
                 let mut sink = self.get_sink();
-                sink.global_get(layout.memory_bytes_global).i64_const(PAGE_BYTES.ilog2().into()).i64_shr_u();
+                sink.load_counter(Counter::MemoryBytes).i64_const(PAGE_BYTES.ilog2().into()).i64_shr_u();
                 sink.i32_wrap_i64();
             }
             _ => {
@@ -150,8 +153,8 @@ impl FunctionRewriter {
 
     /// Tells the callee how much stack remains. Nothing needs to be restored when it returns.
     fn emit_stack_handover(&mut self) {
-        let (stack_global, stack) = (self.layout.stack_global, self.get_local(InjectedLocal::Stack));
-        self.get_sink().local_get(stack).global_set(stack_global);
+        let stack = self.get_local(InjectedLocal::Stack);
+        self.get_sink().store_counter(Counter::Stack, stack);
     }
 
     /// The barrier follows the store, so its address is known to be within the memory.
@@ -176,10 +179,10 @@ impl FunctionRewriter {
                 if window > 0 {
                     sink.i32_const(window as i32).i32_add();
                 }
-                emit_line_index(&mut sink);
+                sink.compute_line_index();
             }
         }
-        emit_mark(&mut sink);
+        sink.mark_line();
     }
 
     fn emit_nan_canonicalization(&mut self, value_type: ValType) {
@@ -192,22 +195,6 @@ impl FunctionRewriter {
             sink.f64_const(Ieee64::new(CANONICAL_F64_NAN)).local_get(value).local_get(value).f64_eq().select();
         }
     }
-}
-
-/// Stores the top operand as the remaining fuel, and traps if it is negative.
-pub fn emit_fuel_check(sink: &mut InstructionSink, fuel_global: u32) {
-    sink.global_set(fuel_global).global_get(fuel_global).i64_const(0).i64_lt_s();
-    sink.if_(BlockType::Empty).unreachable().end();
-}
-
-/// Replaces the top operand, an address, by the index of its line.
-pub fn emit_line_index(sink: &mut InstructionSink) {
-    sink.i32_const(LINE_BYTES.ilog2() as i32).i32_shr_u();
-}
-
-/// Marks the line whose index is the top operand.
-pub fn emit_mark(sink: &mut InstructionSink) {
-    sink.i32_const(1).i32_store8(MemArg { offset: 0, align: 0, memory_index: DIRTY_MAP_MEMORY });
 }
 
 fn get_store_type_and_offset(operator: &Operator) -> Option<(ValType, u32)> {
@@ -225,7 +212,7 @@ fn get_store_type_and_offset(operator: &Operator) -> Option<(ValType, u32)> {
 }
 
 /// Returns the result type of an instruction for which the specification leaves the bits of a NaN open.
-fn get_nondeterministic_nan_type(operator: &Operator) -> Option<ValType> {
+pub fn get_nondeterministic_nan_type(operator: &Operator) -> Option<ValType> {
     use Operator::*;
     match operator {
         F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max | F32Sqrt => Some(ValType::F32),

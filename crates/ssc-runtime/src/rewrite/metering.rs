@@ -13,10 +13,19 @@ use crate::fuel;
 /// The maximum cost that a region pays on behalf of other regions.
 const MAX_ABSORBED_COST: u64 = 48;
 
+/// What the start of a region pays for.
+#[derive(Clone, Copy, Default)]
+pub struct Charge {
+    pub cost: u64,
+    /// The number of loads, which cost more in a large memory.
+    pub load_count: u64,
+}
+
 #[derive(Default)]
 struct Region {
     parent: Option<usize>,
-    own_cost: u64,
+    /// Includes what the region has absorbed.
+    charge: Charge,
     absorbed_cost: u64,
 }
 
@@ -25,14 +34,14 @@ pub fn starts_region(operator: &Operator) -> bool {
     matches!(operator, Operator::Loop { .. } | Operator::If { .. } | Operator::Else | Operator::End)
 }
 
-/// Returns the charge of each region of a validated function, in order. It is 0 if the parent pays.
-pub fn compute_charges<'a>(operators: impl Iterator<Item = &'a Operator<'a>>, entry_cost: u64) -> Vec<u64> {
-    let mut regions = vec![Region { own_cost: entry_cost, ..Region::default() }];
+/// Returns the charge of each region of a validated function, in order. Its cost is 0 if the parent pays.
+pub fn compute_charges<'a>(operators: impl Iterator<Item = &'a Operator<'a>>, entry_cost: u64) -> Vec<Charge> {
+    let mut regions = vec![Region { charge: Charge { cost: entry_cost, load_count: 0 }, ..Region::default() }];
     let mut opening_regions = Vec::new();
     for operator in operators {
         let current = regions.len() - 1;
-        let cost = fuel::get_instruction_cost(operator);
-        regions[current].own_cost += cost;
+        regions[current].charge.cost += fuel::get_instruction_cost(operator);
+        regions[current].charge.load_count += u64::from(fuel::is_load(operator));
         if matches!(operator, Operator::Block { .. } | Operator::Loop { .. } | Operator::If { .. }) {
             opening_regions.push(current);
         }
@@ -46,13 +55,16 @@ pub fn compute_charges<'a>(operators: impl Iterator<Item = &'a Operator<'a>>, en
         }
     }
 
-    let mut charges = vec![0; regions.len()];
     for index in (0..regions.len()).rev() {
-        let cost = regions[index].own_cost + regions[index].absorbed_cost;
-        match regions[index].parent.map(|parent| &mut regions[parent]) {
-            Some(parent) if parent.absorbed_cost + cost <= MAX_ABSORBED_COST => parent.absorbed_cost += cost,
-            _ => charges[index] = cost,
+        let Region { parent, charge, .. } = regions[index];
+        if let Some(parent) = parent.map(|parent| &mut regions[parent])
+            && parent.absorbed_cost + charge.cost <= MAX_ABSORBED_COST
+        {
+            parent.absorbed_cost += charge.cost;
+            parent.charge.cost += charge.cost;
+            parent.charge.load_count += charge.load_count;
+            regions[index].charge = Charge::default();
         }
     }
-    charges
+    regions.into_iter().map(|region| region.charge).collect()
 }

@@ -2,8 +2,7 @@
 //!
 //! The rewritten module has the guest's types, imports, functions and globals, and in addition:
 //!
-//! - the globals of [`Layout`]: the remaining fuel and stack, and the size of the guest's memory;
-//! - a second memory, the dirty map, with one byte per line of the guest's memory;
+//! - a second memory, the control memory, with the counters of fuel, stack and memory size, and with the dirty map;
 //! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`.
 //!
 //! Validation precedes the rewrite, so guest code cannot name any of these. Data segments are dropped, because the
@@ -11,6 +10,7 @@
 
 mod barrier;
 mod bulk;
+mod control;
 mod function;
 mod metering;
 
@@ -21,19 +21,17 @@ use wasm_encoder::{
     TableType, TypeSection, ValType,
 };
 
-use crate::memory::DIRTY_MAP_BYTES;
+pub use self::function::get_nondeterministic_nan_type;
+use crate::memory::CONTROL_BYTES;
 use crate::validate::ParsedModule;
 use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
 
 /// The import that replaces `memory.grow`. Guests cannot import it, since it is not in [`abi::IMPORTS`].
 pub const GROW_IMPORT: &str = "grow_memory";
 pub const MEMORY_EXPORT: &str = "memory";
-pub const DIRTY_MAP_EXPORT: &str = "dirty_map";
-pub const FUEL_EXPORT: &str = "fuel";
-pub const STACK_EXPORT: &str = "stack";
-pub const MEMORY_BYTES_EXPORT: &str = "memory_bytes";
+pub const CONTROL_EXPORT: &str = "control";
 
-const DIRTY_MAP_MEMORY: u32 = 1;
+const CONTROL_MEMORY: u32 = 1;
 
 /// Returns the export name of the entry point at `index` of [`ParsedModule::entry_points`].
 pub fn format_entry_export(index: usize) -> String {
@@ -45,32 +43,19 @@ pub fn format_global_export(index: usize) -> String {
     format!("global_{index}")
 }
 
-/// The indices of the injected functions and globals. The globals are `i64`.
+/// The indices of the injected functions.
 #[derive(Clone, Copy)]
 struct Layout {
     /// Follows the guest's imports.
     grow_function: u32,
     copy_function: u32,
     fill_function: u32,
-    /// Negative once the fuel is exhausted.
-    fuel_global: u32,
-    /// The stack that remains for the callee of the next call. Negative after an overflow.
-    stack_global: u32,
-    memory_bytes_global: u32,
 }
 
 impl Layout {
     fn new(module: &ParsedModule) -> Self {
         let copy_function = (module.imports.len() + 1 + module.functions.len()) as u32;
-        let fuel_global = module.globals.len() as u32;
-        Self {
-            grow_function: module.imports.len() as u32,
-            copy_function,
-            fill_function: copy_function + 1,
-            fuel_global,
-            stack_global: fuel_global + 1,
-            memory_bytes_global: fuel_global + 2,
-        }
+        Self { grow_function: module.imports.len() as u32, copy_function, fill_function: copy_function + 1 }
     }
 
     fn is_import(self, guest_index: u32) -> bool {
@@ -96,7 +81,7 @@ pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
         functions.function(parsed.type_index);
         code.function(&function::rewrite_function(parsed, layout)?);
     }
-    for body in [bulk::build_copy_function(layout), bulk::build_fill_function(layout)] {
+    for body in [bulk::Operation::Copy, bulk::Operation::Fill].map(bulk::build_function) {
         functions.function(bulk_type);
         code.function(&body);
     }
@@ -135,10 +120,10 @@ fn build_types(module: &ParsedModule) -> TypeSection {
 }
 
 fn build_memories(module: &ParsedModule) -> MemorySection {
-    let dirty_map_pages = DIRTY_MAP_BYTES.div_ceil(PAGE_BYTES);
+    let control_pages = CONTROL_BYTES.div_ceil(PAGE_BYTES);
     let mut memories = MemorySection::new();
     for (minimum, maximum) in
-        [(module.initial_pages as usize, MAX_MEMORY_BYTES / PAGE_BYTES), (dirty_map_pages, dirty_map_pages)]
+        [(module.initial_pages as usize, MAX_MEMORY_BYTES / PAGE_BYTES), (control_pages, control_pages)]
     {
         let (minimum, maximum) = (minimum as u64, Some(maximum as u64));
         memories.memory(MemoryType { minimum, maximum, memory64: false, shared: false, page_size_log2: None });
@@ -158,20 +143,13 @@ fn build_globals(module: &ParsedModule) -> GlobalSection {
         };
         globals.global(GlobalType { val_type, mutable: global.is_mutable, shared: false }, &initial);
     }
-    let counter_type = GlobalType { val_type: ValType::I64, mutable: true, shared: false };
-    for initial in [0, 0, i64::from(module.initial_pages) * PAGE_BYTES as i64] {
-        globals.global(counter_type, &ConstExpr::i64_const(initial));
-    }
     globals
 }
 
 fn build_exports(module: &ParsedModule, layout: Layout) -> ExportSection {
     let mut exports = ExportSection::new();
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
-    exports.export(DIRTY_MAP_EXPORT, ExportKind::Memory, DIRTY_MAP_MEMORY);
-    exports.export(FUEL_EXPORT, ExportKind::Global, layout.fuel_global);
-    exports.export(STACK_EXPORT, ExportKind::Global, layout.stack_global);
-    exports.export(MEMORY_BYTES_EXPORT, ExportKind::Global, layout.memory_bytes_global);
+    exports.export(CONTROL_EXPORT, ExportKind::Memory, CONTROL_MEMORY);
     for (index, _) in module.globals.iter().enumerate().filter(|(_, global)| global.is_mutable) {
         exports.export(&format_global_export(index), ExportKind::Global, index as u32);
     }

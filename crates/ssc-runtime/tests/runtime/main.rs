@@ -2,6 +2,8 @@
 
 mod abi;
 mod continuations;
+mod differential;
 mod metering;
 mod reset;
 mod support;
+mod validation;

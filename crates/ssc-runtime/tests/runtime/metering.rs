@@ -51,6 +51,18 @@ fn fuel_is_pinned_and_the_limit_is_exact() {
 }
 
 #[test]
+fn a_load_costs_one_more_unit_per_mebibyte_of_memory() {
+    let measure_fuel = |page_count, body: &str| {
+        let fields = format!(r#"(func (export "ssc_query_run") (loop {body}) (call $reply_i32 (i32.const 0)))"#);
+        TestGuest::load_wasm(&build_wasm(page_count, &fields)).run_method("run").fuel_used
+    };
+    for (page_count, expected) in [(15, 1), (16, 2), (256, 17)] {
+        let without_load = measure_fuel(page_count, "(block (drop (i32.const 0)))");
+        assert_eq!(measure_fuel(page_count, "(block (drop (i32.load (i32.const 0))))") - without_load, expected);
+    }
+}
+
+#[test]
 fn endless_recursion_fails_on_a_thread_with_a_small_stack() {
     let many_locals = format!("(local {})", "f64 ".repeat(1900));
     // Cranelift keeps each quotient alive across the call, although the function has no local for it.

@@ -1,0 +1,66 @@
+//! The instruction sequences that access the control memory: the counters and the dirty map.
+
+use wasm_encoder::{BlockType, InstructionSink, MemArg};
+
+use super::CONTROL_MEMORY;
+use super::metering::Charge;
+use crate::fuel;
+use crate::memory::{Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+
+pub trait ControlSink {
+    /// Pushes the value of `counter`.
+    fn load_counter(&mut self, counter: Counter) -> &mut Self;
+
+    /// Sets `counter` to the value of the local `source`.
+    fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self;
+
+    /// Pushes the fuel that remains after `charge`.
+    fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self;
+
+    /// Pops the remaining fuel, stores it, and traps if it is negative. It overwrites the `i64` local `temporary`.
+    fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self;
+
+    /// Replaces the top operand, an address, by the index of its line.
+    fn compute_line_index(&mut self) -> &mut Self;
+
+    /// Pops the index of a line, and marks that line.
+    fn mark_line(&mut self) -> &mut Self;
+}
+
+fn create_memarg(offset: usize) -> MemArg {
+    MemArg { offset: offset as u64, align: 0, memory_index: CONTROL_MEMORY }
+}
+
+impl ControlSink for InstructionSink<'_> {
+    fn load_counter(&mut self, counter: Counter) -> &mut Self {
+        self.i32_const(0).i64_load(create_memarg(counter.get_offset()))
+    }
+
+    fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self {
+        self.i32_const(0).local_get(source).i64_store(create_memarg(counter.get_offset()))
+    }
+
+    fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self {
+        self.load_counter(Counter::Fuel);
+        // The cost is summed first, so that only one subtraction depends on the previous charge.
+        self.i64_const(charge.cost as i64);
+        if charge.load_count > 0 {
+            self.load_counter(Counter::MemoryBytes).i64_const(fuel::LOADED_MEMORY_SHIFT.into()).i64_shr_u();
+            self.i64_const(charge.load_count as i64).i64_mul().i64_add();
+        }
+        self.i64_sub()
+    }
+
+    fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self {
+        self.local_tee(temporary).store_counter(Counter::Fuel, temporary);
+        self.i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end()
+    }
+
+    fn compute_line_index(&mut self) -> &mut Self {
+        self.i32_const(LINE_BYTES.ilog2() as i32).i32_shr_u()
+    }
+
+    fn mark_line(&mut self) -> &mut Self {
+        self.i32_const(1).i32_store8(create_memarg(DIRTY_MAP_OFFSET))
+    }
+}

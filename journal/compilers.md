@@ -1,0 +1,51 @@
+# Compilers and tiering
+
+## Problem
+
+A replica compiles a module inside a block, at deployment and after each restart. Anyone who may deploy chooses the
+module. Its compilation must be short, and its code fast.
+
+## Measurements
+
+These are from `cargo bench -p ssc-runtime` on a shared, loaded AMD EPYC virtual machine. Loading includes validation
+and the rewrite.
+
+| | Winch | Cranelift |
+|---|---|---|
+| Loading Beryl's four modules, 411 KB | 114 ms | 535 ms |
+| `set_profile` | 1.7 µs | 0.9 µs |
+| `send_chat` | 3.2 µs | 2.0 µs |
+| `post` with 75 calls | 53 µs | 28 µs |
+
+A process with the four modules under Winch has 9 MB of anonymous and 11 MB of file-backed resident memory. After
+Cranelift has compiled them too, it has 13 MB and 11 MB.
+
+## Choice
+
+Winch compiles every module at once, and meets the budget of 5 µs by itself. Cranelift compiles a hot module in a
+background job. The rewrite injects the counters, so the switch changes no result, and each replica makes it when it
+likes.
+
+Cranelift needs about 1.2 µs per unit of the cost estimate, and saves about 0.06 ns per unit of fuel. A module is hot at
+16,000 fuel per unit, when Winch has lost about as much time as the compilation takes: 170,000 `set_profile` calls for
+Beryl's profile module. The first threshold, 4,000 per unit, assumed a larger gap between the compilers.
+
+## Compile bombs
+
+`--bench compile_time` builds the largest module of 20 expensive shapes that each compiler is given.
+
+| Shape | First estimate | Now |
+|---|---|---|
+| Float operations, Winch | 2 s, 449 MB | 0.39 s, 60 MB |
+| Indirect calls, Cranelift | 2 s | 0.13 s |
+| 1,000 nested loops, Cranelift | 7 s | Stays on Winch |
+| Blocks with 8 parameters and results, Cranelift | Killed after more than 30 s | 0.01 s |
+| Slowest of all, Winch | 2 s | 1.0 s (calls) |
+| Slowest of all, Cranelift | | 0.92 s (4,096 table functions) |
+
+The first estimate counted instructions, and edges times locals. It missed that the rewrite expands each float
+operation, that every block parameter becomes a variable, and that loop analysis is superlinear. Functions in the table
+are slow under Winch too (0.93 s), since each gets a trampoline, hence the limit of 4,096 elements.
+
+The estimate is a heuristic, and the first one failed on four shapes, so others may exist. A compilation cannot be
+cancelled. Running Cranelift in a child process with a time and memory limit would close that gap. It was not built.
