@@ -1,0 +1,9 @@
+//! Tests of the `ssc` binary, with one real process per replica.
+
+mod bad_input;
+mod calls;
+mod commands;
+mod harness;
+mod restart;
+mod storage;
+mod tutorial;
