@@ -5,8 +5,8 @@
 //! - Local files are verified and reused, down to single chunks. This is also how a sync resumes after a crash.
 //! - Tables are fetched deepest level first, because those change least.
 //! - Every request leases the target on the peer. The target moves to a newer checkpoint only if that costs at most
-//!   half the progress since its last move, or if the peers no longer have it. So a sync converges at any write rate
-//!   at which a lease lasts, and fetches at most twice the state.
+//!   half the progress since its last move, or if the peers no longer have it. So while its lease lasts, a sync
+//!   converges at any write rate and fetches at most twice the state.
 //! - The local checkpoint stays intact until the new one is complete and durable.
 
 mod download;
@@ -23,13 +23,16 @@ use job::{Output, Task};
 pub use job::{SyncJob, SyncJobResult};
 use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
-use ssc_types::{CheckpointId, Digest, MemberIndex, MonotonicTime, SyncProgress};
+use ssc_types::{CheckpointId, Digest, MemberIndex, MonotonicTime, SyncProgress, codec};
 
 use crate::blob::{format_blob_name, format_partial_name};
 use crate::checkpoint::Checkpoint;
 use crate::file_system::Directory;
 use crate::job_scope::JobScope;
 use crate::{FileSystem, StoreError};
+
+/// Bounds the share of the bandwidth that the manifests of newer checkpoints take.
+const TABLE_BYTES_PER_MANIFEST_BYTE: u64 = 16;
 
 /// The local settings of a state sync.
 #[derive(Clone, Debug)]
@@ -89,6 +92,8 @@ pub struct StateSync {
     /// The checkpoint whose manifest is being loaded, to decide whether it becomes the target.
     candidate: Option<CheckpointId>,
     last_candidate: Option<CheckpointId>,
+    /// The value of `fetched_bytes` from which another candidate is worth the cost of its manifest.
+    next_candidate_bytes: u64,
     /// In order of priority.
     downloads: Vec<Download>,
     /// The blobs that are complete on the local disk.
@@ -115,6 +120,7 @@ impl StateSync {
             newest: target,
             candidate: None,
             last_candidate: None,
+            next_candidate_bytes: 0,
             downloads: Vec::new(),
             complete_blobs: BTreeSet::new(),
             fetched_blobs: BTreeSet::new(),
@@ -184,7 +190,7 @@ impl StateSync {
         let part = *part;
         state.add_request(now, part);
         self.find_download(part.get_blob())?.waiting_since.get_or_insert(now);
-        Some(SyncRequest { part, lease: (!self.is_repair()).then(|| self.get_target()) })
+        Some(SyncRequest { part, leases: self.get_leases() })
     }
 
     /// Handles a response of `peer`. An invalid one delays further requests to that peer.
@@ -285,6 +291,10 @@ impl StateSync {
         }
     }
 
+    fn get_leases(&self) -> [Option<CheckpointId>; 2] {
+        [self.target.as_ref().and_then(|target| target.id), self.candidate]
+    }
+
     fn is_repair(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.id.is_none())
     }
@@ -335,7 +345,7 @@ impl StateSync {
         let is_due = match self.candidate {
             _ if self.is_repair() => false,
             Some(candidate) => candidate != self.newest && self.is_unavailable(|digest| *digest == candidate.root),
-            None if self.last_candidate != Some(self.newest) => true,
+            None if self.last_candidate != Some(self.newest) && self.fetched_bytes >= self.next_candidate_bytes => true,
             None => self.get_target() != self.newest && self.is_target_unavailable(),
         };
         if is_due {
@@ -356,13 +366,15 @@ impl StateSync {
             self.target = Some(Target { id: Some(checkpoint.id), tables, queue, initial_missing_bytes: missing_bytes });
         }
         self.candidate = None;
+        self.next_candidate_bytes = self.fetched_bytes
+            + TABLE_BYTES_PER_MANIFEST_BYTE * codec::compute_encoded_size(&checkpoint.manifest) as u64;
         self.discard_unneeded_blobs();
     }
 
     /// Abandons the downloads, and deletes the fetched blobs, that neither the target nor the candidate has.
     /// No job may be in flight.
     fn discard_unneeded_blobs(&mut self) {
-        let roots = [self.candidate, self.target.as_ref().and_then(|target| target.id)].map(|id| id.map(|id| id.root));
+        let roots = self.get_leases().map(|id| id.map(|id| id.root));
         let is_needed = |digest: &Digest| {
             roots.contains(&Some(*digest))
                 || self.target.as_ref().is_some_and(|target| target.tables.contains_key(digest))

@@ -36,8 +36,9 @@ impl BlobPart {
 pub struct SyncRequest {
     /// The requested part.
     pub part: BlobPart,
-    /// The checkpoint whose files and following log the peer is asked to keep.
-    pub lease: Option<CheckpointId>,
+    /// The checkpoints whose files and following log the peer is asked to keep: the target, and a newer one whose
+    /// manifest is being fetched. That one may no longer be recent enough to lease when it becomes the target.
+    pub leases: [Option<CheckpointId>; 2],
 }
 
 /// Answers a [`SyncRequest`].

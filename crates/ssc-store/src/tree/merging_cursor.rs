@@ -10,7 +10,6 @@ use super::memtable::MemtableCursor;
 use crate::StoreError;
 use crate::table::{Entry, RunCursor, Table, compare_keys};
 
-#[expect(clippy::large_enum_variant, reason = "most sources are runs, and boxing them costs an allocation per scan")]
 pub(super) enum Source<'a> {
     Memtable(MemtableCursor<'a>),
     /// A run whose entries below `lower_bound` are excluded.

@@ -314,11 +314,9 @@ impl StateTree {
         self.job_scope.cancel();
     }
 
-    /// Takes or renews the lease that `request` asks for, and returns a job that reads the response.
+    /// Takes or renews the leases that `request` asks for, and returns a job that reads the response.
     pub fn serve_sync_request(&mut self, now: MonotonicTime, peer: MemberIndex, request: SyncRequest) -> ServeJob {
-        if let Some(id) = request.lease {
-            self.checkpointer.retention.acquire_lease(now, peer, id);
-        }
+        self.checkpointer.retention.set_leases(now, peer, request.leases);
         ServeJob::new(self.directory.clone(), request.part)
     }
 

@@ -1,6 +1,6 @@
 //! The compaction plan: derives each manifest from its predecessor.
 //!
-//! Runs of similar size are merged (tiering), which rewrites an entry about once per factor of 4 in state size.
+//! Runs of similar size are merged (tiering), which rewrites an entry about once per factor of 3 in state size.
 //! A merge of any size advances by one bounded step per checkpoint, so the files that change between two
 //! checkpoints are proportional to the writes between them, and a restart loses at most one step.
 
@@ -12,10 +12,10 @@ use super::compaction::RunExtension;
 use crate::checkpoint::{ChainState, Level, Manifest, Merge};
 use crate::table::{Geometry, Run};
 
-/// A merge consumes this many bytes per flushed byte.
-const MERGE_SPEED: u64 = 2;
-/// A run is merged with newer ones once they have this percentage of its size: three more of the same size.
-const MERGE_THRESHOLD_PERCENT: u64 = 250;
+/// A merge consumes this many bytes per flushed byte. Faster merges leave fewer runs, but change more files at once.
+const MERGE_SPEED: u64 = 3;
+/// A run is merged with newer ones once they have this percentage of its size: two more of the same size.
+const MERGE_THRESHOLD_PERCENT: u64 = 150;
 /// The same for the oldest run. It bounds the space that obsolete entries take.
 const OLDEST_MERGE_THRESHOLD_PERCENT: u64 = 50;
 /// A merge starts with a run that has at least this fraction of the size of its oldest run.

@@ -21,7 +21,7 @@ pub(super) struct Retention {
     flush_log_bytes: u64,
     /// Oldest first: the predecessor of the durable checkpoint, and all later ones.
     recent: VecDeque<Arc<Checkpoint>>,
-    leases: BTreeMap<MemberIndex, Lease>,
+    leases: BTreeMap<(MemberIndex, CheckpointId), Lease>,
 }
 
 impl Retention {
@@ -51,26 +51,34 @@ impl Retention {
         self.recent.iter().chain(leased).flat_map(|checkpoint| checkpoint.iter_blobs()).collect()
     }
 
-    /// Renews the lease of `peer`, or moves it to `id` if that is a recent checkpoint.
-    pub fn acquire_lease(&mut self, now: MonotonicTime, peer: MemberIndex, id: CheckpointId) {
-        if self.leases.get(&peer).is_some_and(|lease| lease.checkpoint.id == id) {
-            self.renew_lease(now, peer);
-        } else if let Some(checkpoint) = self.recent.iter().find(|checkpoint| checkpoint.id == id) {
-            // A larger state takes longer to fetch. The log that this allows is about as large as the state.
-            let remaining_checkpoints =
-                self.min_lease_checkpoints + checkpoint.manifest.compute_table_bytes() / self.flush_log_bytes;
-            let lease =
-                Lease { checkpoint: checkpoint.clone(), expiry: now + self.lease_timeout, remaining_checkpoints };
-            self.leases.insert(peer, lease);
+    /// Replaces the leases of `peer` by `ids`, unless that names none. Only recent checkpoints get a new lease.
+    pub fn set_leases(&mut self, now: MonotonicTime, peer: MemberIndex, ids: [Option<CheckpointId>; 2]) {
+        if ids == [None; 2] {
+            return;
         }
+        self.leases.retain(|(holder, id), _| *holder != peer || ids.contains(&Some(*id)));
+        for checkpoint in self.recent.iter().filter(|checkpoint| ids.contains(&Some(checkpoint.id))) {
+            self.leases.entry((peer, checkpoint.id)).or_insert_with(|| {
+                // A larger state takes longer to fetch. The log that this allows is about as large as the state.
+                let extra_checkpoints = checkpoint.manifest.compute_table_bytes() / self.flush_log_bytes;
+                Lease {
+                    checkpoint: checkpoint.clone(),
+                    expiry: now,
+                    remaining_checkpoints: self.min_lease_checkpoints + extra_checkpoints,
+                }
+            });
+        }
+        self.renew_lease(now, peer);
     }
 
     pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex) {
-        self.leases.entry(peer).and_modify(|lease| lease.expiry = now + self.lease_timeout);
+        for (_, lease) in self.leases.iter_mut().filter(|((holder, _), _)| *holder == peer) {
+            lease.expiry = now + self.lease_timeout;
+        }
     }
 
     pub fn release_lease(&mut self, peer: MemberIndex) {
-        self.leases.remove(&peer);
+        self.leases.retain(|(holder, _), _| *holder != peer);
     }
 
     /// Drops the expired leases, and returns the height of the oldest checkpoint that is or can be leased.

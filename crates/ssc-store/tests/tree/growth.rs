@@ -46,7 +46,7 @@ fn runs_and_rewrites_grow_logarithmically() {
     for round in 0..200 {
         put_keys(&mut replica, round * 200..(round + 1) * 200);
         let statistics = replica.tree.get_statistics();
-        assert!(statistics.run_count <= 24, "{statistics:?}");
+        assert!(statistics.run_count <= 20, "{statistics:?}");
         assert!(statistics.written_bytes <= 8 * statistics.table_bytes, "{statistics:?}");
     }
 }

@@ -150,7 +150,7 @@ fn lease_ends_by_timeout_or_after_too_many_checkpoints() {
     for is_renewed in [false, true] {
         let mut source = create_large_source(500);
         let leased = source.tree.get_durable_checkpoint();
-        let request = SyncRequest { part: BlobPart::ChunkList(leased.root), lease: Some(leased) };
+        let request = SyncRequest { part: BlobPart::ChunkList(leased.root), leases: [Some(leased), None] };
         source.tree.serve_sync_request(Duration::ZERO, 1, request);
         overwrite_keys(&mut source, 500, 1000);
         assert_eq!(source.tree.get_log_retention_height(Duration::from_secs(29)), leased.height);
@@ -176,7 +176,7 @@ fn malformed_requests_get_an_empty_response() {
         BlobPart::Chunk { blob, offset: u64::MAX, length: 1 },
         BlobPart::Chunk { blob, offset: 0, length: u32::MAX },
     ] {
-        let request = SyncRequest { part, lease: Some(CheckpointId { height: 1, root: blob }) };
+        let request = SyncRequest { part, leases: [Some(CheckpointId { height: 1, root: blob }); 2] };
         assert_eq!(source.tree.serve_sync_request(Duration::ZERO, 1, request).run().data, None);
     }
 }
@@ -189,11 +189,11 @@ fn corrupt_files_that_a_merge_finds_are_repaired() {
         replica.file_system.flip_bit(name, 8);
     }
     // The lease keeps the files on the peer while it moves on.
-    let lease = Some(source.tree.get_durable_checkpoint());
+    let leases = [Some(source.tree.get_durable_checkpoint()), None];
     source.tree.serve_sync_request(
         Duration::ZERO,
         0,
-        SyncRequest { part: BlobPart::ChunkList(Digest::default()), lease },
+        SyncRequest { part: BlobPart::ChunkList(Digest::default()), leases },
     );
     let mut repair_count = 0;
     for _ in 0..200 {
