@@ -5,7 +5,7 @@ use std::time::Duration;
 use ssc_crypto::ReplicaKeys;
 use ssc_types::{Group, MemberIndex, Scope};
 
-/// Timing settings. They affect liveness only, and members of one group may use different values.
+/// Timing settings. Agreement does not depend on them. All members of a group should use the same values.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConsensusSettings {
     /// The shortest wait for a certificate after which a follower suspects the leader.

@@ -1,6 +1,7 @@
 //! FROST(Ed25519), through the API of `frost-ed25519` and through `ssc-crypto`.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use frost_ed25519::keys::{IdentifierList, KeyPackage, generate_with_dealer};
 use frost_ed25519::round1::{SigningCommitments, commit};
@@ -9,17 +10,22 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use rand_core::OsRng;
 use ssc_crypto::{deal_group_key, sign_with_shares, verify_signature, verify_signatures};
-use ssc_types::{SignedStatement, Statement};
+use ssc_types::{Digest, Purpose, Scope, SignedStatement, Statement};
 
 use crate::{Costs, GROUP_COUNTS, MEMBER_COUNT, THRESHOLD, measure_us};
 
-const STATEMENT: Statement = [7; 59];
+static STATEMENT: LazyLock<Statement> = LazyLock::new(|| build_statement(7));
+
+fn build_statement(index: u8) -> Statement {
+    Scope::default().build_statement(Purpose::Header, &Digest([index; 32]))
+}
 
 /// Both implementations produce ordinary Ed25519 signatures, so they share the cost of verification.
 fn measure_verification() -> (f64, [f64; 3]) {
     let sign_certificate = |group: u8| {
         let (key, shares) = deal_group_key(MEMBER_COUNT, [group; 32]);
-        SignedStatement { key, statement: [group; 59], signature: sign_with_shares(&shares, &[group; 59]) }
+        let statement = build_statement(group);
+        SignedStatement { key, statement, signature: sign_with_shares(&shares, &statement) }
     };
     let certificates: Vec<_> = (0..GROUP_COUNTS[2] as u8).map(sign_certificate).collect();
     let measure_batch = |group_count: usize| {
@@ -74,6 +80,8 @@ pub fn measure_library() -> Costs {
     };
     let share_us = measure_us(|| (), |()| round2::sign(&decode_package(), &nonces[0], &keys[0]).unwrap());
     let package = decode_package();
+    let sign_us = measure_us(|| (), |()| round2::sign(&package, &nonces[0], &keys[0]).unwrap());
+    println!("`frost-ed25519` takes {sign_us:.0} µs per share without decoding the commitments.\n");
     let shares: BTreeMap<_, _> = keys
         .iter()
         .zip(&nonces)

@@ -137,6 +137,9 @@ impl Cluster {
 
     /// Ends the process of a node, which keeps the first `log_length` records, and closes its connections.
     pub fn stop_node(&mut self, index: usize, log_length: usize) {
+        if log_length == 0 {
+            self.checker.record_wipe(self.nodes[index].member);
+        }
         self.nodes[index].truncate_log(log_length);
         (0..self.nodes.len()).for_each(|peer| self.set_connection(index, peer, false));
     }
@@ -378,7 +381,7 @@ impl Cluster {
         let mut header = self.nodes[index].get_root();
         for block in &blocks {
             header = compute_header(&header, block);
-            self.checker.check_commit(&header);
+            self.checker.check_commit(block, &header);
         }
         assert_eq!(header, certificate.header);
         self.get_process(index).overlay.retain(|_, executed| executed.height > header.height);
@@ -392,6 +395,7 @@ impl Cluster {
 
     fn send_message(&mut self, index: usize, to: Recipient, message: Message) {
         let Node { member, behaviour, is_rolled_back, .. } = self.nodes[index];
+        self.checker.record_sign_request(&message);
         if behaviour == Behaviour::Honest && !is_rolled_back {
             self.checker.check_sent_message(member, &message);
         }

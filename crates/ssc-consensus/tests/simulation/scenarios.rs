@@ -21,9 +21,11 @@ pub fn start_honest_cluster(member_count: usize) -> Cluster {
 
 #[track_caller]
 pub fn commit_blocks(cluster: &mut Cluster, block_count: Height, timeout: Duration) {
+    let start = cluster.time;
     cluster.submit_work(block_count);
     let has_committed = cluster.run_until(timeout, |cluster| cluster.get_committed_height() >= cluster.target_height);
     assert!(has_committed, "no commit within {timeout:?}:\n{}", cluster.describe_nodes());
+    println!("{block_count} blocks took {:?}", cluster.time - start);
 }
 
 fn get_view(cluster: &Cluster, index: usize) -> u64 {
@@ -104,9 +106,13 @@ fn a_cut_off_follower_votes_in_the_same_view_after_it_returns() {
 
 #[test]
 fn faulty_signers_cause_no_view_change_and_little_delay() {
-    for behaviour in
-        [Behaviour::WithholdShares, Behaviour::CorruptShares, Behaviour::DeclineShares, Behaviour::CorruptVotes]
-    {
+    for behaviour in [
+        Behaviour::Honest,
+        Behaviour::WithholdShares,
+        Behaviour::CorruptShares,
+        Behaviour::DeclineShares,
+        Behaviour::CorruptVotes,
+    ] {
         let mut behaviours = [Behaviour::Honest; 7];
         behaviours[2..4].fill(behaviour);
         let mut cluster = Cluster::start(&behaviours, ConsensusSettings::default(), Delays::LOCAL, 1);
