@@ -1,4 +1,4 @@
-//! Typed arguments and replies.
+//! Typed arguments and replies, in the CBOR mapping of the service SDK.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, MethodCall};
@@ -15,22 +15,16 @@ pub struct CborError {
 
 /// Returns the CBOR encoding of `value`.
 pub fn encode_cbor<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, CborError> {
-    let mut buffer = Vec::with_capacity(128);
-    match value.serialize(&mut minicbor_serde::Serializer::new(&mut buffer)) {
-        Ok(_) => Ok(buffer.into()),
+    let mut serializer = minicbor_serde::Serializer::new(Vec::with_capacity(128));
+    match value.serialize(serializer.serialize_unit_as_null(true)) {
+        Ok(_) => Ok(serializer.into_encoder().into_writer().into()),
         Err(error) => Err(CborError { action: "encode", cause: error.to_string() }),
     }
 }
 
 /// Decodes one CBOR value that spans all of `bytes`.
 pub fn decode_cbor<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CborError> {
-    let build_error = |cause| CborError { action: "decode", cause };
-    let mut deserializer = minicbor_serde::Deserializer::new(bytes);
-    let value = T::deserialize(&mut deserializer).map_err(|error| build_error(error.to_string()))?;
-    match bytes.len() - deserializer.decoder().position() {
-        0 => Ok(value),
-        trailing_bytes => Err(build_error(format!("{trailing_bytes} trailing bytes"))),
-    }
+    ssc_sdk::cbor::decode(bytes).map_err(|error| CborError { action: "decode", cause: error.into_message() })
 }
 
 /// Returns the call of `method` on `service`. `arguments` is a tuple of the parameters, or a struct with their names.
@@ -56,7 +50,8 @@ mod tests {
         let call = build_call("dev/a", "add", &(5, "x")).unwrap();
         assert_eq!(call.argument, &b"\x82\x05\x61x"[..]);
         assert_eq!(decode_cbor(&call.argument), Ok((5, "x")));
-        assert_eq!(decode_cbor::<u8>(&[1, 2]).unwrap_err().to_string(), "cannot decode CBOR: 1 trailing bytes");
+        assert!(decode_cbor::<u8>(&[1, 2]).is_err());
+        assert_eq!((encode_cbor(&()), decode_cbor(b"\xf6")), (Ok(Bytes::from_static(b"\xf6")), Ok(())));
         assert!(matches!(build_call("a", "add", &()), Err(ClientError::Invalid(_))));
     }
 }

@@ -134,6 +134,8 @@ impl Endpoint {
         let has_work = self.has_pending_work();
         let tick_timeout = self.next_tick.saturating_duration_since(Instant::now());
         let timeout = if has_work { Duration::ZERO } else { timeout.unwrap_or(tick_timeout).min(tick_timeout) };
+        #[cfg(target_os = "linux")]
+        let timeout = self.wait_precisely(timeout)?;
         match self.poll.poll(&mut self.readiness, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
@@ -151,6 +153,22 @@ impl Endpoint {
         self.accept_connections();
         self.handle_tick(Instant::now());
         Ok(())
+    }
+
+    /// Performs a short wait with `ppoll`, because `epoll_wait` rounds up to milliseconds, which is as long as a pacing
+    /// interval. Returns the timeout that is left.
+    #[cfg(target_os = "linux")]
+    fn wait_precisely(&self, timeout: Duration) -> io::Result<Duration> {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+        if timeout.is_zero() || timeout > Duration::from_millis(8) {
+            return Ok(timeout);
+        }
+        let timeout = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
+        match poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(Duration::ZERO),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the next event, or `None` if the sockets are drained or have used their share of this round.

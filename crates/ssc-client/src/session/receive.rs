@@ -140,7 +140,8 @@ impl Session {
 
     fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {
         reason == UnknownReason::Overloaded
-            || reason == UnknownReason::Replayed && self.operations[&id].submission.signer.is_some()
+            || matches!(reason, UnknownReason::Replayed | UnknownReason::LookupExpired)
+                && self.operations[&id].submission.signer.is_some()
     }
 
     fn handle_decline(
