@@ -1,0 +1,28 @@
+//! A fixed set of seeds.
+
+use ssc_sim::{SeedRange, run_seed, run_seeds};
+
+#[test]
+fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
+    let report = run_seeds(0..48, None, |_| {});
+    assert_eq!(report.failures, []);
+    for name in ["state_sync", "recovery", "disk_error_exit", "call_refused", "call_rejected", "call_failed", "Twin"] {
+        assert!(report.occurrence_counts.contains_key(name), "no seed reaches {name}");
+    }
+}
+
+#[test]
+fn seed_reproduces_its_run() {
+    for seed in 100..103 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+}
+
+#[test]
+fn seed_ranges_are_validated() {
+    assert_eq!("3..5".parse(), Ok(SeedRange(3..5)));
+    assert_eq!("7".parse(), Ok(SeedRange(7..8)));
+    for text in ["", "5..5", "5..3", "..3", "a", "18446744073709551615"] {
+        assert!(text.parse::<SeedRange>().is_err(), "{text}");
+    }
+}
