@@ -12,6 +12,8 @@ use serde::Serialize;
 
 use crate::{SeedReport, run_seed};
 
+const SLOWEST_RECOVERY_COUNT: usize = 8;
+
 /// A non-empty range of seeds, written `A..B` without B, or `A` for one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeedRange(pub Range<u64>);
@@ -63,6 +65,8 @@ pub struct SimReport {
     pub trace_digest: u64,
     /// How often each fault, Byzantine behaviour and rare state occurred.
     pub occurrence_counts: BTreeMap<String, u64>,
+    /// The longest recoveries as (recovery_ms, seed), longest first.
+    pub slowest_recoveries: Vec<(u64, u64)>,
     /// The seeds with a violation, in increasing order.
     pub failures: Vec<SeedReport>,
 }
@@ -76,6 +80,9 @@ impl SimReport {
         for (name, count) in &report.occurrence_counts {
             *self.occurrence_counts.entry(name.clone()).or_default() += count;
         }
+        self.slowest_recoveries.push((report.recovery_ms, report.seed));
+        self.slowest_recoveries.sort_by(|left, right| right.cmp(left));
+        self.slowest_recoveries.truncate(SLOWEST_RECOVERY_COUNT);
         if report.violation.is_some() {
             self.violation_count += 1;
             self.failures.push(report);
@@ -130,6 +137,9 @@ pub fn run_sim(arguments: SimArguments) -> anyhow::Result<()> {
         let counts: Vec<String> =
             report.occurrence_counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
         println!("covered: {}", counts.join(", "));
+        let recoveries =
+            report.slowest_recoveries.iter().map(|(recovery_ms, seed)| format!("{recovery_ms} ms (seed {seed})"));
+        println!("slowest recoveries: {}", recoveries.collect::<Vec<_>>().join(", "));
         println!(
             "{seed_count} seeds, {} violations, {} blocks, {} s simulated in {:.1} s, trace digest {:016x}",
             report.violation_count,

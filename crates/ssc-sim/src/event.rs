@@ -6,7 +6,7 @@ use std::time::Duration;
 use ssc_replica::{ClientId, Job};
 use ssc_types::{Bytes, ClientMessage, Timestamp};
 
-use crate::fault::Repair;
+use crate::fault::{Fault, Repair};
 use crate::network::ConnectionId;
 
 /// The index of a process. A replica has one, or two if it is a twin.
@@ -50,6 +50,7 @@ pub enum Event {
         attempt: u32,
     },
     InjectFault,
+    StartFault(Fault, ProcessIndex),
     Repair(Repair),
 }
 

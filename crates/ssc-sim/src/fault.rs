@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ssc_consensus::Message;
+use ssc_replica::PeerMessage;
 use ssc_store::{FileSystem, MemorySnapshot};
 use ssc_types::GroupId;
 
@@ -40,15 +42,21 @@ pub enum Fault {
     Wipe,
     Rollback,
     BitFlip,
+    /// The replica loses power right after it sends a signed statement, and restarts quickly.
+    PowerLossAfterSigning,
+    /// A partition starts while a prepare certificate or a certificate is in transit, so only some replicas get it.
+    PartitionAfterCertificate,
+    /// The replica is down for long enough that its peers trim their logs.
+    LongCrash,
 }
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 21] = [
         Self::Crash, Self::PowerLoss, Self::GroupPowerLoss, Self::ClusterPowerLoss, Self::Pause, Self::Isolation,
         Self::Partition, Self::OneWayPartition, Self::ConnectionReset, Self::SlowNetwork, Self::SlowDisk,
         Self::ClockJump, Self::InterruptedWrite, Self::FailedSync, Self::FullDisk, Self::Wipe, Self::Rollback,
-        Self::BitFlip,
+        Self::BitFlip, Self::PowerLossAfterSigning, Self::PartitionAfterCertificate, Self::LongCrash,
     ];
 }
 
@@ -88,13 +96,52 @@ impl Simulation {
         self.processes[backup_target].backup = Some(self.processes[backup_target].disk.take_snapshot());
 
         let (fault, target) = (self.random.draw_item(&self.scenario.faults), self.draw_target());
+        if matches!(fault, Fault::PowerLossAfterSigning | Fault::PartitionAfterCertificate) {
+            self.processes[target].armed_fault = Some(fault);
+        } else {
+            self.start_fault(fault, target);
+        }
+    }
+
+    /// Schedules the armed fault of process `index`, if sending `message` triggers it.
+    pub fn check_armed_fault(&mut self, index: ProcessIndex, message: &PeerMessage) {
+        let (Some(fault), PeerMessage::Consensus(message)) = (self.processes[index].armed_fault, message) else {
+            return;
+        };
+        let is_triggered = match message {
+            Message::Vote { .. } | Message::Share { .. } | Message::Timeout { .. } => {
+                fault == Fault::PowerLossAfterSigning
+            }
+            Message::Proposal { .. } | Message::Prepared { .. } | Message::Certified(_) => true,
+            _ => false,
+        };
+        if is_triggered && self.random.draw_bool(0.3) {
+            self.processes[index].armed_fault = None;
+            self.queue.schedule_after(
+                self.random.draw_up_to(2 * self.scenario.network_delay),
+                Event::StartFault(fault, index),
+            );
+        }
+    }
+
+    /// Applies `fault` and schedules its repair.
+    pub fn start_fault(&mut self, fault: Fault, target: ProcessIndex) {
+        if !self.is_fault_phase {
+            return;
+        }
         tracing::info!(time = ?self.queue.get_time(), ?fault, replica = %self.processes[target].config.id, "fault");
         let repairs = self.apply_fault(fault, target);
         if !repairs.is_empty() {
             self.count_occurrence(&format!("{fault:?}"));
         }
+        let (min_duration_ms, max_duration_ms) = match fault {
+            Fault::PowerLossAfterSigning => (1, 100),
+            Fault::LongCrash => (2000, 10_000),
+            _ => (10, self.scenario.max_fault_duration_ms),
+        };
         for repair in repairs {
-            self.queue.schedule_after(self.random.draw_duration_ms(10, 4000), Event::Repair(repair));
+            self.queue
+                .schedule_after(self.random.draw_duration_ms(min_duration_ms, max_duration_ms), Event::Repair(repair));
         }
     }
 
@@ -103,18 +150,20 @@ impl Simulation {
         let process = &mut self.processes[target];
         let group = process.config.id.group;
         let repair = match fault {
-            Fault::Crash => {
+            Fault::Crash | Fault::LongCrash => {
                 self.stop_process(target);
                 Repair::Restart(target)
             }
-            Fault::PowerLoss => return self.cut_power_of(vec![target]),
+            Fault::PowerLoss | Fault::PowerLossAfterSigning => return self.cut_power_of(vec![target]),
             Fault::GroupPowerLoss => return self.cut_power_of(self.list_group_processes(group)),
             Fault::ClusterPowerLoss => return self.cut_power_of((0..self.processes.len()).collect()),
             Fault::Pause => {
                 process.is_paused = process.running.is_some();
                 Repair::Resume(target)
             }
-            Fault::Isolation | Fault::Partition | Fault::OneWayPartition => self.add_partition(fault, target),
+            Fault::Isolation | Fault::Partition | Fault::OneWayPartition | Fault::PartitionAfterCertificate => {
+                self.add_partition(fault, target)
+            }
             Fault::ConnectionReset => {
                 let mut connections = self.network.list_open_connections();
                 connections.retain(|_| self.random.draw_bool(0.3));

@@ -35,6 +35,8 @@ pub struct SeedReport {
     pub violation: Option<Violation>,
     /// The simulated duration.
     pub simulated_ms: u64,
+    /// The simulated time from the end of the faults until all operations were answered and all streams drained.
+    pub recovery_ms: u64,
     /// The number of certified blocks of all groups.
     pub block_count: u64,
     /// A hash of every message that a replica sent, and of its time.
@@ -54,6 +56,7 @@ pub fn run_seed(seed: u64) -> SeedReport {
         seed,
         violation: result.err(),
         simulated_ms: simulation.queue.get_time().as_millis() as u64,
+        recovery_ms: simulation.recovery_duration.as_millis() as u64,
         block_count: simulation.replica_checker.count_blocks(),
         trace_digest: simulation.get_trace_digest(),
         occurrence_counts: simulation.occurrence_counts,

@@ -14,7 +14,7 @@ use ssc_types::{Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaId, ReplicaPh
 use crate::byzantine::Adversary;
 use crate::checker::{Property, Violation, require};
 use crate::event::{Event, ProcessIndex};
-use crate::fault::Repair;
+use crate::fault::{Fault, Repair};
 use crate::network::ConnectionId;
 use crate::simulation::Simulation;
 
@@ -61,6 +61,8 @@ pub struct Process {
     pub backup: Option<MemorySnapshot>,
     /// Whether an injected disk fault may stop the replica with an error.
     pub is_disk_failing: bool,
+    /// The fault that one of its next messages triggers.
+    pub armed_fault: Option<Fault>,
     pub running: Option<Box<Running>>,
     /// Counts the stops.
     pub incarnation: u32,
@@ -83,6 +85,7 @@ impl Process {
             disk_damage: DiskDamage::None,
             backup: None,
             is_disk_failing: false,
+            armed_fault: None,
             running: None,
             incarnation: 0,
             has_power: true,
@@ -339,7 +342,8 @@ impl Simulation {
         if process.is_correct() {
             self.replica_checker.check_message(process.config.id, &message)?;
         }
-        let message = match &process.adversary {
+        self.check_armed_fault(index, &message);
+        let message = match &self.processes[index].adversary {
             Some(adversary) => adversary.rewrite_message(&mut self.random, peer, message),
             None => Some(encoded),
         };

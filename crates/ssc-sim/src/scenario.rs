@@ -36,6 +36,7 @@ pub struct Scenario {
     pub fault_phase_duration: Duration,
     pub faults: Vec<Fault>,
     pub mean_fault_interval: Duration,
+    pub max_fault_duration_ms: u64,
     /// If set, the only fault of the environment is that this group loses its quorum.
     pub outage_group: Option<GroupId>,
     /// The minimum one-way delay.
@@ -64,12 +65,13 @@ impl Scenario {
             services: choose_services(&registry, random.draw_scaled(1, 3) as usize),
             registry: Arc::new(registry),
             user_key,
-            operation_count: random.draw_scaled(10, 120),
-            burst_start_probability: random.draw_item(&[0.1, 0.4, 1.0]),
+            operation_count: random.draw_scaled(20, 200),
+            burst_start_probability: random.draw_item(&[0.1, 0.4, 1.0, 1.0]),
             max_padding_bytes: random.draw_item(&[16, 400, 2000]),
             fault_phase_duration: random.draw_duration_ms(1000, 15_000),
             faults: Fault::ALL.into_iter().filter(|_| random.draw_bool(fault_probability)).collect(),
             mean_fault_interval: random.draw_duration_ms(80, 1500),
+            max_fault_duration_ms: random.draw_item(&[300, 2000, 4000]),
             outage_group: has_outage.then(|| GroupId(random.draw_index(group_sizes.len()) as u16)),
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),
@@ -126,7 +128,7 @@ macro_rules! randomize_fields {
 }
 
 fn draw_limits(random: &mut Random) -> Limits {
-    let mut limits = Limits { flush_bytes: random.draw_scaled(1024, 64 << 10), ..Limits::default() };
+    let mut limits = Limits { flush_bytes: random.draw_scaled(1024, 16 << 10), ..Limits::default() };
     randomize_fields! { random,
         limits.max_request_lifetime_ms => 40_000, 300_000;
         limits.outcome_retention_ms => 1000, 60_000;

@@ -34,6 +34,8 @@ pub struct Simulation {
     /// Covers every message that a replica sends, and its time.
     pub trace_hasher: DefaultHasher,
     pub occurrence_counts: BTreeMap<String, u64>,
+    /// The time from the end of the faults to the convergence of all replicas and streams.
+    pub recovery_duration: Duration,
     workload: Workload,
 }
 
@@ -52,6 +54,7 @@ impl Simulation {
             is_fault_phase: false,
             trace_hasher: DefaultHasher::new(),
             occurrence_counts: BTreeMap::new(),
+            recovery_duration: Duration::ZERO,
             workload: Workload::default(),
         }
     }
@@ -69,13 +72,15 @@ impl Simulation {
         let behaviours: Vec<_> =
             self.processes.iter().filter_map(|process| Some(process.adversary.as_ref()?.behaviour)).collect();
         behaviours.into_iter().for_each(|behaviour| self.count_occurrence(&format!("{behaviour:?}")));
+        tracing::debug!(scenario = ?self.scenario, settings = ?self.processes[0].config.settings);
         self.repair_all()?;
         self.deploy_services()?;
         match self.scenario.outage_group {
             Some(group) => self.run_outage(group)?,
             None => self.run_fault_phase()?,
         }
-        tracing::info!(time = ?self.queue.get_time(), "all faults end");
+        let repair_time = self.queue.get_time();
+        tracing::info!(time = ?repair_time, "all faults end");
         self.repair_all()?;
         self.wait_for_operations("the operations of the fault phase")?;
         let service_count = self.scenario.services.len();
@@ -85,6 +90,7 @@ impl Simulation {
         }
         self.wait_for_operations("the transfers after the faults")?;
         self.wait_for_convergence()?;
+        self.recovery_duration = self.queue.get_time() - repair_time;
         self.audit_journals()
     }
 
@@ -235,6 +241,7 @@ impl Simulation {
                 Event::UpdateConnections => self.update_connections(),
                 Event::SubmitOperation { operation, attempt } => self.submit_operation(operation, attempt),
                 Event::InjectFault => self.inject_fault(),
+                Event::StartFault(fault, process) => self.start_fault(fault, process),
                 Event::Repair(repair) => self.apply_repair(repair)?,
             }
         }
