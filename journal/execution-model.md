@@ -50,17 +50,20 @@ to the protocol.
 
 ## Result
 
-`set_profile` (one read, two writes) takes 1.7 µs under Winch and 0.9 µs under Cranelift. `send_chat` (suspend and
-resume) takes 3.2 and 2.0 µs. The slowest medians of this build's predecessor were 2.3 and 4.7 µs under Winch.
+Over three runs, `set_profile` (one read, two writes) takes 1.6 to 2.3 µs under Winch and 0.9 to 1.5 µs under Cranelift.
+`send_chat` (suspend and resume) takes 3.1 to 3.3 µs and 2.1 to 3.3 µs.
 
 ## What went wrong
 
 - One unit of fuel per load let a pointer chase through 16 MiB run at 82 ns per unit: 4.1 s for one transaction of 50
-  million. A load now costs one more unit per MiB of memory. That gives 7.7 ns and 0.38 s, and adds 3 to 5% to Beryl's
-  fuel. Ordinary code runs at 0.1 ns per unit, so fuel still bounds time only within a factor of about 80.
+  million. A load now costs one more unit per MiB of memory. That gives 7.7 ns and 0.38 s, and added 3 to 5% to the fuel of
+  Beryl's modules while they had a 1 MiB stack. With 384 KiB of memory they pay nothing.
+  Ordinary code runs at 0.1 ns per unit, so fuel still bounds time only within a factor of about 80.
 - Page faults in released memory ran at 4.3 ns per unit, and a trap took 10 µs without a charge. Doubling the cost of a
   grown page gave 1.9 ns, and a trap now costs 4,000.
 - The first mismatch of the differential test was the oracle's: `wasm-smith`'s `canonicalize_nans` omits
   `f32.demote_f64`. The test now adds its own canonicalization for wasmi.
 - `wasm-smith` does not aim at stores that share an address across branches, so a second generator covers the barrier
   analysis.
+  Three seeds of 6,000 modules from each generator found no mismatch. Of three faults injected into the barriers, that
+  generator found one in its default 256 cases, and the cases in `tests/runtime/reset.rs` found all three.
