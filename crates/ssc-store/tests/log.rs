@@ -61,7 +61,8 @@ fn run_steps(log: &mut Log, records: &mut Records, trimmed: &mut LogPosition, ra
 
 #[test]
 fn synced_records_survive_and_cut_records_never_return() {
-    for seed in 0..300 {
+    // Seed 7225 trims every synced record.
+    for seed in (0..300).chain([7225]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let file_system = MemoryFileSystem::new();
         let (mut expected, mut trimmed, mut synced_end) =
@@ -74,7 +75,10 @@ fn synced_records_survive_and_cut_records_never_return() {
             }
             let (mut log, recovery, records) = open_log(&file_system).unwrap();
             assert_ne!(recovery, LogRecovery::Damaged, "seed {seed}");
-            let start = records.first().map_or(0, |first| expected.iter().position(|record| record == first).unwrap());
+            let start = match records.first() {
+                Some(first) => expected.iter().position(|record| record == first).unwrap(),
+                None => expected.partition_point(|(position, _)| *position < trimmed),
+            };
             assert_eq!(expected[start..start + records.len()], records, "seed {seed}");
             assert!(expected[..start].iter().all(|(position, _)| *position < trimmed), "seed {seed}");
             assert!(

@@ -113,6 +113,7 @@ impl Engine for Tree {
 }
 
 /// fjall with the same memtable size and threads, no compression, and a journal that is never synced.
+/// Filters and indexes are partitioned on all levels, because whole ones thrash a small cache.
 pub struct Fjall {
     _database: fjall::Database,
     keyspace: fjall::Keyspace,
@@ -129,6 +130,8 @@ impl Fjall {
             fjall::KeyspaceCreateOptions::default()
                 .max_memtable_size(Limits::default().flush_bytes)
                 .manual_journal_persist(true)
+                .filter_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                 .data_block_compression_policy(fjall::config::CompressionPolicy::disabled())
         })?;
         Ok(Self { _database: database, keyspace })
