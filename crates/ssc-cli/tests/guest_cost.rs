@@ -1,0 +1,130 @@
+//! Bounds the fuel and the continuation sizes of SDK code. Both are deterministic.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use ssc_runtime::{End, Entry, Handle, HandleResult, Host, HostError, OutgoingCall, Runtime, Transaction, WaitMode};
+use ssc_types::{Bytes, Caller, Direction, MethodName, Refusal, ScanVisitor, ServiceName, Timestamp};
+
+const COUNTER: &[u8] = include_bytes!("../../../examples/modules/counter.wasm");
+const TEST_SERVICE: &[u8] = include_bytes!("../../../examples/modules/test-service.wasm");
+
+type Accepted<T> = Result<Result<T, Refusal>, HostError>;
+
+/// Accepts every call and sleep, and never answers.
+struct TestHost {
+    argument: Vec<u8>,
+    name: ServiceName,
+    values: BTreeMap<Vec<u8>, Bytes>,
+    handle_count: Handle,
+}
+
+impl TestHost {
+    fn open_handle(&mut self) -> Accepted<Handle> {
+        self.handle_count += 1;
+        Ok(Ok(self.handle_count - 1))
+    }
+}
+
+impl Host for TestHost {
+    fn get_argument(&self) -> &[u8] {
+        &self.argument
+    }
+    fn get_caller(&self) -> &Caller {
+        &Caller::Anonymous
+    }
+    fn get_service_name(&self) -> &ServiceName {
+        &self.name
+    }
+    fn get_time(&self) -> Timestamp {
+        Timestamp(0)
+    }
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
+        Ok(self.values.get(key).cloned())
+    }
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
+        self.values.insert(key.into(), Bytes::copy_from_slice(value));
+        Ok(())
+    }
+    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
+        self.values.remove(key);
+        Ok(())
+    }
+    fn scan_values(&mut self, _: &[u8], _: Option<&[u8]>, _: Direction, _: &mut ScanVisitor) -> Result<(), HostError> {
+        panic!("unexpected scan")
+    }
+    fn start_call(&mut self, _: OutgoingCall) -> Accepted<Handle> {
+        self.open_handle()
+    }
+    fn get_credit(&mut self, _: &ServiceName) -> Result<u32, HostError> {
+        Ok(u32::MAX)
+    }
+    fn wait_for_credit(&mut self, _: ServiceName, _: u32, _: u64) -> Accepted<Handle> {
+        self.open_handle()
+    }
+    fn start_sleep(&mut self, _: u64) -> Accepted<Handle> {
+        self.open_handle()
+    }
+    fn set_timer(&mut self, _: MethodName, _: &[u8], _: u64) -> Accepted<()> {
+        Ok(Ok(()))
+    }
+    fn take_result(&mut self, _: Handle) -> Result<Option<HandleResult>, HostError> {
+        panic!("a result cannot be ready in the first transaction, so asking for it wastes fuel")
+    }
+    fn drop_handle(&mut self, _: Handle) -> Result<(), HostError> {
+        Ok(())
+    }
+    fn write_log(&mut self, _: &str) {}
+}
+
+fn run_first_transaction(wasm: &[u8], method: &str, arguments: &impl Serialize) -> Transaction {
+    let runtime = Runtime::new().unwrap();
+    let mut module = runtime.load_module(wasm).unwrap();
+    let (argument, name) = (ssc_sdk::cbor::encode(arguments), "dev/a".parse().unwrap());
+    let mut host = TestHost { argument, name, values: BTreeMap::new(), handle_count: 0 };
+    let entry = Entry::Method(module.find_method(method).unwrap());
+    runtime.run(&mut module, entry, u64::MAX >> 8, &mut host).unwrap()
+}
+
+/// Returns the size of the continuation and the number of handles that one resume waits for.
+fn measure_suspension(wasm: &[u8], method: &str, arguments: &impl Serialize) -> (usize, usize) {
+    match run_first_transaction(wasm, method, arguments).end {
+        End::Suspended { continuation, handles, mode: WaitMode::All } => (continuation.len(), handles.len()),
+        end => panic!("{method} ended with {end:?}"),
+    }
+}
+
+#[test]
+fn a_small_update_takes_little_fuel() {
+    let Transaction { fuel_used, end } = run_first_transaction(COUNTER, "add", &(5,));
+    assert!(matches!(end, End::Replied { is_error: false, .. }) && fuel_used < 25_000, "{fuel_used} fuel, {end:?}");
+}
+
+#[test]
+fn continuations_hold_only_live_memory() {
+    for (actual, (max_bytes, handle_count)) in [
+        (measure_suspension(COUNTER, "move_to", &("dev/b", 0)), (400, 1)),
+        (measure_suspension(TEST_SERVICE, "sleep_without_payload", &(ssc_sdk::Bytes(vec![1; 500_000]),)), (400, 1)),
+        (measure_suspension(TEST_SERVICE, "append_to_all", &(["dev/b"], 75)), (1100, 75)),
+    ] {
+        assert!(
+            actual.0 <= max_bytes && actual.1 == handle_count,
+            "{actual:?}; expected ({max_bytes}, {handle_count})"
+        );
+    }
+}
+
+#[test]
+fn a_module_describes_its_interface() {
+    let module = Runtime::new().unwrap().load_module(COUNTER).unwrap();
+    let interface: serde_json::Value = serde_json::from_str(module.get_interface().unwrap()).unwrap();
+    let expected = serde_json::json!({
+        "name": "move_to",
+        "kind": "update",
+        "is_async": true,
+        "parameters": [{"name": "recipient", "type": "ServiceName"}, {"name": "amount", "type": "u64"}],
+        "reply": "Result<u64, MoveError>",
+        "documentation": "Moves `amount` to the counter `recipient` and returns its new count.",
+    });
+    assert_eq!(interface["methods"][2], expected);
+}
