@@ -92,6 +92,11 @@ impl Schedule {
         })
     }
 
+    /// Returns the rate of the phase of the latest operation, in operations per second.
+    pub fn get_rate(&self) -> f64 {
+        self.phases.get(self.phase_index).map_or(0.0, |phase| phase.rate_per_us * 1e6)
+    }
+
     /// Returns the group that receives the most requests, calls and responses in the phase that contains `time_us`.
     pub fn find_hottest_group(mut self, time_us: u64, service_groups: &[GroupId]) -> GroupId {
         let has_load = |phase: &PhaseSampler| phase.rate_per_us > 0.0;

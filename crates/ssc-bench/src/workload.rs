@@ -148,8 +148,8 @@ impl OperationKind {
     }
 
     /// Returns the p99 latency that the objective allows.
-    pub fn get_latency_objective_us(self) -> u64 {
-        if self == Self::Post { 1_000_000 } else { 250_000 }
+    pub const fn get_latency_objective_us(self) -> u64 {
+        if matches!(self, Self::Post) { 1_000_000 } else { 250_000 }
     }
 }
 
@@ -297,6 +297,17 @@ impl Population {
 }
 
 impl Phase {
+    /// Returns the approximate mean size of the payload of an operation.
+    pub fn compute_mean_payload_bytes(&self) -> f64 {
+        let compute_weighted_mean = |class: &OperationClass| {
+            let Range { min, max } = class.payload_bytes.filter(|_| !class.kind.is_read())?;
+            let (min, max) = (f64::from(min) + 1.0, f64::from(max) + 2.0);
+            Some(class.weight * (max - min) / (max / min).ln())
+        };
+        let total_weight: f64 = self.classes.iter().map(|class| class.weight).sum();
+        self.classes.iter().filter_map(compute_weighted_mean).sum::<f64>() / total_weight.max(f64::MIN_POSITIVE)
+    }
+
     fn validate(&self) -> Result<()> {
         ensure_in_range("duration_s", self.duration_s, MAX_DURATION_S)?;
         ensure!(self.duration_s > 0.0, "duration_s = 0; expected a positive number");

@@ -23,6 +23,8 @@ use crate::history::{Detail, Effect, History, HistoryHeader, Update, UpdateActio
 use crate::population::ServiceIndex;
 
 const MAX_EXAMPLES_PER_KIND: u64 = 10;
+/// A pause or a partition takes effect asynchronously, within this time.
+const FAULT_DELAY_US: u64 = 250_000;
 
 /// The ways in which a history can contradict the promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -167,7 +169,7 @@ fn check_quorum_loss(checker: &mut Checker, history: &History) {
         }
         for operation in history.operations.iter_operations() {
             let (send_us, reply_us) = (operation.get_send_time_us(), operation.get_reply_time_us());
-            if send_us > fault.injected_us
+            if send_us > fault.injected_us.saturating_add(FAULT_DELAY_US)
                 && reply_us < fault.repair_us
                 && let Some(service) = (operation.iter_executing_services())
                     .find(|service| groups.contains(&run.service_groups[*service as usize]))

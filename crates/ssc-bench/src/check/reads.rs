@@ -29,7 +29,7 @@ pub(super) fn check_reads(checker: &mut Checker, services: &Executions, history:
             }
         });
         if let Detail::Read(read) = &operation.detail {
-            check_content(checker, &services.0[read.service as usize], read);
+            check_content(checker, &services.0[read.service as usize], read, operation.class.is_none());
         }
     }
 }
@@ -68,13 +68,14 @@ fn compute_observation_times(services: &Executions, history: &History) -> Vec<Ve
     times
 }
 
-fn check_content(checker: &mut Checker, service: &ServiceExecutions, read: &Read) {
+/// A read that `follows_audit` may show an unanswered update that ran after the final state was read.
+fn check_content(checker: &mut Checker, service: &ServiceExecutions, read: &Read, follows_audit: bool) {
     let (initial_sequence, sequence) = (checker.header.initial_state[read.service as usize].sequence, read.sequence);
     if sequence < initial_sequence {
         let message = format_args!("a read ends at update {sequence}, but the initial state has {initial_sequence}");
         return checker.report_violation(ViolationKind::StaleRead, read.service, message);
     }
-    if let Some(last) = service.final_state.filter(|last| last.sequence < sequence) {
+    if let Some(last) = service.final_state.filter(|last| last.sequence < sequence && !follows_audit) {
         let message = format_args!("a read showed update {sequence}, but it ends at {}", last.sequence);
         return checker.report_violation(ViolationKind::LostUpdate, read.service, message);
     }

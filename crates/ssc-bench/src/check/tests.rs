@@ -227,9 +227,12 @@ fn lost_update_that_only_a_read_showed_is_caught() {
     let state = model.state;
     let index = model.run_chat();
     model.set_effects(index, Effect::Unknown);
-    model.run_read(ROOM);
+    let read = model.run_read(ROOM);
     model.state = state;
     assert_eq!(model.find_violations(), [LostUpdate]);
+    // A read of the final audit follows the final state, so the update may have run in between.
+    model.operations[read].class = None;
+    assert_eq!(model.find_violations(), []);
 }
 
 #[test]
@@ -379,9 +382,10 @@ fn missing_refund_is_caught() {
 fn commit_without_quorum_is_caught() {
     for (failed_count, expected) in [(1, vec![]), (2, vec![CommitWithoutQuorum])] {
         let mut model = build_model();
+        model.operations.iter_mut().for_each(|operation| operation.intended_us += FAULT_DELAY_US);
         let replicas = (0..failed_count).map(|member| ReplicaId { group: GroupId(1), member }).collect();
         let (kind, scope) = (FaultKind::Kill, FaultScope::Quorum);
-        let (start_us, injected_us, repair_us) = (0, 100, 40_000);
+        let (start_us, injected_us, repair_us) = (0, 100, FAULT_DELAY_US + 40_000);
         model.faults.push(FaultRecord { kind, scope, replicas, start_us, injected_us, repair_us, serving_us: None });
         assert_eq!(model.find_violations(), expected);
     }

@@ -5,11 +5,12 @@ use ssc_types::GroupId;
 
 use super::tally::ObjectiveCounts;
 use crate::history::{Detail, FaultRecord, History, Operation};
-use crate::workload::{FaultKind, FaultScope};
+use crate::workload::{FaultKind, FaultScope, OperationKind};
 
 /// The step by which the 5 s window slides, and so the resolution of the recovery time.
 const STEP_US: u64 = 100_000;
 const WINDOW_STEP_COUNT: usize = 50;
+const LONGEST_OBJECTIVE_US: u64 = OperationKind::Post.get_latency_objective_us();
 
 /// The effect of one fault, up to the start of the next one.
 #[derive(Clone, Debug, Serialize)]
@@ -37,6 +38,8 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
         // Faults that start within one step count as simultaneous.
         let later_starts_us = faults.iter().map(|other| other.start_us).filter(|start| *start > origin_us + STEP_US);
         let end_us = later_starts_us.fold(run_end_us, u64::min).max(origin_us);
+        // The next fault delays the operations that are in progress when it starts.
+        let last_send_us = if end_us < run_end_us { end_us.saturating_sub(LONGEST_OBJECTIVE_US).max(origin_us) } else { end_us };
         let mut is_affected = vec![false; run.group_sizes.len()];
         fault.replicas.iter().for_each(|replica| is_affected[replica.group.to_index()] = true);
         let replies = collect_replies(history, &is_affected, fault.start_us, end_us);
@@ -54,7 +57,7 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
             at_s: fault.start_us as f64 / 1e6,
             repair_s: fault.repair_us as f64 / 1e6,
             is_quorum_lost,
-            recovery_s: compute_recovery_us(history, origin_us, end_us).map(|time_us| time_us as f64 / 1e6),
+            recovery_s: compute_recovery_us(history, origin_us, last_send_us).map(|time_us| time_us as f64 / 1e6),
             commit_gap_ms: gap_us.unwrap_or(0) as f64 / 1e3,
             commit_resume_ms: resume_us.map(|time_us| time_us as f64 / 1e3),
             serving_after_repair_s: fault

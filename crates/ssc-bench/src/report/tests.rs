@@ -91,3 +91,24 @@ fn recovery_is_measured_from_the_fault_or_from_the_repair_if_quorum_was_lost() {
         assert_eq!((report.violation_count, fault.serving_after_repair_s), (0, Some(0.5)));
     }
 }
+
+#[test]
+fn operations_that_the_next_fault_delays_do_not_count_against_the_previous_one() {
+    let mut history = build_history(|operation| {
+        if (11_900_000..13_000_000).contains(&operation.intended_us) {
+            operation.latency_us = 2_000_000;
+        }
+    });
+    let build_fault = |start_us| FaultRecord {
+        kind: FaultKind::Pause,
+        scope: FaultScope::Leader,
+        replicas: vec![ReplicaId { group: GroupId(0), member: 0 }],
+        start_us,
+        injected_us: start_us,
+        repair_us: start_us + 1_000_000,
+        serving_us: None,
+    };
+    history.header.faults = [2_000_000, 12_000_000].map(build_fault).to_vec();
+    let recovery_times_s = Report::build(&[history]).unwrap().faults.into_iter().map(|fault| fault.recovery_s);
+    assert_eq!(recovery_times_s.collect::<Vec<_>>(), [Some(0.0), Some(1.0)]);
+}

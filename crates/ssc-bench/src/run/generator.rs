@@ -3,6 +3,7 @@
 //! One thread follows the schedule and starts a task per operation at its intended send time, whatever the state of
 //! earlier operations. The task builds and signs the request, waits for the certified outcome, and records it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -21,10 +22,13 @@ use crate::tasks::run_concurrently;
 
 /// The schedule pauses at this many outstanding operations, which shows as send lag.
 const MAX_OUTSTANDING_COUNT: usize = 4_000_000;
-/// Operations that are due within this time of each other share one wake-up.
-const MIN_PACING_INTERVAL: Duration = Duration::from_micros(100);
-/// A declined request is sent again after this delay, while half its latency objective has not passed.
-const RESEND_DELAY: Duration = Duration::from_millis(30);
+/// Operations share one wake-up if they are due within this time per operation per second: 0.1 ms at 10,000 per second.
+const PACING_INTERVAL_PER_RATE: Duration = Duration::from_nanos(10);
+const MAX_PACING_INTERVAL: Duration = Duration::from_micros(500);
+/// A declined request is sent again after each of these delays, which leave time to meet the latency objective.
+const RESEND_DELAYS_MS: [u64; 3] = [20, 40, 80];
+/// After a request was given up, others to its group are not resent for this long, so overload is not amplified.
+const RESEND_PAUSE_US: u64 = 250_000;
 /// The most updates without a certified outcome that are looked up after the run. Further ones stay unknown.
 const MAX_LOOKUP_COUNT: usize = 300_000;
 const LOOKUP_CONCURRENCY: usize = 2048;
@@ -70,6 +74,8 @@ pub struct Generator {
     ids: IdSource,
     initial_state: Vec<ServiceAudit>,
     start: Instant,
+    /// For each group, the time until which declined requests are not resent.
+    resend_pause_ends_us: Vec<AtomicU64>,
     records: Mutex<Records>,
 }
 
@@ -82,7 +88,8 @@ impl Generator {
         initial_state: Vec<ServiceAudit>,
         start: Instant,
     ) -> Arc<Self> {
-        Arc::new(Self { deployment, client, ids, initial_state, start, records: Mutex::default() })
+        let resend_pause_ends_us = client.get_registry().groups.iter().map(|_| AtomicU64::new(0)).collect();
+Arc::new(Self { deployment, client, ids, initial_state, start, resend_pause_ends_us, records: Mutex::default() })
     }
 
     fn lock_records(&self) -> MutexGuard<'_, Records> {
@@ -99,11 +106,12 @@ impl Generator {
     }
 
     /// Starts each operation of `schedule` at its time. It blocks the thread, and stops early if `is_cancelled`.
-    pub fn follow_schedule(self: &Arc<Self>, schedule: Schedule, is_cancelled: impl Fn() -> bool) {
-        for planned in schedule {
+    pub fn follow_schedule(self: &Arc<Self>, mut schedule: Schedule, is_cancelled: impl Fn() -> bool) {
+        while let Some(planned) = schedule.next() {
+            let interval = (PACING_INTERVAL_PER_RATE * schedule.get_rate() as u32).min(MAX_PACING_INTERVAL);
             let due = self.start + Duration::from_micros(planned.intended_us);
             while let Some(delay) = due.checked_duration_since(Instant::now()).filter(|_| !is_cancelled()) {
-                std::thread::sleep(delay.clamp(MIN_PACING_INTERVAL, POLL_INTERVAL));
+                std::thread::sleep(delay.clamp(interval, POLL_INTERVAL));
             }
             if is_cancelled() {
                 return;
@@ -124,14 +132,7 @@ impl Generator {
     async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
         let request = self.prepare_request(&attempt);
         attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
-        let resend_end_us = attempt.planned.intended_us + attempt.planned.kind.get_latency_objective_us() / 2;
-        let result = loop {
-            match self.client.submit(request.clone()).await {
-                Err(ClientError::Unavailable { .. }) if self.get_time_us() < resend_end_us => {}
-                result => break result,
-            }
-            tokio::time::sleep(RESEND_DELAY).await;
-        };
+        let result = self.submit_request(&request).await;
         let (outcome, detail) = self.interpret_result(&attempt, &result);
         let operation = self.build_record(&attempt, outcome, detail);
         let is_uncertified = matches!(result, Err(ClientError::Unavailable { .. } | ClientError::Unknown { .. }));
@@ -147,6 +148,23 @@ impl Generator {
             records.uncertified.push(UncertifiedUpdate { attempt, outcome, group, reference });
         } else {
             records.log.push_operation(&operation);
+        }
+    }
+
+    async fn submit_request(&self, request: &PreparedRequest) -> Result<CertifiedOutcome, ClientError> {
+        let pause_end_us = &self.resend_pause_ends_us[request.get_group().to_index()];
+        let mut delays_ms = RESEND_DELAYS_MS.into_iter();
+        loop {
+            let result = self.client.submit(request.clone()).await;
+            if !matches!(result, Err(ClientError::Unavailable { .. })) {
+                return result;
+            }
+            let now_us = self.get_time_us();
+            let Some(delay_ms) = delays_ms.next().filter(|_| now_us >= pause_end_us.load(Ordering::Relaxed)) else {
+                pause_end_us.store(now_us + RESEND_PAUSE_US, Ordering::Relaxed);
+                return result;
+            };
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         }
     }
 

@@ -17,12 +17,14 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::cluster::Cluster;
 use self::session::Session;
 use crate::history::History;
+use crate::population::REFERENCE_GROUP_COUNT;
 use crate::report::Report;
 use crate::workload::Workload;
 use crate::{BenchArguments, print_report};
 
-/// The most threads that build, sign and record operations. Each handles about 50,000 per second.
-const MAX_WORKER_COUNT: usize = 8;
+/// The load that one thread builds, signs and records with half its time to spare.
+const OPERATIONS_PER_WORKER_S: f64 = 40_000.0;
+const PAYLOAD_BYTES_PER_WORKER_S: f64 = 100e6;
 /// `--find-capacity` ends when the lowest rate that missed the objective is within this factor of the highest that met it.
 const CAPACITY_PRECISION: f64 = 1.1;
 const MAX_CAPACITY_RUN_COUNT: usize = 16;
@@ -35,7 +37,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
     let history_file = arguments.history.as_ref().map(create_file).transpose()?;
 
     let cluster = Cluster::open(&arguments, &workload)?;
-    let worker_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(MAX_WORKER_COUNT);
+    let worker_count = choose_worker_count(&arguments, &workload, cluster.registry.groups.len());
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let result = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -56,6 +58,17 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
         history_file.map_or(Ok(()), |file| history.write_file(file)).context("cannot write the history file");
     let report_result = print_report(&report, arguments.json);
     stop_result.and(report_result).and(write_result)
+}
+
+/// Returns enough threads for the busiest phase. More threads than that cost wake-ups.
+fn choose_worker_count(arguments: &BenchArguments, workload: &Workload, group_count: usize) -> usize {
+    let search_factor = if arguments.find_capacity { 8.0 } else { 1.0 };
+    let scale = search_factor * arguments.rate_scale * group_count as f64 / REFERENCE_GROUP_COUNT / f64::from(arguments.shard.count);
+    let demands = workload.phases.iter().map(|phase| {
+        scale * phase.rate * (1.0 / OPERATIONS_PER_WORKER_S + phase.compute_mean_payload_bytes() / PAYLOAD_BYTES_PER_WORKER_S)
+    });
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (demands.fold(0.0, f64::max).ceil() as usize).max(2).min(core_count)
 }
 
 fn validate_arguments(arguments: &BenchArguments, workload: &Workload) -> Result<()> {
