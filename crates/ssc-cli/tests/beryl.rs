@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_bytes::{ByteArray, ByteBuf};
 use ssc_bench::beryl::wire::{BerylError, Delivery, Entry, PostReceipt, TransferReceipt, build_call, decode_cbor, encode_cbor};
 use ssc_bench::beryl::{Deployment, OPENING_BALANCE, get_module};
@@ -145,15 +145,15 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
     assert_eq!(run_transfer(payments, 99, 5).await, Ok((Delivery::Applied(2), Delivery::Rejected)));
     assert_eq!(fixture.get_balance_change(sender).await, -7);
 
-    // The credit waits for a paused group. Meanwhile later credits are refused, and the payments service is deleted.
-    fixture.cluster.pause(get_replica(2)).unwrap();
+    // The credit waits for a group that is down. Meanwhile later credits are refused, and the payments service is deleted.
+    fixture.cluster.kill(get_replica(2)).unwrap();
     let interrupt_transfer = async {
         wait_until(async || beryl.audit_service(payments_service).await.unwrap().sequence == 3).await;
         tokio::time::sleep(Duration::from_millis(1500)).await;
         assert_eq!(run_transfer(payments, recipient, 5).await, Ok((Delivery::Applied(4), Delivery::Refused)));
         assert_eq!(beryl.audit_service(sender).await.unwrap().unsettled_amount, 100);
         beryl.client.delete(&beryl.administrator, beryl.get_name(payments_service).clone()).await.unwrap();
-        fixture.cluster.resume(get_replica(2)).unwrap();
+        fixture.cluster.restart(get_replica(2)).unwrap();
     };
     let (reply, ()) = tokio::join!(run_transfer(payments, recipient, 100), interrupt_transfer);
     // The credit and the cancellation come from different groups, so either may arrive first.
@@ -170,14 +170,14 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
 async fn settling_a_transfer_before_its_credit_refunds_it_once() {
     let fixture = Fixture::start(Limits::default()).await;
     let [sender, recipient] = [0, 2].map(|group| fixture.find_service(ServiceType::Profile, group).0);
-    fixture.cluster.pause(get_replica(1)).unwrap();
+    fixture.cluster.kill(get_replica(1)).unwrap();
     let settle_transfer = async {
         wait_until(async || fixture.get_balance_change(sender).await == -9).await;
         let run_settlement = async |user| fixture.run_update::<Reply<Delivery>>(&fixture.get_key(user), sender, "settle_transfer", (1,)).await;
         assert_eq!(run_settlement(recipient).await, Err(BerylError::NotAuthorized));
         assert_eq!(run_settlement(sender).await, Ok(Delivery::Denied));
         assert_eq!(fixture.get_balance_change(sender).await, 0);
-        fixture.cluster.resume(get_replica(1)).unwrap();
+        fixture.cluster.restart(get_replica(1)).unwrap();
     };
     let payments = fixture.find_service(ServiceType::Payments, 1).1;
     let (reply, ()) = tokio::join!(fixture.run_transfer(sender, payments, recipient, 9), settle_transfer);
@@ -199,7 +199,7 @@ async fn broadcasts_reach_50000_followers_once_and_in_order_although_a_group_is_
         (ByteArray::new(follower), index % POPULATION.feeds)
     };
     for followers in (0..FOLLOWER_COUNT).map(build_follower).collect::<Vec<_>>().chunks(2000) {
-        let reply: Reply<()> = fixture.run_update(&beryl.administrator, source, "import_followers", (author, followers)).await;
+        let reply: Reply<IgnoredAny> = fixture.run_update(&beryl.administrator, source, "import_followers", (author, followers)).await;
         reply.unwrap();
     }
 

@@ -70,23 +70,29 @@ impl Timeline {
 
     /// Stores `entry`, leaves it as it is stored, and returns its sequence number.
     pub fn append_entry(&mut self, entry: &mut Entry) -> u64 {
-        let slot = self.state.update(|state| {
-            entry.sequence = state.head.add_update(entry.id);
-            state.get_slot(entry.sequence)
-        });
-        if entry.text.len() > MAX_INLINE_TEXT_BYTES {
-            self.long_texts.overwrite(&slot, &entry.text);
-            entry.text = entry.text[..PREVIEW_BYTES].into();
-        }
-        self.entries.overwrite(&slot, entry);
+        let mut state = self.state.get().unwrap_or_default();
+        self.write_entry(&mut state, entry);
+        self.state.overwrite(&state);
         entry.sequence
     }
 
     /// Appends an entry of `author` for each ID and text.
     pub fn import_entries(&mut self, author: PublicKey, entries: Vec<(u64, Bytes)>) {
+        let mut state = self.state.get().unwrap_or_default();
         for (id, text) in entries {
-            self.append_entry(&mut Entry::new(id, author, text));
+            self.write_entry(&mut state, &mut Entry::new(id, author, text));
         }
+        self.state.overwrite(&state);
+    }
+
+    fn write_entry(&mut self, state: &mut State, entry: &mut Entry) {
+        entry.sequence = state.head.add_update(entry.id);
+        let slot = state.get_slot(entry.sequence);
+        if entry.text.len() > MAX_INLINE_TEXT_BYTES {
+            self.long_texts.overwrite(&slot, &entry.text);
+            entry.text = entry.text[..PREVIEW_BYTES].into();
+        }
+        self.entries.overwrite(&slot, entry);
     }
 
     pub fn get_head(&self) -> Head {
