@@ -68,7 +68,8 @@ impl Fixture {
 
     /// Starts 2 groups of 4, which `--cluster cluster/cluster.toml` names.
     fn start_cluster(&self) -> LocalCluster {
-        let directory = ClusterDirectory::create(self.directory.path().join("cluster"), &[4, 4], 0, Limits::default()).unwrap();
+        let directory =
+            ClusterDirectory::create(self.directory.path().join("cluster"), &[4, 4], 0, Limits::default()).unwrap();
         let cluster = LocalCluster::start(SSC, directory, LocalClusterOptions::default()).unwrap();
         block_on(cluster.wait_until_ready(READY_TIMEOUT)).unwrap();
         cluster
@@ -102,7 +103,10 @@ fn sum_classes(report: &Value, field: &str) -> u64 {
 /// Returns when `bench` has printed the line `step`. Its further progress goes to the output of the test.
 fn wait_for_step(bench: &mut Child, step: &str) {
     let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line == step), "ssc bench ended before {step}");
+    assert!(
+        lines.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line == step),
+        "ssc bench ended before {step}"
+    );
     std::thread::spawn(move || lines.for_each(|line| eprintln!("{line}")));
 }
 
@@ -131,7 +135,8 @@ fn local_run_reports_every_field_and_its_history_checks() {
         ]
         "#,
     );
-    let options = "--groups 2 --replicas 1 --hot-group-replicas 4 --duration-scale 2 --history run.history --data-dir data";
+    let options =
+        "--groups 2 --replicas 1 --hot-group-replicas 4 --duration-scale 2 --history run.history --data-dir data";
     let report = expect_clean_run(fixture.build_bench(options).output().unwrap());
     assert_eq!([&report["groups"], &report["replicas"], &report["process_count"]], [2, 4, 5]);
     assert!(report["max_replica_rss_bytes"].as_u64().unwrap() > 0);
@@ -162,12 +167,16 @@ fn faults_of_every_kind_cause_no_violation() {
         (16, "wipe", "leader", "one"),
     ];
     let format_fault = |(at_s, kind, scope, groups)| {
-        format!("[[fault]]\nat_s = {}\nduration_s = 0.1\nkind = {kind:?}\nscope = {scope:?}\ngroups = {groups:?}\n", f64::from(at_s) / 20.0)
+        format!(
+            "[[fault]]\nat_s = {}\nduration_s = 0.1\nkind = {kind:?}\nscope = {scope:?}\ngroups = {groups:?}\n",
+            f64::from(at_s) / 20.0
+        )
     };
     let fixture = Fixture::new(&faults.map(format_fault).concat());
     let report = expect_clean_run(fixture.build_bench("--groups 2 --replicas 4 --duration-scale 20").output().unwrap());
     let reported_faults = report["faults"].as_array().unwrap();
-    let replica_counts: Vec<_> = reported_faults.iter().map(|fault| fault["replicas"].as_array().unwrap().len()).collect();
+    let replica_counts: Vec<_> =
+        reported_faults.iter().map(|fault| fault["replicas"].as_array().unwrap().len()).collect();
     assert_eq!(replica_counts, [1, 2, 2, 8, 1]);
     assert!(reported_faults.iter().all(|fault| fault["serving_after_repair_s"].is_number()), "{reported_faults:?}");
     assert!(report["phases"][0]["view_change_count"].as_u64().unwrap() > 0);
@@ -211,7 +220,10 @@ fn shards_share_repeated_runs_on_one_cluster_and_their_histories_merge() {
         let histories = [0, 1].map(|shard| format!("{run}-{shard}.history"));
         let merged = expect_clean_run(fixture.build_command("check").args(histories).output().unwrap());
         assert_eq!(merged["is_check_complete"], true);
-        assert_eq!(sum_classes(&merged, "offered"), reports.iter().map(|report| sum_classes(report, "offered")).sum::<u64>());
+        assert_eq!(
+            sum_classes(&merged, "offered"),
+            reports.iter().map(|report| sum_classes(report, "offered")).sum::<u64>()
+        );
     }
     let output = fixture.build_command("check").args(["first-0.history", "second-1.history"]).output().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("different runs"));

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_bytes::{ByteArray, ByteBuf};
-use ssc_bench::beryl::wire::{BerylError, Delivery, Entry, PostReceipt, TransferReceipt, build_call, decode_cbor, encode_cbor};
+use ssc_bench::beryl::wire::{
+    BerylError, Delivery, Entry, PostReceipt, TransferReceipt, build_call, decode_cbor, encode_cbor,
+};
 use ssc_bench::beryl::{Deployment, OPENING_BALANCE, get_module};
 use ssc_bench::population::{ServiceIndex, ServiceType};
 use ssc_bench::workload::Population;
@@ -16,7 +18,8 @@ use ssc_types::{GroupId, Limits, ReplicaId, ServiceName};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-const POPULATION: Population = Population { users: 24, profiles: 12, feeds: 12, rooms: 1, payments: 12, preload_bytes_per_service: 0 };
+const POPULATION: Population =
+    Population { users: 24, profiles: 12, feeds: 12, rooms: 1, payments: 12, preload_bytes_per_service: 0 };
 
 type Reply<T> = Result<T, BerylError>;
 
@@ -32,7 +35,8 @@ impl Fixture {
         let temporary = TempDir::new().unwrap();
         let directory = ClusterDirectory::create(temporary.path(), &[1, 1, 1], 0, limits).unwrap();
         let administrator = directory.load_developer_key().unwrap();
-        let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_ssc"), directory, LocalClusterOptions::default()).unwrap();
+        let cluster =
+            LocalCluster::start(env!("CARGO_BIN_EXE_ssc"), directory, LocalClusterOptions::default()).unwrap();
         cluster.wait_until_ready(TIMEOUT).await.unwrap();
         let client = Client::new(cluster.get_registry().clone(), ClientSettings::default()).unwrap();
         let beryl = Arc::new(Deployment::new(client, administrator, POPULATION, "beryl").unwrap());
@@ -50,19 +54,37 @@ impl Fixture {
         self.beryl.user_keys.apply_key(user, Clone::clone)
     }
 
-    async fn run_update<T: DeserializeOwned>(&self, key: &SigningKey, service: ServiceIndex, method: &str, parameters: impl Serialize) -> T {
+    async fn run_update<T: DeserializeOwned>(
+        &self,
+        key: &SigningKey,
+        service: ServiceIndex,
+        method: &str,
+        parameters: impl Serialize,
+    ) -> T {
         let call = build_call(self.beryl.get_name(service), method, &parameters);
         self.beryl.client.update(key, call).await.unwrap().decode_reply().unwrap()
     }
 
-    async fn run_query<T: DeserializeOwned>(&self, service: ServiceIndex, method: &str, parameters: impl Serialize) -> T {
+    async fn run_query<T: DeserializeOwned>(
+        &self,
+        service: ServiceIndex,
+        method: &str,
+        parameters: impl Serialize,
+    ) -> T {
         decode_cbor(&self.beryl.run_query(self.beryl.get_name(service), method, &parameters).await.unwrap()).unwrap()
     }
 
     /// `sender` and `recipient` are below 12, so each is also the index of its profile.
-    async fn run_transfer(&self, sender: u32, payments: u32, recipient: u32, amount: u64) -> Reply<(Delivery, Delivery)> {
+    async fn run_transfer(
+        &self,
+        sender: u32,
+        payments: u32,
+        recipient: u32,
+        amount: u64,
+    ) -> Reply<(Delivery, Delivery)> {
         let parameters = (1, payments, recipient, self.beryl.get_user_id(recipient), amount, ByteBuf::new());
-        let reply: Reply<TransferReceipt> = self.run_update(&self.get_key(sender), sender, "transfer", parameters).await;
+        let reply: Reply<TransferReceipt> =
+            self.run_update(&self.get_key(sender), sender, "transfer", parameters).await;
         reply.map(|receipt| (receipt.payments, receipt.recipient))
     }
 
@@ -97,7 +119,8 @@ async fn wait_until(is_reached: impl AsyncFn() -> bool) {
 async fn users_and_foreign_services_cannot_call_internal_or_administrative_methods() {
     let fixture = Fixture::start(Limits::default()).await;
     let (beryl, key, user, text) = (&fixture.beryl, fixture.get_key(0), fixture.beryl.get_user_id(0), ByteBuf::new());
-    let [profile, feed, room, payments] = ServiceType::ALL.map(|service_type| POPULATION.get_services(service_type).start);
+    let [profile, feed, room, payments] =
+        ServiceType::ALL.map(|service_type| POPULATION.get_services(service_type).start);
     let (transfer, entry) = ((1, 1, user, 0, user, 5), (1, 1, user, None::<u8>, 0, &text));
     let build = |service, method, argument| (beryl.get_name(service).clone(), method, argument);
     for (service, method, argument) in [
@@ -120,7 +143,8 @@ async fn users_and_foreign_services_cannot_call_internal_or_administrative_metho
     // A feed module under a name that is not that of a feed derives the same prefix, and calls the real feeds.
     for name in ["beryl/room/99", "beryl/feed/01"] {
         let name: ServiceName = name.parse().unwrap();
-        let deployment = beryl.client.deploy(&beryl.administrator, name.clone(), get_module(ServiceType::Feed), encode_cbor(&(10,)));
+        let deployment =
+            beryl.client.deploy(&beryl.administrator, name.clone(), get_module(ServiceType::Feed), encode_cbor(&(10,)));
         deployment.await.unwrap().get_reply().unwrap();
         let reply = beryl.client.update(&key, build_call(&name, "post", &(1, [0], &text))).await.unwrap();
         assert_eq!(reply.decode_reply::<Reply<PostReceipt>>().unwrap().unwrap().refused, [(0, Delivery::Denied)]);
@@ -134,7 +158,8 @@ async fn users_and_foreign_services_cannot_call_internal_or_administrative_metho
 #[tokio::test]
 async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
     let fixture = Fixture::start(Limits { acknowledgement_timeout_ms: 1000, ..Limits::default() }).await;
-    let (beryl, [sender, recipient]) = (&fixture.beryl, [0, 2].map(|group| fixture.find_service(ServiceType::Profile, group).0));
+    let (beryl, [sender, recipient]) =
+        (&fixture.beryl, [0, 2].map(|group| fixture.find_service(ServiceType::Profile, group).0));
     let (payments_service, payments) = fixture.find_service(ServiceType::Payments, 1);
     let run_transfer = |payments, recipient, amount| fixture.run_transfer(sender, payments, recipient, amount);
 
@@ -162,7 +187,10 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
         (Delivery::Unknown, Delivery::Denied) => 7,
         receipt => panic!("unexpected receipt {receipt:?}"),
     };
-    assert_eq!([fixture.get_balance_change(sender).await, fixture.get_balance_change(recipient).await], [-moved_amount, moved_amount]);
+    assert_eq!(
+        [fixture.get_balance_change(sender).await, fixture.get_balance_change(recipient).await],
+        [-moved_amount, moved_amount]
+    );
     fixture.assert_money_is_conserved().await;
 }
 
@@ -173,7 +201,9 @@ async fn settling_a_transfer_before_its_credit_refunds_it_once() {
     fixture.cluster.kill(get_replica(1)).unwrap();
     let settle_transfer = async {
         wait_until(async || fixture.get_balance_change(sender).await == -9).await;
-        let run_settlement = async |user| fixture.run_update::<Reply<Delivery>>(&fixture.get_key(user), sender, "settle_transfer", (1,)).await;
+        let run_settlement = async |user| {
+            fixture.run_update::<Reply<Delivery>>(&fixture.get_key(user), sender, "settle_transfer", (1,)).await
+        };
         assert_eq!(run_settlement(recipient).await, Err(BerylError::NotAuthorized));
         assert_eq!(run_settlement(sender).await, Ok(Delivery::Denied));
         assert_eq!(fixture.get_balance_change(sender).await, 0);
@@ -199,7 +229,8 @@ async fn broadcasts_reach_50000_followers_once_and_in_order_although_a_group_is_
         (ByteArray::new(follower), index % POPULATION.feeds)
     };
     for followers in (0..FOLLOWER_COUNT).map(build_follower).collect::<Vec<_>>().chunks(2000) {
-        let reply: Reply<IgnoredAny> = fixture.run_update(&beryl.administrator, source, "import_followers", (author, followers)).await;
+        let reply: Reply<IgnoredAny> =
+            fixture.run_update(&beryl.administrator, source, "import_followers", (author, followers)).await;
         reply.unwrap();
     }
 
@@ -211,7 +242,8 @@ async fn broadcasts_reach_50000_followers_once_and_in_order_although_a_group_is_
     assert_eq!(fixture.run_query::<Option<u64>>(source, "get_pending_broadcast", [0; 0]).await, Some(1));
     fixture.cluster.restart(get_replica(2)).unwrap();
 
-    wait_until(async || fixture.run_query::<Option<u64>>(source, "get_pending_broadcast", [0; 0]).await.is_none()).await;
+    wait_until(async || fixture.run_query::<Option<u64>>(source, "get_pending_broadcast", [0; 0]).await.is_none())
+        .await;
     let count_entries = async |feed| fixture.run_query::<u32>(feed, "count_inbox_entries", [0; 0]).await;
     for (feed, rank) in feeds.clone().zip(0..) {
         let expected_count = 2 * (FOLLOWER_COUNT - rank).div_ceil(POPULATION.feeds);

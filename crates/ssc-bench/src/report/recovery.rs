@@ -39,7 +39,8 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
         let later_starts_us = faults.iter().map(|other| other.start_us).filter(|start| *start > origin_us + STEP_US);
         let end_us = later_starts_us.fold(run_end_us, u64::min).max(origin_us);
         // The next fault delays the operations that are in progress when it starts.
-        let last_send_us = if end_us < run_end_us { end_us.saturating_sub(LONGEST_OBJECTIVE_US).max(origin_us) } else { end_us };
+        let last_send_us =
+            if end_us < run_end_us { end_us.saturating_sub(LONGEST_OBJECTIVE_US).max(origin_us) } else { end_us };
         let mut is_affected = vec![false; run.group_sizes.len()];
         fault.replicas.iter().for_each(|replica| is_affected[replica.group.to_index()] = true);
         let replies = collect_replies(history, &is_affected, fault.start_us, end_us);

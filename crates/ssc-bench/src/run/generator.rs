@@ -89,7 +89,15 @@ impl Generator {
         start: Instant,
     ) -> Arc<Self> {
         let resend_pause_ends_us = client.get_registry().groups.iter().map(|_| AtomicU64::new(0)).collect();
-Arc::new(Self { deployment, client, ids, initial_state, start, resend_pause_ends_us, records: Mutex::default() })
+        Arc::new(Self {
+            deployment,
+            client,
+            ids,
+            initial_state,
+            start,
+            resend_pause_ends_us,
+            records: Mutex::default(),
+        })
     }
 
     fn lock_records(&self) -> MutexGuard<'_, Records> {

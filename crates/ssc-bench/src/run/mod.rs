@@ -63,9 +63,13 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
 /// Returns enough threads for the busiest phase. More threads than that cost wake-ups.
 fn choose_worker_count(arguments: &BenchArguments, workload: &Workload, group_count: usize) -> usize {
     let search_factor = if arguments.find_capacity { 8.0 } else { 1.0 };
-    let scale = search_factor * arguments.rate_scale * group_count as f64 / REFERENCE_GROUP_COUNT / f64::from(arguments.shard.count);
+    let scale = search_factor * arguments.rate_scale * group_count as f64
+        / REFERENCE_GROUP_COUNT
+        / f64::from(arguments.shard.count);
     let demands = workload.phases.iter().map(|phase| {
-        scale * phase.rate * (1.0 / OPERATIONS_PER_WORKER_S + phase.compute_mean_payload_bytes() / PAYLOAD_BYTES_PER_WORKER_S)
+        scale
+            * phase.rate
+            * (1.0 / OPERATIONS_PER_WORKER_S + phase.compute_mean_payload_bytes() / PAYLOAD_BYTES_PER_WORKER_S)
     });
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     (demands.fold(0.0, f64::max).ceil() as usize).max(2).min(core_count)
