@@ -21,7 +21,7 @@ impl BlockContext<'_> {
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
         service.timer_count += effects.timers.len() as u64;
-        effects.storage.commit_writes(self.tree);
+        self.state.spare_writes = effects.storage.commit_writes(self.tree);
 
         let mut one_way_key = key;
         if effects.one_way_slots.live_count > 0 {

@@ -13,6 +13,7 @@ use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, read_record};
 use crate::scheduler::Scheduler;
 use crate::services::ServiceTable;
+use crate::storage::SpareWrites;
 use crate::task::InvocationKey;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
@@ -57,6 +58,7 @@ pub struct GroupState {
     pub waiters: CreditWaiters,
     pub streams: Streams,
     pub outbox: Outbox,
+    pub spare_writes: SpareWrites,
 }
 
 impl GroupState {
@@ -95,6 +97,7 @@ impl GroupState {
             credits,
             waiters,
             streams: Streams::load(registry, group, tree)?,
+            spare_writes: SpareWrites::default(),
             outbox: Outbox::new(registry.groups.len()),
         })
     }

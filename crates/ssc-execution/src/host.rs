@@ -20,7 +20,7 @@ use crate::invocation::{Slot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
 use crate::services::Service;
-use crate::storage::StorageBuffer;
+use crate::storage::{SpareWrites, StorageBuffer};
 use crate::task::{CallPayload, InvocationKey, MethodTimer, compute_task_bytes};
 use crate::waits::TimerKey;
 
@@ -53,9 +53,9 @@ pub struct Effects {
 }
 
 impl Effects {
-    pub fn new(service_id: u64) -> Self {
+    pub fn new(service_id: u64, spare: SpareWrites) -> Self {
         Self {
-            storage: StorageBuffer::new(service_id),
+            storage: StorageBuffer::new(service_id, spare),
             calls: Vec::new(),
             one_way_slots: Slots::default(),
             timers: Vec::new(),

@@ -29,8 +29,13 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(id: LaneId) -> Self {
-        Self { id, ..Self::default() }
+    /// Returns an empty lane that reuses `buffer`, which is empty.
+    pub fn new(id: LaneId, buffer: VecDeque<Task>) -> Self {
+        Self { id, unstored: buffer, ..Self::default() }
+    }
+
+    pub fn into_buffer(self) -> VecDeque<Task> {
+        self.unstored
     }
 
     pub fn is_empty(&self) -> bool {

@@ -198,7 +198,7 @@ impl BlockContext<'_> {
             argument,
             slots: &mut Slots::default(),
             reservations: BTreeMap::new(),
-            effects: Effects::new(service.id),
+            effects: Effects::new(service.id, Default::default()),
         };
         let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
         let outcome = match result.end {

@@ -12,7 +12,7 @@
 //! A queue that is created and emptied within one block is never stored.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,10 @@ use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timesta
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 use crate::lane::Lane;
 use crate::task::{LaneId, Task, compute_task_bytes};
+
+/// The number and the capacity of the lane buffers that are kept for reuse.
+const MAX_SPARE_BUFFER_COUNT: usize = 1024;
+const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
 
 /// The index of a queue in [`Scheduler::queues`]. It is local and never affects an order.
 pub type QueueIndex = usize;
@@ -89,6 +93,7 @@ pub struct Scheduler {
     heap: BinaryHeap<Reverse<(u64, u64, QueueIndex)>>,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
+    spare_buffers: Vec<VecDeque<Task>>,
     active_count: u64,
     request_bytes: u64,
 }
@@ -158,7 +163,7 @@ impl Scheduler {
         }
         let lane_id = task.get_lane_id();
         let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
-            record.lanes.insert(lane_index, Lane::new(lane_id));
+            record.lanes.insert(lane_index, Lane::new(lane_id, self.spare_buffers.pop().unwrap_or_default()));
             lane_index
         });
         record.lanes[lane_index].push_task(task);
@@ -196,7 +201,10 @@ impl Scheduler {
                 record.last_lane_id = lane.id;
             }
             if lane.is_empty() {
-                record.lanes.remove(lane_index);
+                let buffer = record.lanes.remove(lane_index).into_buffer();
+                if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                    self.spare_buffers.push(buffer);
+                }
             }
             if let Task::Request(request) = &task {
                 let bytes = u64::from(compute_task_bytes(request.argument.len()));

@@ -24,6 +24,11 @@ struct Write {
     was_stored: bool,
 }
 
+/// The empty map of a committed transaction. Reusing its root node saves an allocation of more than 1 KiB, which is
+/// too large for the thread cache of common allocators.
+#[derive(Debug, Default)]
+pub struct SpareWrites(BTreeMap<Key, Write>);
+
 #[derive(Debug)]
 pub struct StorageBuffer {
     service_id: u64,
@@ -36,9 +41,9 @@ pub struct StorageBuffer {
 }
 
 impl StorageBuffer {
-    pub fn new(service_id: u64) -> Self {
+    pub fn new(service_id: u64, spare: SpareWrites) -> Self {
         let (prefix, last_read) = (build_storage_prefix(service_id), Default::default());
-        Self { service_id, prefix, writes: BTreeMap::new(), last_read, growth_bytes: 0, skipped_count: 0 }
+        Self { service_id, prefix, writes: spare.0, last_read, growth_bytes: 0, skipped_count: 0 }
     }
 
     /// Returns by how much the writes change the size of the storage.
@@ -120,8 +125,8 @@ impl StorageBuffer {
         Ok(())
     }
 
-    pub fn commit_writes(self, state: &mut impl StateWrite) {
-        for (key, write) in self.writes {
+    pub fn commit_writes(mut self, state: &mut impl StateWrite) -> SpareWrites {
+        while let Some((key, write)) = self.writes.pop_first() {
             match (write.value, write.was_stored) {
                 (Some(value), true) => state.put(&key, value),
                 (Some(value), false) => state.put_new(&key, value),
@@ -129,6 +134,7 @@ impl StorageBuffer {
                 (None, false) => {}
             }
         }
+        SpareWrites(self.writes)
     }
 }
 
@@ -155,7 +161,7 @@ mod tests {
                 state.put(&build_storage_prefix(other_service_id), Bytes::new());
             }
             for writes in transactions {
-                let mut buffer = StorageBuffer::new(127);
+                let mut buffer = StorageBuffer::new(127, SpareWrites::default());
                 for (key, length) in writes {
                     if length.is_some_and(|length| length % 2 == 0) {
                         prop_assert_eq!(buffer.get_value(&state, &key)?, model.get(&key).cloned());

@@ -1,0 +1,46 @@
+# Credits
+
+## Problem
+
+An accepted call may never be dropped or rejected for load, so all backpressure must act at the sender, without a round
+trip. The windows must be large enough that a 1 s stall at peak refuses nothing, from 2 to 142 groups. They must also be
+divided so that a hot or stalled callee, or a heavy caller, does not take the credit of others.
+
+## Schemes compared
+
+`cargo test -p ssc-messaging --test credits -- --nocapture` runs a queueing model of one source group: 10 s, a 150 ms round
+trip, constant rates. It is a model, not a cluster. Only the last scheme is production code. The cells are the percentage
+of the named calls that is refused.
+
+| Case | Constant windows (256 per callee, 1,024 per group) | Budget divided by the group count | The same, with a reserve for idle callees | Divided, with dynamic thresholds |
+|---|---|---|---|---|
+| 20,000 calls/s to one room and a 1 s stall, 2 groups | 92.2 | 0 | 0 | 0 |
+| The same, 6 groups | 61.1 | 0 | 0 | 0 |
+| The same, 60 groups | 3.9 | 0 | 0 | 0 |
+| 10 times Beryl's calls in that stall, 2 groups | 44.2 | 0 | 0 | 0 |
+| 200 calls/s to a neighbour of 8 stalled callees, 60 groups | 97.5 | 89.2 | 86.2 | 0 |
+| 50 calls/s from light callers, beside a caller at 5 times the callee's capacity | 99.6 | 97.8 | 97.8 | 0 |
+
+- Dividing a budget by the group count fixes the stalls: with few groups, each source sends a larger part of the load.
+- The reserve alone gains only 3 points. It gives a neighbour one open call, which is 7 calls/s at this round trip.
+- Dynamic thresholds fix both fairness cases. A holder gets credit only while it holds less than a multiple of the
+  *unused* part of the window, so some part always stays free. They need no count of active users.
+
+The factor is 1 for callees and 4 for callers. With 1 for callers, a single producer could use only half of a window.
+The reserve stays, for a fan-out to more callees than the window has credits.
+
+Credit that the receiver grants was not built. It would lend an idle source's share to a busy one, but it needs messages
+and state per (source, callee), and a first call would wait for a grant. The price of static division is that one source
+among 60 can have only 1,093 calls open to one callee, about 7,000 calls/s at 150 ms.
+
+## Decisions that were reasoned, not measured
+
+- **The ledger is not stored.** It is a sum over the open calls, which the invocation records already list. Storing it
+  would add up to three writes per call. A restart or a rollback scans the invocations instead; see `execution-state.md`.
+- **A credit is released when the response arrives,** not when the invocation resumes. Otherwise a join of one call to a
+  dead group and 99 to healthy ones would hold all 100 credits.
+- **The acknowledgement timeout restarts after a gap in the sender's own blocks.** Block time jumps after an outage, and
+  the first block would otherwise refuse calls to every group. A gap alone cannot tell an outage from idleness, so a
+  group with unacknowledged messages makes a block every second until it has marked the peer unavailable.
+- **A successful wait reserves its credit.** A plain wake-up could lose the credit to an invocation that runs first, and
+  the order of waiters would mean nothing.
