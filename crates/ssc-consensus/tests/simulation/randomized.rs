@@ -168,7 +168,7 @@ fn random_faults_preserve_safety_and_liveness() {
     let failed_seeds = Mutex::new(Vec::new());
     let totals = Mutex::new([0; 3]);
     std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, |count| count.get().min(12)) {
+        for _ in 0..std::thread::available_parallelism().map_or(1, |count| count.get().min(4)) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
                     let Ok(cluster) = std::panic::catch_unwind(|| run_seed(seed)) else {
