@@ -71,6 +71,7 @@ impl ReplicaChecker {
         }
         let lead_ms = header.time.get_ms_since(true_time);
         require!(lead_ms <= MAX_BLOCK_TIME_LEAD_MS, Property::BlockTime, "{header:?} is {lead_ms} ms ahead");
+        tracing::debug!(view = header.view, height = header.height, "a new block is certified");
         headers.insert(header.height, header.clone());
         Ok(())
     }
