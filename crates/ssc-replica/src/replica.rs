@@ -417,6 +417,11 @@ impl Replica {
         self.state.get_pipeline().map(Pipeline::get_applied_header)
     }
 
+    /// Returns the streams after the newest executed block, unless the state is being fetched.
+    pub fn get_stream_snapshot(&self) -> Option<Arc<ssc_messaging::StreamSnapshot>> {
+        self.state.get_pipeline().map(|pipeline| pipeline.executor.get_stream_snapshot())
+    }
+
     /// Returns whether all outgoing stream messages are acknowledged and no work is queued or scheduled.
     pub fn is_drained(&self) -> bool {
         self.state.get_pipeline().is_some_and(|Pipeline { executor, .. }| {

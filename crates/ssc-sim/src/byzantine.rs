@@ -8,11 +8,13 @@ use ssc_consensus::{
 use ssc_crypto::SigningKey;
 use ssc_messaging::{MessageList, Slice, StreamMessage};
 use ssc_replica::{BatchList, PeerMessage};
-use ssc_types::{Bytes, ReplicaId, RequestOutcome, Scope, ServerMessage, codec};
+use ssc_types::{Bytes, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
 
 use crate::event::ProcessIndex;
 use crate::random::Random;
 use crate::simulation::Simulation;
+
+const MAX_REPLAY_SAMPLE_SIZE: usize = 256;
 
 /// How a Byzantine replica deviates from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,7 @@ pub enum Behaviour {
     ShareCorrupter,
     /// Serves no slices and orders none, while it stays subscribed.
     SliceWithholder,
-    /// Alters the slices that it serves.
+    /// Alters the slices that it serves, and the messages of those that it orders.
     SliceForger,
     /// Ignores requests for state chunks, blocks and batches.
     ChunkWithholder,
@@ -43,14 +45,20 @@ pub enum Behaviour {
     RecoveryLiar,
     /// Alters the outcomes that it sends to clients.
     ReplyForger,
+    /// Starts its views from a stale parent, and proposes blocks with wrong times and extreme pacing intervals.
+    InvalidProposer,
+    /// Corrupts the bytes of any message, and sets its integers to extreme values.
+    Fuzzer,
+    /// Sends its earlier messages again, also to other recipients.
+    Replayer,
 }
 
 impl Behaviour {
     #[rustfmt::skip]
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 16] = [
         Self::Twin, Self::Equivocator, Self::Mute, Self::ShareWithholder, Self::ShareCorrupter, Self::SliceWithholder,
         Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::TimeLiar, Self::RecoveryLiar,
-        Self::ReplyForger,
+        Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer,
     ];
 }
 
@@ -65,6 +73,10 @@ pub struct Adversary {
     clock_offset_ms: i64,
     /// Bit i is set if process i connects to this process and not to its twin.
     visibility_mask: u64,
+    /// A sample of the messages that it has sent.
+    sent_messages: Vec<Bytes>,
+    /// The last certificate that it has sent in a progress report.
+    stale_lock: Lock,
 }
 
 impl Adversary {
@@ -76,7 +88,7 @@ impl Adversary {
             scope,
             deviation_probability: random.draw_item(&[0.2, 0.7, 1.0, 1.0]),
             clock_offset_ms: if behaviour == Behaviour::TimeLiar { clock_offset_ms } else { 0 },
-            visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX },
+            visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX }, sent_messages: Vec::new(), stale_lock: Lock::Genesis,
         }
     }
 
@@ -106,8 +118,7 @@ impl Adversary {
     }
 
     /// Returns what `recipient` receives instead of `message`.
-    pub fn rewrite_message(
-        &self,
+    pub fn rewrite_message(&mut self,
         random: &mut Random,
         recipient: ReplicaId,
         mut message: PeerMessage,
@@ -125,6 +136,10 @@ impl Adversary {
             | (ChunkWithholder, SyncResponse(_) | Blocks { .. } | Batch(_) | Consensus(Message::Blocks(_))) => {
                 return None;
             }
+            (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
+            (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
+            (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
+            (SliceForger, Batch(batch)) => *batch = forge_batch(batch),
             (Equivocator, Consensus(message)) => self.equivocate(random, recipient, message),
             (ShareCorrupter, Consensus(Message::Share { share: Some(share), .. })) => {
                 share.0[random.draw_index(32)] ^= 1
@@ -147,6 +162,42 @@ impl Adversary {
             _ => {}
         }
         Some(codec::encode(&message))
+    }
+
+    fn replay_message(&mut self, random: &mut Random, message: Bytes) -> Bytes {
+        if self.sent_messages.len() == MAX_REPLAY_SAMPLE_SIZE {
+            self.sent_messages.swap_remove(random.draw_index(MAX_REPLAY_SAMPLE_SIZE));
+        }
+        self.sent_messages.push(message.clone());
+        if random.draw_bool(0.2) { self.sent_messages[random.draw_index(self.sent_messages.len())].clone() } else { message }
+    }
+
+    /// The change depends on the block alone, so that all recipients get the same one and can form a quorum.
+    fn alter_proposal(&mut self, message: &mut Message) {
+        match message {
+            Message::Progress { progress, .. } => {
+                self.stale_lock = progress.certificate.clone().map_or(Lock::Genesis, |certificate| Lock::Certified(certificate.into()));
+            }
+            Message::Proposal { block, justification } => {
+                let mut content = BlockContent::clone(block);
+                match (justification, self.stale_lock.get_block(), block.get_digest().0[0] % 8) {
+                    (Some(justification), Some(parent), _) => {
+                        justification.parent = self.stale_lock.clone();
+                        (content.parent_view, content.parent_digest) = (parent.rank.view, parent.digest);
+                        content.height = parent.rank.height + 1;
+                    }
+                    (.., 0) => content.time.0 = u64::MAX,
+                    (.., 1) => content.time.0 -= 1000,
+                    (.., 2) => {
+                        let list: BatchList = codec::decode(&content.payload).unwrap_or_default();
+                        content.payload = codec::encode(&BatchList { interval_us: u32::MAX, ..list });
+                    }
+                    _ => {}
+                }
+                *block = Arc::new(Block::new(content));
+            }
+            _ => {}
+        }
     }
 
     fn equivocate(&self, random: &mut Random, recipient: ReplicaId, message: &mut Message) {
@@ -196,6 +247,29 @@ fn corrupt_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {
         }
     }
     bytes.into()
+}
+
+/// Corrupts `bytes`, or replaces one of the first varints, which hold views, heights and indices, by an extreme value.
+fn fuzz_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {
+    if random.draw_bool(0.3) {
+        return corrupt_bytes(random, bytes);
+    }
+    let start = random.draw_scaled(1, bytes.len() as u64) as usize % bytes.len();
+    let length = bytes[start..].iter().position(|byte| byte & 0x80 == 0).map_or(1, |index| index + 1);
+    let value = codec::encode(&random.draw_item(&[0, 1, 100, u64::from(u32::MAX), u64::MAX - 1, u64::MAX, u64::MAX]));
+    [&bytes[..start], &value, &bytes[start + length..]].concat().into()
+}
+
+/// Changes the last message of each slice. The signatures stay valid, so only induction can refuse it.
+fn forge_batch(batch: &[u8]) -> Bytes {
+    let (serial_number, requests, mut slices): (u64, Vec<Request>, Vec<Slice>) =
+        codec::decode(batch).expect("a batch is a serial number, requests and slices");
+    for slice in slices.iter_mut().filter(|slice| slice.messages.0.len() > 8) {
+        let mut messages = slice.messages.0.to_vec();
+        messages[slice.messages.0.len() - 8] ^= 1;
+        slice.messages = MessageList(messages.into());
+    }
+    codec::encode(&(serial_number, requests, slices))
 }
 
 /// Returns another block of the same rank and parent.

@@ -343,11 +343,12 @@ impl Simulation {
             self.replica_checker.check_message(process.config.id, &message)?;
         }
         self.check_armed_fault(index, &message);
-        let message = match &self.processes[index].adversary {
+        let message = match &mut self.processes[index].adversary {
             Some(adversary) => adversary.rewrite_message(&mut self.random, peer, message),
             None => Some(encoded),
         };
         if let Some((connection, message)) = connection.zip(message) {
+self.replica_checker.record_delivery(peer, &message);
             self.send_peer_message(index, connection, message, priority);
         }
         Ok(())

@@ -93,7 +93,7 @@ impl Scenario {
             let byzantine_count =
                 if random.draw_bool(0.6) { random.draw_index(entry.get_fault_tolerance() + 1).max(1) } else { 0 };
             let byzantine_members: Vec<_> =
-                (0..byzantine_count.min(entry.get_fault_tolerance())).map(|_| random.draw_index(keys.len())).collect();
+                (0..byzantine_count.min(entry.get_fault_tolerance())).map(|_| draw_byzantine_member(random, group, keys.len())).collect();
             for (member, keys) in keys.into_iter().enumerate() {
                 let adversary = byzantine_members.contains(&member).then(|| {
                     let behaviour =
@@ -109,6 +109,12 @@ impl Scenario {
         }
         processes
     }
+}
+
+/// Returns a member that is often one of the first leaders, or one of the first pullers of a stream.
+fn draw_byzantine_member(random: &mut Random, group: GroupId, member_count: usize) -> usize {
+    let offset_count = random.draw_item(&[2, member_count]);
+    (group.to_index() + random.draw_index(offset_count)) % member_count
 }
 
 /// Returns `count_per_group` service names for each group, which alternate between the groups.

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 use std::time::Duration;
 
+use ssc_messaging::StreamSnapshot;
 use ssc_types::{GroupId, ReplicaPhase};
 
+use crate::byzantine::Behaviour;
 use crate::checker::{History, Property, ReplicaChecker, Violation, check_history, require};
 use crate::client::Clients;
 use crate::event::{Event, EventQueue};
@@ -18,6 +20,10 @@ use crate::workload::{Operation, Workload};
 
 /// How long each step that must finish may take once the environment is healthy.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long f faulty replicas on each side may stall a stream.
+const MAX_STREAM_STALL: Duration = Duration::from_secs(2);
+/// How long a stream is idle before its delay is checked.
+const IDLE_STREAM_AGE: Duration = Duration::from_secs(6);
 /// The interval at which the end of a step is checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -69,9 +75,7 @@ impl Simulation {
     }
 
     pub fn run_scenario(&mut self) -> Result<(), Violation> {
-        let behaviours: Vec<_> =
-            self.processes.iter().filter_map(|process| Some(process.adversary.as_ref()?.behaviour)).collect();
-        behaviours.into_iter().for_each(|behaviour| self.count_occurrence(&format!("{behaviour:?}")));
+        self.list_behaviours().into_iter().for_each(|behaviour| self.count_occurrence(&format!("{behaviour:?}")));
         tracing::debug!(scenario = ?self.scenario, settings = ?self.processes[0].config.settings);
         self.repair_all()?;
         self.deploy_services()?;
@@ -91,7 +95,48 @@ impl Simulation {
         self.wait_for_operations("the transfers after the faults")?;
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
+        self.check_stream_delay()?;
         self.audit_journals()
+    }
+
+    /// Checks the delay of the first message on an idle stream, if the only faulty replicas are those that attack streams.
+    fn check_stream_delay(&mut self) -> Result<(), Violation> {
+        let behaviours = self.list_behaviours();
+        let is_stream_attack = |behaviour: &Behaviour| matches!(behaviour, Behaviour::SliceWithholder | Behaviour::SliceForger);
+        if self.scenario.registry.groups.len() == 1 || behaviours.is_empty() || !behaviours.iter().all(is_stream_attack) {
+            return Ok(());
+        }
+        self.count_occurrence("stream_delay_check");
+        // Latency estimates and backoffs from the fault phase expire first.
+        self.run_for(IDLE_STREAM_AGE)?;
+        let (sender, recipient) = self.random.draw_item(&[(0, 1), (1, 0)]);
+        let (source, destination) = (self.scenario.get_service_group(sender), self.scenario.get_service_group(recipient));
+        let get_end_index = |simulation: &Self| simulation.read_streams(source, |streams| streams.get_head(destination).end_index);
+        let end_index = get_end_index(self);
+        let operation = self.workload.create_transfer(sender, recipient);
+        self.schedule_operation(Duration::ZERO, operation);
+        self.wait_until(Property::Liveness, "the call on an idle stream", |simulation| get_end_index(simulation) > end_index)?;
+        let start_time = self.queue.get_time();
+        self.wait_until(Property::Liveness, "the induction of the call on an idle stream", |simulation| {
+            simulation.read_streams(destination, |streams| streams.get_inducted_index(source)) > end_index
+        })?;
+        // The bound excludes the time in which the two groups certify the call and order its slice.
+        let delay = self.queue.get_time() - start_time;
+        let max_delay = MAX_STREAM_STALL + 16 * self.scenario.network_delay + 4 * self.scenario.job_delays[0];
+        require!(delay <= max_delay, Property::Liveness, "the stream from group {source} to {destination} stalled for {delay:?}");
+        self.wait_for_operations("the transfer on an idle stream")?;
+        self.wait_for_convergence()
+    }
+
+    /// Returns the highest index that `read` finds in the streams of the replicas of `group`.
+    fn read_streams(&self, group: GroupId, read: impl Fn(&StreamSnapshot) -> u64) -> u64 {
+        let processes = self.processes.iter().filter(|process| process.config.id.group == group);
+        let snapshots = processes.filter_map(|process| process.running.as_ref()?.replica.get_stream_snapshot());
+        snapshots.map(|snapshot| read(&snapshot)).max().unwrap_or(0)
+    }
+
+    fn list_behaviours(&self) -> Vec<Behaviour> {
+        self.processes.iter().filter_map(|process| Some(process.adversary.as_ref()?.behaviour)).collect()
     }
 
     fn deploy_services(&mut self) -> Result<(), Violation> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ssc_consensus::{BlockId, Message, Rank};
 use ssc_replica::PeerMessage;
-use ssc_types::{GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View};
+use ssc_types::{Digest, codec, GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View};
 
 use super::{Property, Violation, require};
 
@@ -19,17 +19,25 @@ struct SignedHistory {
     highest_timeout: Option<(View, Rank)>,
     /// The certified height of its group when it last lost its disk.
     disk_loss_height: Height,
+    /// The view of its highest vote when it last lost its disk.
+    disk_loss_view: Option<View>,
+    /// The blocks of the sign requests that were sent to it, by view and attempt. `None` if two differed.
+    requested_blocks: BTreeMap<(View, u64), Option<Rank>>,
+    /// The highest block for which it has signed a share.
+    highest_share: Rank,
 }
 
 pub struct ReplicaChecker {
     /// The applied headers, by group.
     headers: Vec<BTreeMap<Height, Header>>,
     signed: BTreeMap<ReplicaId, SignedHistory>,
+    /// The rank of the parent of each proposed first block of a view, by the digest of that block.
+    parent_ranks: BTreeMap<Digest, Rank>,
 }
 
 impl ReplicaChecker {
     pub fn new(group_count: usize) -> Self {
-        Self { headers: vec![BTreeMap::new(); group_count], signed: BTreeMap::new() }
+        Self { headers: vec![BTreeMap::new(); group_count], signed: BTreeMap::new(), parent_ranks: BTreeMap::new() }
     }
 
     /// Returns the highest height that a replica of `group` has applied.
@@ -42,7 +50,38 @@ impl ReplicaChecker {
     }
 
     pub fn record_disk_loss(&mut self, replica: ReplicaId) {
-        self.signed.entry(replica).or_default().disk_loss_height = self.get_certified_height(replica.group);
+        let certified_height = self.get_certified_height(replica.group);
+        let signed = self.signed.entry(replica).or_default();
+        signed.disk_loss_height = certified_height;
+        signed.disk_loss_view = (signed.highest_vote != BlockId::default()).then_some(signed.highest_vote.rank.view);
+    }
+
+    /// Records what the encoded `message` asks `recipient` to sign.
+    pub fn record_delivery(&mut self, recipient: ReplicaId, message: &[u8]) {
+        let Ok(PeerMessage::Consensus(message)) = codec::decode(message) else { return };
+        match message {
+            Message::Proposal { block, justification: Some(_) } => {
+                self.parent_ranks.insert(block.get_digest(), block.get_parent_id().rank);
+            }
+            Message::SignRequest(request) | Message::Prepared { request: Some(request), .. } => {
+                let (blocks, rank) = (&mut self.signed.entry(recipient).or_default().requested_blocks, request.block.rank);
+                blocks.entry((rank.view, request.attempt_id)).or_insert(Some(rank)).take_if(|known| *known != rank);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks that the first block of a view, for which `replica` votes, extends all that earlier views certified.
+    fn check_parent(&self, replica: ReplicaId, block: BlockId) -> Result<(), Violation> {
+        let Some(&parent_rank) = self.parent_ranks.get(&block.digest) else { return Ok(()) };
+        let header = self.headers[replica.group.to_index()].values().rfind(|header| header.view < block.rank.view);
+        let certified_rank = header.map(BlockId::from).unwrap_or_default().rank;
+        require!(
+            parent_rank >= certified_rank,
+            Property::Agreement,
+            "replica {replica} voted for {block:?}, whose parent {parent_rank:?} is below the certified {certified_rank:?}"
+        );
+        Ok(())
     }
 
     /// Checks that the header that `replica` has applied lies on the one chain of its group.
@@ -99,14 +138,16 @@ impl ReplicaChecker {
                     "replica {replica} voted for {block:?} after {previous:?} and the timeout {highest_timeout:?}"
                 );
                 require!(
-                    block.rank.height > signed.disk_loss_height,
+                    block.rank.height > signed.disk_loss_height && Some(block.rank.view) > signed.disk_loss_view,
                     Property::Recovery,
-                    "replica {replica} voted for {block:?} after it lost its disk at height {}",
-                    signed.disk_loss_height
+                    "replica {replica} voted for {block:?} after it lost its disk at height {} in view {:?}", signed.disk_loss_height, signed.disk_loss_view
                 );
                 signed.highest_vote = block;
+self.check_parent(replica, block)?;
             }
-            Message::Share { view, share: Some(_), .. } => {
+            Message::Share { view, attempt_id, share: Some(_), .. } => {
+let rank = signed.requested_blocks.get(&(*view, *attempt_id)).copied().flatten();
+signed.highest_share = signed.highest_share.max(rank.unwrap_or_default());
                 require!(
                     is_open(*view),
                     Property::Recovery,
@@ -119,6 +160,12 @@ impl ReplicaChecker {
                     highest_timeout.is_none_or(|(view, lock_rank)| timeout.0 >= view && timeout.1 >= lock_rank),
                     Property::Recovery,
                     "replica {replica} sent the timeout {timeout:?} after {highest_timeout:?}"
+                );
+                require!(
+                    timeout.1 >= signed.highest_share,
+                    Property::Recovery,
+                    "replica {replica} sent the timeout {timeout:?} after a share for {:?}",
+                    signed.highest_share
                 );
                 signed.highest_timeout = Some(timeout);
             }
