@@ -351,10 +351,12 @@ impl Replica {
     }
 
     fn run_exchange(&mut self, now: Now) -> Result<(), ReplicaError> {
-        if let Some(pipeline) = self.state.get_pipeline() {
-            let result = self.exchange.advance(now, pipeline.executor.get_tree());
-            self.handle_execution_result(now, result.map_err(Into::into))?;
-        }
+        // While the state is closed there are no messages to serve, but the timers of the exchange still run.
+        let result = match self.state.get_pipeline() {
+            Some(pipeline) => self.exchange.advance(now, pipeline.executor.get_tree()),
+            None => self.exchange.advance(now, &ssc_types::MemoryState::default()),
+        };
+        self.handle_execution_result(now, result.map_err(Into::into))?;
         while let Some(action) = self.exchange.poll_action() {
             match action {
                 ExchangeAction::Connect(peer) => self.outbox.actions.push_back(Action::Connect(peer)),

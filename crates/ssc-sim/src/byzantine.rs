@@ -88,7 +88,9 @@ impl Adversary {
             scope,
             deviation_probability: random.draw_item(&[0.2, 0.7, 1.0, 1.0]),
             clock_offset_ms: if behaviour == Behaviour::TimeLiar { clock_offset_ms } else { 0 },
-            visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX }, sent_messages: Vec::new(), stale_lock: Lock::Genesis,
+            visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX },
+            sent_messages: Vec::new(),
+            stale_lock: Lock::Genesis,
         }
     }
 
@@ -118,7 +120,8 @@ impl Adversary {
     }
 
     /// Returns what `recipient` receives instead of `message`.
-    pub fn rewrite_message(&mut self,
+    pub fn rewrite_message(
+        &mut self,
         random: &mut Random,
         recipient: ReplicaId,
         mut message: PeerMessage,
@@ -169,14 +172,21 @@ impl Adversary {
             self.sent_messages.swap_remove(random.draw_index(MAX_REPLAY_SAMPLE_SIZE));
         }
         self.sent_messages.push(message.clone());
-        if random.draw_bool(0.2) { self.sent_messages[random.draw_index(self.sent_messages.len())].clone() } else { message }
+        if random.draw_bool(0.2) {
+            self.sent_messages[random.draw_index(self.sent_messages.len())].clone()
+        } else {
+            message
+        }
     }
 
     /// The change depends on the block alone, so that all recipients get the same one and can form a quorum.
     fn alter_proposal(&mut self, message: &mut Message) {
         match message {
             Message::Progress { progress, .. } => {
-                self.stale_lock = progress.certificate.clone().map_or(Lock::Genesis, |certificate| Lock::Certified(certificate.into()));
+                self.stale_lock = progress
+                    .certificate
+                    .clone()
+                    .map_or(Lock::Genesis, |certificate| Lock::Certified(certificate.into()));
             }
             Message::Proposal { block, justification } => {
                 let mut content = BlockContent::clone(block);

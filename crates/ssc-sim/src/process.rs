@@ -18,8 +18,8 @@ use crate::fault::{Fault, Repair};
 use crate::network::ConnectionId;
 use crate::simulation::Simulation;
 
-/// The number of consecutive steps without input, action or waiting at which a replica counts as spinning.
-const MAX_BUSY_STEP_COUNT: u32 = 20_000;
+/// The number of consecutive steps without input, action, applied block or waiting at which a replica counts as spinning.
+const MAX_BUSY_STEP_COUNT: u32 = 500;
 
 pub enum Input {
     Connected { connection: ConnectionId, peer: ReplicaId },
@@ -217,7 +217,8 @@ impl Simulation {
         }
         let _span = tracing::info_span!("step", ?time, replica = %process.config.id).entered();
         let mut running = process.running.take().expect("the process runs");
-        let mut is_spinning = running.inputs.is_empty();
+        let get_height = |replica: &Replica| replica.get_applied_header().map(|header| header.height);
+        let (mut is_spinning, height) = (running.inputs.is_empty(), get_height(&running.replica));
         for input in std::mem::take(&mut running.inputs) {
             self.handle_input(index, &mut running, now, input)?;
         }
@@ -230,7 +231,8 @@ impl Simulation {
         }
         self.observe_replica(index, &mut running, now)?;
         let deadline = running.replica.get_next_deadline();
-        is_spinning &= deadline.is_some_and(|deadline| deadline <= now.monotonic);
+        is_spinning &=
+            height == get_height(&running.replica) && deadline.is_some_and(|deadline| deadline <= now.monotonic);
         running.busy_step_count = if is_spinning { running.busy_step_count + 1 } else { 0 };
         let process = &mut self.processes[index];
         require!(
@@ -348,7 +350,7 @@ impl Simulation {
             None => Some(encoded),
         };
         if let Some((connection, message)) = connection.zip(message) {
-self.replica_checker.record_delivery(peer, &message);
+            self.replica_checker.record_delivery(peer, &message);
             self.send_peer_message(index, connection, message, priority);
         }
         Ok(())

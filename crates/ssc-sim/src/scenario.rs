@@ -92,8 +92,9 @@ impl Scenario {
         for ((group, entry), keys) in self.registry.iter_groups().zip(keys) {
             let byzantine_count =
                 if random.draw_bool(0.6) { random.draw_index(entry.get_fault_tolerance() + 1).max(1) } else { 0 };
-            let byzantine_members: Vec<_> =
-                (0..byzantine_count.min(entry.get_fault_tolerance())).map(|_| draw_byzantine_member(random, group, keys.len())).collect();
+            let byzantine_members: Vec<_> = (0..byzantine_count.min(entry.get_fault_tolerance()))
+                .map(|_| draw_byzantine_member(random, group, keys.len()))
+                .collect();
             for (member, keys) in keys.into_iter().enumerate() {
                 let adversary = byzantine_members.contains(&member).then(|| {
                     let behaviour =

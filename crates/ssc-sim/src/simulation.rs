@@ -102,20 +102,26 @@ impl Simulation {
     /// Checks the delay of the first message on an idle stream, if the only faulty replicas are those that attack streams.
     fn check_stream_delay(&mut self) -> Result<(), Violation> {
         let behaviours = self.list_behaviours();
-        let is_stream_attack = |behaviour: &Behaviour| matches!(behaviour, Behaviour::SliceWithholder | Behaviour::SliceForger);
-        if self.scenario.registry.groups.len() == 1 || behaviours.is_empty() || !behaviours.iter().all(is_stream_attack) {
+        let is_stream_attack =
+            |behaviour: &Behaviour| matches!(behaviour, Behaviour::SliceWithholder | Behaviour::SliceForger);
+        if self.scenario.registry.groups.len() == 1 || behaviours.is_empty() || !behaviours.iter().all(is_stream_attack)
+        {
             return Ok(());
         }
         self.count_occurrence("stream_delay_check");
         // Latency estimates and backoffs from the fault phase expire first.
         self.run_for(IDLE_STREAM_AGE)?;
         let (sender, recipient) = self.random.draw_item(&[(0, 1), (1, 0)]);
-        let (source, destination) = (self.scenario.get_service_group(sender), self.scenario.get_service_group(recipient));
-        let get_end_index = |simulation: &Self| simulation.read_streams(source, |streams| streams.get_head(destination).end_index);
+        let (source, destination) =
+            (self.scenario.get_service_group(sender), self.scenario.get_service_group(recipient));
+        let get_end_index =
+            |simulation: &Self| simulation.read_streams(source, |streams| streams.get_head(destination).end_index);
         let end_index = get_end_index(self);
         let operation = self.workload.create_transfer(sender, recipient);
         self.schedule_operation(Duration::ZERO, operation);
-        self.wait_until(Property::Liveness, "the call on an idle stream", |simulation| get_end_index(simulation) > end_index)?;
+        self.wait_until(Property::Liveness, "the call on an idle stream", |simulation| {
+            get_end_index(simulation) > end_index
+        })?;
         let start_time = self.queue.get_time();
         self.wait_until(Property::Liveness, "the induction of the call on an idle stream", |simulation| {
             simulation.read_streams(destination, |streams| streams.get_inducted_index(source)) > end_index
@@ -123,7 +129,11 @@ impl Simulation {
         // The bound excludes the time in which the two groups certify the call and order its slice.
         let delay = self.queue.get_time() - start_time;
         let max_delay = MAX_STREAM_STALL + 16 * self.scenario.network_delay + 4 * self.scenario.job_delays[0];
-        require!(delay <= max_delay, Property::Liveness, "the stream from group {source} to {destination} stalled for {delay:?}");
+        require!(
+            delay <= max_delay,
+            Property::Liveness,
+            "the stream from group {source} to {destination} stalled for {delay:?}"
+        );
         self.wait_for_operations("the transfer on an idle stream")?;
         self.wait_for_convergence()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ssc_consensus::{BlockId, Message, Rank};
 use ssc_replica::PeerMessage;
-use ssc_types::{Digest, codec, GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View};
+use ssc_types::{Digest, GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View, codec};
 
 use super::{Property, Violation, require};
 
@@ -64,7 +64,8 @@ impl ReplicaChecker {
                 self.parent_ranks.insert(block.get_digest(), block.get_parent_id().rank);
             }
             Message::SignRequest(request) | Message::Prepared { request: Some(request), .. } => {
-                let (blocks, rank) = (&mut self.signed.entry(recipient).or_default().requested_blocks, request.block.rank);
+                let (blocks, rank) =
+                    (&mut self.signed.entry(recipient).or_default().requested_blocks, request.block.rank);
                 blocks.entry((rank.view, request.attempt_id)).or_insert(Some(rank)).take_if(|known| *known != rank);
             }
             _ => {}
@@ -140,14 +141,16 @@ impl ReplicaChecker {
                 require!(
                     block.rank.height > signed.disk_loss_height && Some(block.rank.view) > signed.disk_loss_view,
                     Property::Recovery,
-                    "replica {replica} voted for {block:?} after it lost its disk at height {} in view {:?}", signed.disk_loss_height, signed.disk_loss_view
+                    "replica {replica} voted for {block:?} after it lost its disk at height {} in view {:?}",
+                    signed.disk_loss_height,
+                    signed.disk_loss_view
                 );
                 signed.highest_vote = block;
-self.check_parent(replica, block)?;
+                self.check_parent(replica, block)?;
             }
             Message::Share { view, attempt_id, share: Some(_), .. } => {
-let rank = signed.requested_blocks.get(&(*view, *attempt_id)).copied().flatten();
-signed.highest_share = signed.highest_share.max(rank.unwrap_or_default());
+                let rank = signed.requested_blocks.get(&(*view, *attempt_id)).copied().flatten();
+                signed.highest_share = signed.highest_share.max(rank.unwrap_or_default());
                 require!(
                     is_open(*view),
                     Property::Recovery,
