@@ -72,6 +72,10 @@ pub(crate) struct BlockLog {
     owner: Owner,
     index: BTreeMap<BlockKey, Location>,
     certified_height: Height,
+    /// Whether the newest appended safety record has `is_recovering` set.
+    is_recovering: bool,
+    /// The end of the safety record that last cleared `is_recovering`.
+    recovery_end: Option<LogPosition>,
 }
 
 impl BlockLog {
@@ -108,7 +112,8 @@ impl BlockLog {
             tracing::warn!("the log is damaged; the replica repairs it from its peers before it votes");
         }
         let safety = scan.safety.filter(|_| recovery == LogRecovery::Intact);
-        let mut block_log = Self { log, owner, index: scan.index, certified_height: 0 };
+        let mut block_log =
+            Self { log, owner, index: scan.index, certified_height: 0, is_recovering: false, recovery_end: None };
         let root = block_log.recover_chain(checkpoint)?;
         let highest_certificate = scan.highest_certificate;
         let highest_height = highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
@@ -166,7 +171,16 @@ impl BlockLog {
     }
 
     pub fn append_safety(&mut self, safety: SafetyRecord) {
+        let was_recovering = std::mem::replace(&mut self.is_recovering, safety.is_recovering);
         self.append_record(&Record::Safety(self.owner, Box::new(safety)));
+        if was_recovering {
+            self.recovery_end = Some(self.log.get_end());
+        }
+    }
+
+    /// Returns whether a crash now could leave the replica recovering, so that it still counts as one of the f faults.
+    pub fn may_restart_recovering(&self) -> bool {
+        self.is_recovering || self.recovery_end.is_some_and(|end| self.log.get_synced_end() < end)
     }
 
     fn append_block(&mut self, block: &Arc<Block>) {

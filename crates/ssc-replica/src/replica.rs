@@ -394,6 +394,7 @@ impl Replica {
             _ if is_lagging => ReplicaPhase::CatchingUp,
             Phase::CatchingUp => ReplicaPhase::CatchingUp,
             Phase::Recovering => ReplicaPhase::Recovering,
+            Phase::Active if self.log.may_restart_recovering() => ReplicaPhase::Recovering,
             Phase::Active if !has_quorum || (is_stalled && !self.pool.is_empty()) => ReplicaPhase::NoQuorum,
             Phase::Active => ReplicaPhase::Serving,
         }

@@ -107,7 +107,7 @@ impl Replica {
             return self.outbox.send_member(peer, &PeerMessage::Trimmed { height });
         }
         // A peer that fetches old blocks after a state sync still needs its lease.
-        if block.is_some_and(|(height, _)| height + BLOCKS_PER_ANSWER < self.log.get_certified_height())
+        if block.is_some_and(|(height, _)| height.saturating_add(BLOCKS_PER_ANSWER) < self.log.get_certified_height())
             && let Some(tree) = self.state.get_tree_mut()
         {
             tree.renew_lease(now.monotonic, peer);
