@@ -51,13 +51,16 @@ which the first decoder refused.
 
 ## The allocator of the `ssc` binary
 
-`ssc bench workloads/beryl_peak.toml --groups 2 --replicas 4 --rate-scale 2 --duration-scale 0.12`, alternating glibc and
-mimalloc 2.0 (through `LD_PRELOAD`), on the same overloaded host:
+glibc against mimalloc 2.0 (through `LD_PRELOAD`), in replica CPU seconds per 1,000 updates/s, with
+`ssc bench workloads/beryl_peak.toml --groups 2 --duration-scale 0.12` on the same overloaded host:
 
-| | Replica CPU, s | Updates/s | Peak RSS, MiB |
-|---|---|---|---|
-| glibc | 9.1, 13.3, 12.1 | 1,224, 1,922, 1,971 | 87, 79, 78 |
-| mimalloc | 13.9, 12.7, 15.8 | 1,788, 1,956, 1,958 | 78, 82, 75 |
+| Options | glibc | mimalloc |
+|---|---|---|
+| `--replicas 4 --rate-scale 2`, alternating | 7.4, 6.9, 6.1 | 7.8, 6.5, 8.1 |
+| `--replicas 1 --rate-scale 8`, each pair at the same time | 0.96, 1.49, 1.53 | 0.90, 1.39, 1.40 |
 
-No gain is visible, so the binary keeps the system allocator. The noise would hide a gain of 10%, and idle memory was not
-compared; repeat this on a quiet host at saturation.
+The first comparison showed only noise and nearly led to keeping glibc. Running each pair at the same time exposes both
+to the same load, and shows a gain of 6% to 8%. The binary uses mimalloc 2, without transparent huge pages.
+
+It costs memory. The peak RSS of an idle replica in a debug build rose from 16 to 17 MiB, and from 30 to 34 MiB with
+Beryl's four modules loaded; the limit is 40 MiB. Under the second load it was 86 to 104 MiB instead of 76 to 80 MiB.

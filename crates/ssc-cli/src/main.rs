@@ -19,6 +19,10 @@ use serde_json::json;
 
 use crate::output::{ExitStatus, Printer, print_error};
 
+/// It takes about 7% less CPU per update than the allocator of glibc; see `journal/guest-sdk.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A Byzantine fault tolerant platform for stateful Wasm services
 #[derive(Parser)]
 #[command(name = "ssc", version)]

@@ -48,7 +48,7 @@ pub struct DeployArguments {
     /// The Wasm module
     #[arg(value_name = "MODULE.wasm")]
     module: PathBuf,
-    /// The parameters of the #[init] method, or of #[post_upgrade] if the service exists
+    /// The parameters of the init method, or of the post_upgrade method if the service exists
     #[arg(value_name = "JSON", allow_negative_numbers = true)]
     argument: Option<String>,
     #[command(flatten)]

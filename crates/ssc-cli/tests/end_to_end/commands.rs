@@ -96,3 +96,9 @@ fn bench_records_a_history_that_check_accepts() {
     assert_eq!((&report["violation_count"], &report["unanswered_count"]), (&json!(0), &json!(0)));
     assert_eq!(run_ssc(directory.path(), &["--json", "check", "history"]).parse_json(0)["violation_count"], 0);
 }
+
+#[test]
+fn sim_reports_its_seeds() {
+    let report = Cluster::prepare().run(&["sim", "--seeds=0..1", "--json"]).parse_json(0);
+    assert_eq!((&report["seed_count"], &report["violation_count"]), (&json!(1), &json!(0)));
+}
