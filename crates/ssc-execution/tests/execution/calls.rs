@@ -141,3 +141,19 @@ fn timers_commit_with_their_transaction_and_are_bounded() {
     assert_eq!(cluster.call_update::<Result<(), Option<Refusal>>>(&service, "set_timers", (0, false)), Ok(()));
     cluster.finish_test();
 }
+
+#[test]
+fn beryl_post_to_ten_thousand_feeds_fits_the_default_limits() {
+    #[derive(serde::Deserialize)]
+    struct PostReceipt {
+        delivered: Vec<u64>,
+    }
+
+    let mut cluster = Cluster::new(2, Limits::default());
+    let names: Vec<_> = (0..100).map(|index| format!("beryl/feed/{index}")).collect();
+    cluster.deploy_services(&names, include_bytes!("../../../../examples/beryl/modules/feed.wasm"), (10,));
+    let targets: Vec<_> = (0..10_000).map(|index| index % 100).collect();
+    let receipt: Result<PostReceipt, String> =
+        cluster.call_update(&names[0], "post", (1, targets, Bytes::from(vec![0; 280])));
+    assert_eq!(receipt.unwrap().delivered.len(), 10_000);
+}

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ssc_execution::{BlockInput, BlockStatistics, ExecutedBlock, Executor, Payload};
+use ssc_execution::{BlockInput, BlockStatistics, ExecutedBlock, ExecutionError, Executor, Payload};
 use ssc_messaging::{CertifiedStreams, Slice};
 use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
 use ssc_types::*;
@@ -54,7 +54,7 @@ pub fn expect_rejection(outcome: &RequestOutcome) -> RejectionReason {
 /// An executor and its disk.
 pub struct Replica {
     pub executor: Executor,
-    file_system: MemoryFileSystem,
+    pub file_system: MemoryFileSystem,
 }
 
 impl Replica {
@@ -65,6 +65,14 @@ impl Replica {
 
     /// Executes `payload`, or a block that executes nothing.
     pub fn execute_block(&mut self, time: Timestamp, payload: Option<&Payload>) -> ExecutedBlock {
+        self.try_execute_block(time, payload).unwrap()
+    }
+
+    pub fn try_execute_block(
+        &mut self,
+        time: Timestamp,
+        payload: Option<&Payload>,
+    ) -> Result<ExecutedBlock, ExecutionError> {
         let input = BlockInput {
             epoch: 0,
             view: 0,
@@ -75,7 +83,7 @@ impl Replica {
             executes_nothing: payload.is_none(),
             payloads: payload.as_slice(),
         };
-        self.executor.execute_block(&input).unwrap()
+        self.executor.execute_block(&input)
     }
 
     pub fn commit_block(&mut self, header: &Header) {

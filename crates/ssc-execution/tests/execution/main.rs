@@ -6,5 +6,6 @@ mod harness;
 mod induction;
 mod management;
 mod random;
+mod read_errors;
 mod requests;
 mod scheduling;
