@@ -7,14 +7,26 @@ use std::sync::LazyLock;
 
 use ssc_types::{Bytes, ServiceName};
 
-/// The compiled guest.
-pub static MODULE: LazyLock<Bytes> =
-    LazyLock::new(|| wat::parse_str(include_str!("ledger.wat")).expect("the guest is valid").into());
+/// Two versions of the guest, which differ in an empty custom section. Upgrades switch between them.
+pub static MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
+    let module = wat::parse_str(include_str!("ledger.wat")).expect("the guest is valid");
+    [[&module[..], b"\0\x02\x01v"].concat().into(), module.into()]
+});
 
 /// Identifies an invocation within a run.
 pub type InvocationId = u32;
 /// The index of a service in the scenario.
 pub type ServiceIndex = usize;
+
+/// How a caller starts an invocation. The values are those of the guest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Delivery {
+    #[default]
+    Awaited = 0,
+    OneWay = 1,
+    /// A timer of the caller's own service.
+    Timer = 2,
+}
 
 /// One planned invocation of `run`, and how its caller sends it.
 #[derive(Clone, Debug, Default)]
@@ -25,9 +37,11 @@ pub struct Invocation {
     /// It traps after it has sent its calls, which discards all that it did.
     pub should_trap: bool,
     pub has_unknown_method: bool,
-    pub is_one_way: bool,
-    /// The start deadline, relative to the time of the call. 0 means none.
-    pub start_timeout_ms: u32,
+    pub delivery: Delivery,
+    /// The delay of a timer. For a call, the start deadline relative to the time of the call, or 0 for none.
+    pub delay_ms: u32,
+    /// If not 0, it also waits this long at most for credit to its first callee, or sleeps if it has no calls.
+    pub wait_ms: u16,
     pub padding_bytes: usize,
     pub calls: Vec<Invocation>,
 }
@@ -42,15 +56,20 @@ pub fn decode_words(bytes: &[u8]) -> Vec<u32> {
 }
 
 impl Invocation {
-    /// Returns the argument: id, amount, should_trap, the number of calls, the call records and the padding.
+    /// Returns whether its group may reject the invocation although its service exists.
+    pub fn may_be_rejected(&self) -> bool {
+        self.has_unknown_method || (self.delay_ms > 0 && self.delivery != Delivery::Timer)
+    }
+
+    /// Returns the argument: id, amount, should_trap with wait_ms, the number of calls, the call records and the padding.
     pub fn encode_argument(&self, services: &[ServiceName]) -> Vec<u8> {
-        let mut buffer = Vec::new();
-        append_words(&mut buffer, &[self.id, self.amount as u32, self.should_trap.into(), self.calls.len() as u32]);
+        let (mut buffer, options) = (Vec::new(), u32::from(self.should_trap) | u32::from(self.wait_ms) << 16);
+        append_words(&mut buffer, &[self.id, self.amount as u32, options, self.calls.len() as u32]);
         for call in &self.calls {
             let (argument, name) = (call.encode_argument(services), services[call.service].as_str());
             let method_length = if call.has_unknown_method { "runx".len() } else { "run".len() };
             append_words(&mut buffer, &[argument.len() as u32, name.len() as u32, method_length as u32]);
-            append_words(&mut buffer, &[call.is_one_way.into(), call.start_timeout_ms]);
+            append_words(&mut buffer, &[call.delivery as u32, call.delay_ms]);
             buffer.extend(format!("{name:16}").bytes().chain(argument));
         }
         buffer.extend((0..self.padding_bytes).map(|index| (index as u32).wrapping_mul(self.id) as u8));

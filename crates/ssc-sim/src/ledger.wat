@@ -8,6 +8,9 @@
   (import "ssc" "storage_get" (func $storage_get (param i32 i32 i32 i32) (result i32)))
   (import "ssc" "storage_put" (func $storage_put (param i32 i32 i32 i32)))
   (import "ssc" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
+  (import "ssc" "wait_for_credit" (func $wait_for_credit (param i32 i32 i32 i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
@@ -27,17 +30,22 @@
     (i32.store (i32.const 64) (i32.add (i32.load (i32.const 64)) (i32.const 1)))
     (call $storage_put (i32.const 16) (i32.const 1) (i32.const 64) (i32.const 20)))
 
-  ;; Sends the call of $record. Returns its handle, or a negative refusal.
+  ;; Sends the call of $record, or sets its timer. Returns its handle, or a negative refusal.
   (func $send_call (param $record i32) (result i32)
     (local $status i32)
     (local.set $status
-      (call $call
-        (i32.add (local.get $record) (i32.const 20)) (i32.load offset=4 (local.get $record))
-        (i32.const 17) (i32.load offset=8 (local.get $record))
-        (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))
-        (i32.load offset=12 (local.get $record))
-        (select (i64.add (call $get_time_ms) (i64.load32_u offset=16 (local.get $record))) (i64.const 0)
-          (i32.load offset=16 (local.get $record)))))
+      (if (result i32) (i32.eq (i32.load offset=12 (local.get $record)) (i32.const 2))
+        (then (call $set_timer
+          (i32.const 17) (i32.load offset=8 (local.get $record))
+          (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))
+          (i64.load32_u offset=16 (local.get $record))))
+        (else (call $call
+          (i32.add (local.get $record) (i32.const 20)) (i32.load offset=4 (local.get $record))
+          (i32.const 17) (i32.load offset=8 (local.get $record))
+          (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))
+          (i32.load offset=12 (local.get $record))
+          (select (i64.add (call $get_time_ms) (i64.load32_u offset=16 (local.get $record))) (i64.const 0)
+            (i32.load offset=16 (local.get $record)))))))
     (if (i32.lt_s (local.get $status) (i32.const 0))
       (then (call $append_entry (i32.const 2) (i32.load offset=36 (local.get $record)) (i32.const 0) (i32.const 0)))
       (else (call $append_entry (i32.const 1) (i32.load offset=36 (local.get $record)) (i32.const 0)
@@ -67,7 +75,17 @@
       (local.set $record (i32.add (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))))
       (local.set $remaining (i32.sub (local.get $remaining) (i32.const 1)))
       (br $next)))
-    (if (i32.load (i32.const 1032)) (then unreachable))
+    ;; The wait is for credit to the first callee, or a sleep if there is none. It has no call record.
+    (if (i32.load16_u (i32.const 1034)) (then
+      (local.set $handle
+        (if (result i32) (i32.load (i32.const 1036))
+          (then (call $wait_for_credit (i32.const 1060) (i32.load (i32.const 1044)) (i32.load (i32.const 1040))
+            (i64.load16_u (i32.const 1034))))
+          (else (call $sleep (i64.load16_u (i32.const 1034))))))
+      (if (i32.ge_s (local.get $handle) (i32.const 0)) (then
+        (i32.store offset=256 (local.get $offset) (local.get $handle))
+        (local.set $offset (i32.add (local.get $offset) (i32.const 4)))))))
+    (if (i32.load8_u (i32.const 1032)) (then unreachable))
     (if (local.get $offset)
       (then (call $suspend (i32.const 256) (i32.shr_u (local.get $offset) (i32.const 2)) (i32.const 0)))
       (else (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))))

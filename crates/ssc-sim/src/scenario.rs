@@ -28,7 +28,11 @@ pub struct Scenario {
     pub registry: Arc<Registry>,
     /// Owns the namespace and signs all requests.
     pub user_key: SigningKey,
+    /// The permanent services, then one transient service per group, which clients delete and deploy again.
+    /// Transient services call only each other, so the journals of the permanent ones are complete.
     pub services: Vec<ServiceName>,
+    pub permanent_service_count: usize,
+    pub transient_service_probability: f64,
     pub operation_count: u64,
     /// The probability that an operation does not share its start time with the previous one.
     pub burst_start_probability: f64,
@@ -61,8 +65,11 @@ impl Scenario {
         registry.limits = draw_limits(random);
         let fault_probability = random.draw_item(&[0.15, 0.4, 1.0]);
         let has_outage = group_sizes.len() > 1 && random.draw_bool(0.1);
+        let services = choose_services(&registry, 1 + random.draw_scaled(1, 3) as usize);
         let scenario = Self {
-            services: choose_services(&registry, random.draw_scaled(1, 3) as usize),
+            permanent_service_count: services.len() - group_sizes.len(),
+            services,
+            transient_service_probability: random.draw_item(&[0.0, 0.15, 0.4]),
             registry: Arc::new(registry),
             user_key,
             operation_count: random.draw_scaled(20, 200),
@@ -84,6 +91,10 @@ impl Scenario {
 
     pub fn get_service_group(&self, service: ServiceIndex) -> GroupId {
         self.registry.route_service(&self.services[service])
+    }
+
+    pub fn is_transient(&self, service: ServiceIndex) -> bool {
+        service >= self.permanent_service_count
     }
 
     fn create_processes(&self, random: &mut Random, keys: Vec<Vec<ReplicaKeys>>) -> Vec<Process> {
@@ -144,6 +155,8 @@ fn draw_limits(random: &mut Random) -> Limits {
         limits.max_block_fuel => 10_000, 1_000_000;
         limits.max_block_reply_bytes => 200, 100_000;
         limits.max_queued_request_bytes => 4000, 200_000;
+        limits.max_service_timer_count => 1, 16;
+        limits.max_credit_waiter_count => 2, 16;
         limits.callee_credit_count => 2, 64;
         limits.callee_credit_bytes => 2000, 200_000;
         limits.group_credit_count => 4, 256;

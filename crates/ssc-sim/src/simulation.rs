@@ -87,7 +87,7 @@ impl Simulation {
         tracing::info!(time = ?repair_time, "all faults end");
         self.repair_all()?;
         self.wait_for_operations("the operations of the fault phase")?;
-        let service_count = self.scenario.services.len();
+        let service_count = self.scenario.permanent_service_count;
         for service in 0..service_count {
             let operation = self.workload.create_transfer(service, (service + 1) % service_count);
             self.schedule_operation(Duration::ZERO, operation);
@@ -151,11 +151,14 @@ impl Simulation {
 
     fn deploy_services(&mut self) -> Result<(), Violation> {
         for index in 0..self.scenario.registry.groups.len() {
-            self.schedule_operation(POLL_INTERVAL, Operation::UploadModule(GroupId(index as u16)));
+            self.schedule_operation(
+                POLL_INTERVAL,
+                Operation::UploadModule { group: GroupId(index as u16), version: 0 },
+            );
         }
         self.wait_for_operations("the uploads")?;
         (0..self.scenario.services.len())
-            .for_each(|service| self.schedule_operation(Duration::ZERO, Operation::Deploy(service)));
+            .for_each(|service| self.schedule_operation(Duration::ZERO, Operation::Deploy { service, version: 0 }));
         self.wait_for_operations("the deployments")?;
         let failure = self.clients.records.iter().find(|record| record.get_reply().is_none());
         require!(failure.is_none(), Property::NoCrash, "the deployment failed: {failure:?}");
@@ -234,7 +237,7 @@ impl Simulation {
 
     fn audit_journals(&mut self) -> Result<(), Violation> {
         let first_audit = self.clients.records.len();
-        for service in 0..self.scenario.services.len() {
+        for service in 0..self.scenario.permanent_service_count {
             self.schedule_operation(Duration::ZERO, Operation::ListJournal(service));
         }
         self.wait_for_operations("the audit")?;

@@ -2,7 +2,7 @@
 
 use ssc_types::{Action, Digest, Domain, GroupId, MethodCall};
 
-use crate::guest::{Invocation, InvocationId, MODULE, ServiceIndex};
+use crate::guest::{Delivery, Invocation, InvocationId, MODULES, ServiceIndex};
 use crate::random::Random;
 use crate::scenario::Scenario;
 
@@ -13,8 +13,17 @@ const MAX_TREE_SIZE: u32 = 16;
 
 #[derive(Clone, Debug)]
 pub enum Operation {
-    UploadModule(GroupId),
-    Deploy(ServiceIndex),
+    UploadModule {
+        group: GroupId,
+        version: usize,
+    },
+    /// Creates a service, or upgrades it.
+    Deploy {
+        service: ServiceIndex,
+        version: usize,
+    },
+    /// Deletes a transient service.
+    Delete(ServiceIndex),
     /// Runs a tree of invocations. If `must_run`, the client signs it again after a certified expiry.
     Update {
         invocation: Invocation,
@@ -29,9 +38,10 @@ pub enum Operation {
 impl Operation {
     pub fn get_group(&self, scenario: &Scenario) -> GroupId {
         match *self {
-            Self::UploadModule(group) => group,
+            Self::UploadModule { group, .. } => group,
             Self::Update { invocation: Invocation { service, .. }, .. }
-            | Self::Deploy(service)
+            | Self::Deploy { service, .. }
+            | Self::Delete(service)
             | Self::Read(service)
             | Self::ListJournal(service) => scenario.get_service_group(service),
         }
@@ -61,10 +71,11 @@ impl Operation {
             argument: argument.into(),
         };
         match self {
-            Self::UploadModule(_) => Action::UploadModule(MODULE.clone()),
-            Self::Deploy(service) => Action::Deploy {
+            Self::UploadModule { version, .. } => Action::UploadModule(MODULES[*version].clone()),
+            Self::Delete(service) => Action::Delete(scenario.services[*service].clone()),
+            Self::Deploy { service, version } => Action::Deploy {
                 service: scenario.services[*service].clone(),
-                module: Digest::hash_parts(Domain::Module, &[&MODULE]),
+                module: Digest::hash_parts(Domain::Module, &[&MODULES[*version]]),
                 argument: Default::default(),
             },
             Self::Update { invocation, .. } => {
@@ -95,12 +106,19 @@ impl Workload {
     }
 
     pub fn draw_operation(&mut self, random: &mut Random, scenario: &Scenario) -> Operation {
-        let service = random.draw_index(scenario.services.len());
-        if random.draw_bool(0.35) {
-            return Operation::Read(service);
+        let (service, version) = (draw_service(random, scenario), random.draw_index(MODULES.len()));
+        let is_transient = scenario.is_transient(service);
+        match random.draw_index(100) {
+            0..2 => Operation::UploadModule { group: scenario.get_service_group(service), version },
+            2..5 => Operation::Deploy { service, version },
+            5..35 if !is_transient => Operation::Read(service),
+            5..30 => Operation::Delete(service),
+            30..65 if is_transient => Operation::Deploy { service, version },
+            _ => {
+                let invocation = self.draw_invocation(random, scenario, service, 0, self.last_id + MAX_TREE_SIZE);
+                Operation::Update { invocation, must_run: false }
+            }
         }
-        let invocation = self.draw_invocation(random, scenario, service, 0, self.last_id + MAX_TREE_SIZE);
-        Operation::Update { invocation, must_run: false }
     }
 
     fn draw_invocation(
@@ -113,24 +131,47 @@ impl Workload {
     ) -> Invocation {
         let mut invocation = self.create_invocation(service);
         invocation.should_trap = random.draw_bool(0.05);
+        invocation.wait_ms = if random.draw_bool(0.1) { random.draw_scaled(1, 2000) as u16 } else { 0 };
         invocation.padding_bytes = random.draw_scaled(1, scenario.max_padding_bytes) as usize;
-        let has_calls =
-            depth < MAX_CALL_DEPTH && self.last_id < max_id && random.draw_bool(if depth == 0 { 0.7 } else { 0.2 });
-        let mut callee = 0;
+        let call_probability = if depth == 0 { 0.7 } else { 0.2 };
+        let has_calls = depth < MAX_CALL_DEPTH && self.last_id < max_id && random.draw_bool(call_probability);
+        let mut callee = service;
         for index in 0..if has_calls { random.draw_scaled(1, 6) } else { 0 } {
             // Consecutive calls often have the same callee, which tests their order and exhausts its credits.
-            if index == 0 || random.draw_bool(0.4) {
-                callee = random.draw_index(scenario.services.len());
+            if scenario.is_transient(service) {
+                callee = draw_transient_service(random, scenario);
+            } else if index == 0 || random.draw_bool(0.4) {
+                callee = draw_service(random, scenario);
             }
-            let mut call = self.draw_invocation(random, scenario, callee, depth + 1, max_id);
+            let is_timer = random.draw_bool(0.05);
+            let mut call =
+                self.draw_invocation(random, scenario, if is_timer { service } else { callee }, depth + 1, max_id);
+            call.delivery = match is_timer {
+                true => Delivery::Timer,
+                false if random.draw_bool(0.2) => Delivery::OneWay,
+                false => Delivery::Awaited,
+            };
             call.has_unknown_method = random.draw_bool(0.05);
-            call.is_one_way = random.draw_bool(0.2);
-            call.start_timeout_ms = if random.draw_bool(0.1) { random.draw_scaled(1, 2000) as u32 } else { 0 };
-            // Nothing refunds a one-way call, so it carries money only if it is certain to run.
-            let may_not_run = call.should_trap || call.has_unknown_method || call.start_timeout_ms > 0;
-            call.amount = if call.is_one_way && may_not_run { 0 } else { random.draw_scaled(1, 1000) as i32 };
+            call.delay_ms = if is_timer || random.draw_bool(0.1) { random.draw_scaled(1, 2000) as u32 } else { 0 };
+            // Only an awaited call is refunded, and the balance of a transient service is lost.
+            let may_lose_money = call.delivery != Delivery::Awaited && (call.should_trap || call.may_be_rejected());
+            if !may_lose_money && !scenario.is_transient(call.service) {
+                call.amount = random.draw_scaled(1, 1000) as i32;
+            }
             invocation.calls.push(call);
         }
         invocation
+    }
+}
+
+fn draw_transient_service(random: &mut Random, scenario: &Scenario) -> ServiceIndex {
+    scenario.permanent_service_count + random.draw_index(scenario.services.len() - scenario.permanent_service_count)
+}
+
+fn draw_service(random: &mut Random, scenario: &Scenario) -> ServiceIndex {
+    if random.draw_bool(scenario.transient_service_probability) {
+        draw_transient_service(random, scenario)
+    } else {
+        random.draw_index(scenario.permanent_service_count)
     }
 }

@@ -7,14 +7,14 @@ use ssc_types::{CallOutcome, RequestOutcome};
 
 use super::{Property, Violation, require};
 use crate::client::Record;
-use crate::guest::{Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
+use crate::guest::{Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
 use crate::workload::Operation;
 
 /// The evidence of a finished run.
 #[derive(Clone)]
 pub struct History {
     pub records: Vec<Record>,
-    /// By service, read after all streams have drained.
+    /// By permanent service, read after all streams have drained. Transient services have none.
     pub journals: Vec<Vec<Entry>>,
 }
 
@@ -43,7 +43,9 @@ pub fn check_history(History { records, journals }: &History) -> Result<(), Viol
         }
     }
     for record in records {
-        if let Operation::Update { invocation, .. } = &record.operation {
+        if let Operation::Update { invocation, .. } = &record.operation
+            && invocation.service < journals.len()
+        {
             checker.check_update(record, invocation)?;
         }
     }
@@ -126,7 +128,7 @@ impl HistoryChecker<'_> {
         known_time: Option<Duration>,
     ) -> Result<(), Violation> {
         let id = call.id;
-        let start_index = self.check_invocation(call, known_time.filter(|_| !call.is_one_way))?;
+        let start_index = self.check_invocation(call, known_time.filter(|_| call.delivery == Delivery::Awaited))?;
         let Some(call_index) = self.take_entry(caller, id, EntryKind::Accepted, known_time) else {
             let is_refused = self.take_entry(caller, id, EntryKind::Refused, known_time).is_some();
             require!(
@@ -136,14 +138,14 @@ impl HistoryChecker<'_> {
             );
             return Ok(());
         };
-        self.call_indices
-            .entry((caller, call.service))
-            .or_default()
-            .extend(start_index.map(|index| (call_index, index)));
-        let may_be_rejected = call.has_unknown_method || call.start_timeout_ms > 0;
+        if let Some(index) = start_index.filter(|_| call.delivery != Delivery::Timer) {
+            self.call_indices.entry((caller, call.service)).or_default().push((call_index, index));
+        }
+        let is_transient = call.service >= self.journals.len();
+        let may_be_rejected = call.may_be_rejected() || is_transient;
         let must_commit = !may_be_rejected && !call.should_trap;
         require!(start_index.is_some() || !must_commit, Property::Backpressure, "accepted call {id} never ran");
-        if call.is_one_way {
+        if call.delivery != Delivery::Awaited {
             return Ok(());
         }
         let responses: Vec<Entry> = [EntryKind::Replied, EntryKind::Rejected, EntryKind::Failed]
@@ -151,9 +153,11 @@ impl HistoryChecker<'_> {
             .filter_map(|kind| self.take_entry(caller, id, kind, known_time).map(|index| self.journals[caller][index]))
             .collect();
         let is_valid = match responses[..] {
-            [Entry { kind: EntryKind::Replied, replier, .. }] => start_index.is_some() && replier == id,
+            [Entry { kind: EntryKind::Replied, replier, .. }] => {
+                (start_index.is_some() || is_transient) && replier == id
+            }
             [Entry { kind: EntryKind::Rejected, .. }] => start_index.is_none() && may_be_rejected,
-            [Entry { kind: EntryKind::Failed, .. }] => call.should_trap && !call.has_unknown_method,
+            [Entry { kind: EntryKind::Failed, .. }] => (call.should_trap || is_transient) && !call.has_unknown_method,
             _ => false,
         };
         require!(
