@@ -248,7 +248,11 @@ mod tests {
 
     #[test]
     fn arrivals_are_poisson_seeded_and_follow_the_phases() {
-        let phases = r#"{ duration_s = 2, rate = 10000, operation = [{ kind = "chat", weight = 3 }, { kind = "read_room", weight = 1 }] }, { duration_s = 1, rate = 0 }, { duration_s = 1, rate = 1000, operation = [{ kind = "chat", weight = 1 }] }"#;
+        let phases = r#"
+            {duration_s = 2, rate = 10000, operation = [{kind = "chat", weight = 3}, {kind = "read_room", weight = 1}]},
+            {duration_s = 1, rate = 0},
+            {duration_s = 1, rate = 1000, operation = [{kind = "chat", weight = 1}]},
+        "#;
         let operations: Vec<_> = build_schedule(phases, 0).0.collect();
         assert_eq!(operations, build_schedule(phases, 0).0.collect::<Vec<_>>());
         assert_ne!(operations, build_schedule(phases, 1).0.collect::<Vec<_>>());

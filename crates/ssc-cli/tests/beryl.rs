@@ -170,7 +170,8 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
     assert_eq!(run_transfer(payments, 99, 5).await, Ok((Delivery::Applied(2), Delivery::Rejected)));
     assert_eq!(fixture.get_balance_change(sender).await, -7);
 
-    // The credit waits for a group that is down. Meanwhile later credits are refused, and the payments service is deleted.
+    // The credit waits for a group that is down. Meanwhile later credits are refused, and the payments service is
+    // deleted.
     fixture.cluster.kill(get_replica(2)).unwrap();
     let interrupt_transfer = async {
         wait_until(async || beryl.audit_service(payments_service).await.unwrap().sequence == 3).await;

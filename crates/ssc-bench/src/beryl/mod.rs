@@ -71,7 +71,8 @@ impl Deployment {
         &self.names[service as usize]
     }
 
-    /// Runs an update as the administrator. It is sent again if its outcome is unknown, so it must be harmless to repeat.
+    /// Runs an update as the administrator. It is sent again if its outcome is unknown, so it must be harmless to
+    /// repeat.
     pub(crate) async fn run_setup_update(
         &self,
         service: &ServiceName,

@@ -37,8 +37,8 @@ impl Deployment {
         }
     }
 
-    /// Returns the record of an operation with the certified `outcome`. `initial_sequence` is the sequence number of the
-    /// operation's first service before the run.
+    /// Returns the record of an operation with the certified `outcome`. `initial_sequence` is the sequence number of
+    /// the operation's first service before the run.
     pub fn interpret_outcome(
         &self,
         operation: &PlannedOperation,

@@ -30,7 +30,8 @@ pub(super) struct ServiceExecutions {
 }
 
 impl ServiceExecutions {
-    /// Returns the number of executions whose sequence number is at most `sequence`, in constant time if there is no gap.
+    /// Returns the number of executions whose sequence number is at most `sequence`, in constant time if there is no
+    /// gap.
     pub fn count_up_to(&self, sequence: u64) -> usize {
         let Some(offset) = self.executions.first().and_then(|first| sequence.checked_sub(first.sequence)) else {
             return 0;
@@ -118,7 +119,8 @@ impl Executions {
 
     /// Checks that each service ran the calls of each caller in the order of the caller's transactions.
     pub fn check_call_order(&self, checker: &mut Checker) {
-        // For each caller: the callee whose executions are being visited, and the latest call of that caller among them.
+        // For each caller: the callee whose executions are being visited, and the latest call of that caller among
+        // them.
         let mut latest_calls = vec![(usize::MAX, 0); self.0.len()];
         for (callee, service) in self.0.iter().enumerate() {
             for execution in service.executions.iter().filter(|execution| execution.caller != NO_CALLER) {

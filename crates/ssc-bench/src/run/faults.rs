@@ -51,8 +51,8 @@ pub fn plan_faults(workload: &Workload, deployment: &Deployment, registry: &Regi
     workload.faults.iter().map(plan_fault).collect()
 }
 
-/// Runs `faults` during the phases, which span `period`. A fault that outlasts them is repaired at their end. It returns
-/// when the repaired replicas serve again, or `timeout` after the end.
+/// Runs `faults` during the phases, which span `period`. A fault that outlasts them is repaired at their end. It
+/// returns when the repaired replicas serve again, or `timeout` after the end.
 pub async fn inject_faults(
     faults: Vec<PlannedFault>,
     cluster: &Cluster,

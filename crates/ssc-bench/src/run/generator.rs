@@ -1,13 +1,14 @@
 //! The open-loop load generator.
 //!
-//! One thread follows the schedule and starts a task per operation at its intended send time, whatever the state of
-//! earlier operations. The task builds and signs the request, waits for the certified outcome, and records it.
+//! One thread follows the schedule and starts a task for the operations that are due, whatever the state of earlier
+//! ones. The task builds and signs their requests, and records each certified outcome as it arrives.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use slab::Slab;
 use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
@@ -25,6 +26,10 @@ const MAX_OUTSTANDING_COUNT: usize = 4_000_000;
 /// Operations share one wake-up if they are due within this time per operation per second: 0.1 ms at 10,000 per second.
 const PACING_INTERVAL_PER_RATE: Duration = Duration::from_nanos(10);
 const MAX_PACING_INTERVAL: Duration = Duration::from_micros(500);
+/// One task runs operations that are due together, up to this total cost, which takes about 0.3 ms to sign.
+const MAX_TASK_BYTES: u32 = 128 << 10;
+/// The payload size that costs as much as the rest of an operation.
+const OPERATION_COST_BYTES: u32 = 2048;
 /// A declined request is sent again after each of these delays, which leave time to meet the latency objective.
 const RESEND_DELAYS_MS: [u64; 3] = [20, 40, 80];
 /// After a request was given up, others to its group are not resent for this long, so overload is not amplified.
@@ -115,29 +120,42 @@ impl Generator {
 
     /// Starts each operation of `schedule` at its time. It blocks the thread, and stops early if `is_cancelled`.
     pub fn follow_schedule(self: &Arc<Self>, mut schedule: Schedule, is_cancelled: impl Fn() -> bool) {
-        while let Some(planned) = schedule.next() {
-            let interval = (PACING_INTERVAL_PER_RATE * schedule.get_rate() as u32).min(MAX_PACING_INTERVAL);
-            let due = self.start + Duration::from_micros(planned.intended_us);
-            while let Some(delay) = due.checked_duration_since(Instant::now()).filter(|_| !is_cancelled()) {
-                std::thread::sleep(delay.clamp(interval, POLL_INTERVAL));
+        let mut next = schedule.next();
+        while let Some(intended_us) = next.as_ref().map(|planned| planned.intended_us).filter(|_| !is_cancelled()) {
+            let now_us = self.get_time_us();
+            if intended_us >= now_us {
+                let interval = (PACING_INTERVAL_PER_RATE * schedule.get_rate() as u32).min(MAX_PACING_INTERVAL);
+                std::thread::sleep(Duration::from_micros(intended_us - now_us).clamp(interval, POLL_INTERVAL));
+                continue;
             }
-            if is_cancelled() {
-                return;
-            }
-            let attempt =
-                Attempt { id: self.ids.issue_id(planned.payload_bytes), planned: planned.into(), send_lag_us: 0 };
-            let key = self.lock_records().outstanding.insert(attempt.clone());
-            tokio::spawn(self.clone().run_operation(key, attempt));
-            while key >= MAX_OUTSTANDING_COUNT
-                && self.get_counts().outstanding_count >= MAX_OUTSTANDING_COUNT
-                && !is_cancelled()
+            let (mut attempts, mut task_bytes) = (Vec::new(), 0);
+            while let Some(planned) =
+                next.take_if(|planned| planned.intended_us < now_us && task_bytes < MAX_TASK_BYTES)
             {
+                task_bytes += OPERATION_COST_BYTES + planned.payload_bytes;
+                let id = self.ids.issue_id(planned.payload_bytes);
+                attempts.push(Attempt { id, planned: planned.into(), send_lag_us: 0 });
+                next = schedule.next();
+            }
+            self.start_task(attempts);
+            while self.get_counts().outstanding_count >= MAX_OUTSTANDING_COUNT && !is_cancelled() {
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
     }
 
-    async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
+    fn start_task(self: &Arc<Self>, attempts: Vec<Attempt>) {
+        let mut records = self.lock_records();
+        let keys: Vec<_> = attempts.iter().map(|attempt| records.outstanding.insert(attempt.clone())).collect();
+        drop(records);
+        let this = self.clone();
+        tokio::spawn(async move {
+            let operations = keys.into_iter().zip(attempts).map(|(key, attempt)| this.run_operation(key, attempt));
+            operations.collect::<FuturesUnordered<_>>().collect::<()>().await;
+        });
+    }
+
+    async fn run_operation(&self, key: usize, mut attempt: Attempt) {
         let request = self.prepare_request(&attempt);
         attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
         let result = self.submit_request(&request).await;

@@ -25,7 +25,8 @@ use crate::{BenchArguments, print_report};
 /// The load that one thread builds, signs and records with half its time to spare.
 const OPERATIONS_PER_WORKER_S: f64 = 40_000.0;
 const PAYLOAD_BYTES_PER_WORKER_S: f64 = 100e6;
-/// `--find-capacity` ends when the lowest rate that missed the objective is within this factor of the highest that met it.
+/// `--find-capacity` ends when the lowest rate that missed the objective is within this factor of the highest that met
+/// it.
 const CAPACITY_PRECISION: f64 = 1.1;
 const MAX_CAPACITY_RUN_COUNT: usize = 16;
 
