@@ -31,7 +31,7 @@ const LOG_TAIL_BYTES: u64 = 2000;
 pub struct LocalClusterOptions {
     /// The cores to which all replicas are confined. Empty means those of the caller.
     pub cores: Vec<usize>,
-    /// Cores of single replicas, instead of `cores`, which must then not be empty.
+    /// Cores of single replicas, instead of `cores`.
     pub replica_cores: BTreeMap<ReplicaId, Vec<usize>>,
     /// The size of the state cache of each replica.
     pub cache_bytes: Option<usize>,

@@ -20,6 +20,18 @@ pub fn raise_descriptor_limit() -> u64 {
         .unwrap_or(current)
 }
 
+/// Returns the cores on which the current thread may run, if the system reports them.
+#[cfg(target_os = "linux")]
+pub(crate) fn get_thread_affinity() -> Option<Vec<usize>> {
+    let set = rustix::thread::sched_getaffinity(None).ok()?;
+    Some((0..rustix::thread::CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).collect())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn get_thread_affinity() -> Option<Vec<usize>> {
+    None
+}
+
 /// Confines the current thread, and the processes that it starts, to `cores`.
 #[cfg(target_os = "linux")]
 pub(crate) fn set_thread_affinity(cores: &[usize]) -> io::Result<()> {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use ssc_types::MAX_FRAME_BYTES;
 
-/// A connection that has sent nothing for this many ticks sends a keep-alive.
+/// The period of the keep-alives of an idle connection. The first one may come one tick later.
 pub(crate) const KEEP_ALIVE_TICKS: u32 = 4;
 /// A connection that has received nothing, or has not finished its handshake, for this many ticks is closed.
 pub(crate) const TIMEOUT_TICKS: u32 = 10;
 /// While the handshake limit is reached, accepted connections get only this many ticks for their handshake.
 pub(crate) const CONTENDED_HANDSHAKE_TICKS: u32 = 3;
 
-const _: () = assert!(2 * KEEP_ALIVE_TICKS < TIMEOUT_TICKS && CONTENDED_HANDSHAKE_TICKS < TIMEOUT_TICKS);
+const _: () = assert!(2 * (KEEP_ALIVE_TICKS + 1) <= TIMEOUT_TICKS && CONTENDED_HANDSHAKE_TICKS < TIMEOUT_TICKS);
 
 /// The limits and timeouts of an [`crate::Endpoint`].
 #[derive(Clone, Debug)]

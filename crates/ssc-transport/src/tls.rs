@@ -3,6 +3,8 @@
 //! TLS only proves that the remote side holds the key that it presents. The hello check compares that key with the
 //! registry, because only the hello tells a wrong cluster from a wrong key.
 
+mod randomness;
+
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -88,7 +90,8 @@ fn build_provider() -> Arc<CryptoProvider> {
             aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
             aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        kx_groups: vec![&randomness::X25519Group],
+        secure_random: &randomness::SystemRandom,
         ..aws_lc_rs::default_provider()
     })
 }

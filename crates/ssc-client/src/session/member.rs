@@ -15,8 +15,8 @@ const INITIAL_DELAY: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 const INITIAL_SUSPICION: Duration = Duration::from_secs(2);
 const MAX_SUSPICION: Duration = Duration::from_secs(60);
-/// A connection with more unsent bytes gets no further requests.
-const MAX_BACKLOG_BYTES: usize = 4 << 20;
+/// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
+const MAX_BACKLOG_BYTES: usize = 1 << 20;
 
 /// A request that was sent on the current connection and is not answered yet. It outlives its operation, because its
 /// leaf is needed to verify the other replies under the same proof.

@@ -7,7 +7,7 @@ use std::io;
 use std::process::{Child, Command};
 use std::sync::mpsc;
 
-use crate::process::set_thread_affinity;
+use crate::process::{get_thread_affinity, set_thread_affinity};
 
 struct Launch {
     command: Command,
@@ -21,7 +21,9 @@ impl Launcher {
     pub(super) fn start() -> io::Result<Self> {
         let (sender, receiver) = mpsc::sync_channel::<Launch>(1);
         std::thread::Builder::new().name("ssc-launcher".into()).spawn(move || {
+            let default_cores = get_thread_affinity();
             for Launch { mut command, cores, responder } in receiver {
+                let cores = cores.or_else(|| default_cores.clone());
                 let _ =
                     responder.send(cores.as_deref().map_or(Ok(()), set_thread_affinity).and_then(|()| command.spawn()));
             }
@@ -29,7 +31,7 @@ impl Launcher {
         Ok(Self(sender))
     }
 
-    /// Starts `command` on `cores`. Without `cores` it keeps the affinity of the previous launch.
+    /// Starts `command` on `cores`, or on those of the thread that started the launcher.
     pub(super) fn spawn_process(&self, command: Command, cores: Option<Vec<usize>>) -> io::Result<Child> {
         let (responder, response) = mpsc::sync_channel(1);
         let _ = self.0.send(Launch { command, cores, responder });

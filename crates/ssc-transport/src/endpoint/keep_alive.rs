@@ -1,6 +1,9 @@
 //! Keep-alives and timeouts. One periodic tick serves all connections, so a message sets no timer.
+//!
+//! Ticks and keep-alives are aligned to the wall clock. An idle endpoint then sends all its keep-alives in one wake-up
+//! and receives those of its peers in a few, instead of waking for each. A wrong clock loses only that saving.
 
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::Endpoint;
 use crate::frame::{Frame, KEEP_ALIVE_CODE};
@@ -13,7 +16,10 @@ impl Endpoint {
             return;
         }
         let tick_interval = self.settings.tick_interval;
-        self.next_tick = now + tick_interval;
+        let (tick_index, next_tick_delay) = align_tick(tick_interval);
+        self.next_tick = now + next_tick_delay;
+        // After one tick, the last write may be arbitrarily recent.
+        let idle_limit = if tick_index.is_multiple_of(KEEP_ALIVE_TICKS.into()) { 2 } else { KEEP_ALIVE_TICKS + 1 };
         self.has_warned = false;
         self.context.events.shrink_to(1024);
 
@@ -30,7 +36,7 @@ impl Endpoint {
                 }
             } else if connection.silent_ticks >= TIMEOUT_TICKS && !connection.is_readable {
                 failures.push((id, TransportError::KeepAliveTimeout(tick_interval * TIMEOUT_TICKS)));
-            } else if connection.idle_ticks >= KEEP_ALIVE_TICKS && !connection.is_write_blocked {
+            } else if connection.idle_ticks >= idle_limit && !connection.is_write_blocked {
                 connection.queue.release_capacity();
                 idle_connections.push(id);
             }
@@ -43,4 +49,12 @@ impl Endpoint {
         }
         self.is_listener_ready |= std::mem::take(&mut self.has_accept_failed);
     }
+}
+
+/// Returns the index of the wall-clock tick that is nearest to the present, and the time until the one after it.
+fn align_tick(tick_interval: Duration) -> (u128, Duration) {
+    let interval_ns = tick_interval.as_nanos().max(1);
+    let time_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    let tick_index = (time_ns + interval_ns / 2) / interval_ns;
+    (tick_index, Duration::from_nanos(((tick_index + 1) * interval_ns - time_ns) as u64))
 }
