@@ -1,0 +1,50 @@
+# Simulator
+
+## Problem
+
+The first 9,000 seeds found no violation. That says little until the simulator is shown to notice faults, so faults were
+planted in the production code, one at a time.
+
+## Planted faults
+
+The first version missed half of them. Its adversaries were rarely leaders, never forged slices inside their own batches,
+and never proposed a stale parent; its checks waited for a fork instead of checking the signatures that lead to one.
+After those additions, and after faults were triggered by protocol steps and not only by time:
+
+| Planted fault | First version, about 200 seeds | Now: failing seed and check |
+|---|---|---|
+| No `fsync` of the log | Found | 1, `Liveness` |
+| Votes and timeouts sent before they are durable | Found | 7, `Recovery` |
+| Votes and shares after a timeout | Found | 1, `Recovery` |
+| A timeout omits the prepared lock | Missed | 2, `Recovery` |
+| A first block may extend a parent below the highest lock | Missed | 2, `Agreement` |
+| Block time is not checked | Missed | 262, `BlockTime` |
+| A wiped replica does not recover, and rollback detection is off | Not tried | 173, `Recovery` |
+| An executed fork is not rolled back | Found | 12, `Agreement` |
+| The accumulator of a slice is not checked | Missed | 1, `ExactlyOnce` |
+| The overlap of a slice is inducted again | Found | 17, `ExactlyOnce` |
+| Overdue streams are not probed | Found | 11, `Liveness` |
+| A pending request is accepted again | Found | 0, `ExactlyOnce` |
+| An executed request is certified as expired | Found | 0, `ExactlyOnce` |
+| Queued calls run in reverse order | Found | 0, `Order` |
+
+Four were not found in up to a minute of seeds each:
+
+- A wiped replica that does not recover is caught by rollback detection, when a peer shows its earlier vote.
+- Without rollback detection alone, a rolled-back replica is just one of the f faults.
+- The safety record's "votes increase" and "first vote of a view" rules, each removed alone, are also enforced by the volatile
+  rank of the last proposal. Breaking them takes a restart within a view and a second proposal from its leader, which no
+  adversary aims for yet.
+
+## Bugs found
+
+| Bug | Effect | Now covered by |
+|---|---|---|
+| The stream exchange did not run during a state sync or repair, so its deadline stayed due | A whole core busy | The check for spinning |
+| A rejoined replica reported that it served before the end of its recovery was durable | After a crash it recovered again. If the next replica had been wiped meanwhile, the group halted | The check that an intact disk never recovers |
+| A peer's block height overflowed in a request for batches | A panic in builds with overflow checks | `Fuzzer` |
+
+## Speed
+
+About 0.3 s of CPU per seed, for about 190 blocks and 9 simulated seconds. The profile is flat, and curve arithmetic is its
+largest part. Signatures stay real so that forgeries meet the production checks.
