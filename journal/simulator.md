@@ -7,11 +7,11 @@ planted in the production code, one at a time.
 
 ## Planted faults
 
-The first version missed half of them. Its adversaries were rarely leaders, never forged slices inside their own batches,
+The first version missed 8 of 17. Its adversaries were rarely leaders, never forged slices inside their own batches,
 and never proposed a stale parent; its checks waited for a fork instead of checking the signatures that lead to one.
-After those additions, and after faults were triggered by protocol steps and not only by time:
+The table shows the results before and after those additions.
 
-| Planted fault | First version, about 200 seeds | Now: failing seed and check |
+| Planted fault | First version, up to 200 seeds | Now: failing seed and check |
 |---|---|---|
 | No `fsync` of the log | Found | 1, `Liveness` |
 | Votes and timeouts sent before they are durable | Found | 7, `Recovery` |

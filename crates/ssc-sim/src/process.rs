@@ -370,10 +370,15 @@ impl Simulation {
                 }
                 ReplicaPhase::Syncing => self.count_occurrence("state_sync"),
                 ReplicaPhase::Recovering => {
- let is_expected = process.adversary.is_some() || process.disk_damage != DiskDamage::None;
- require!(is_expected, Property::Recovery, "replica {} recovers with an intact disk", process.config.id);
- self.count_occurrence("recovery");
-}
+                    let is_expected = process.adversary.is_some() || process.disk_damage != DiskDamage::None;
+                    require!(
+                        is_expected,
+                        Property::Recovery,
+                        "replica {} recovers with an intact disk",
+                        process.config.id
+                    );
+                    self.count_occurrence("recovery");
+                }
                 _ => {}
             }
         }
