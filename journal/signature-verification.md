@@ -3,8 +3,8 @@
 ## Problem
 
 Every replica verifies every client signature. At 25,000 updates/s on one core an update may cost 40 µs, and batched
-verification with `ed25519-zebra` took about 15 µs of them. About half of that is the two square roots that decompress
-the key and the commitment, which a larger batch does not amortize.
+verification with `ed25519-zebra` took 16 to 20 µs of them in a prototype. Each signature needs two square roots to
+decompress its key and its commitment, which a larger batch does not amortize.
 
 ## Options
 
@@ -31,3 +31,9 @@ The commonware library, pinned to an exact version. Its authors label it alpha, 
 group, so tests compare it with `ed25519-zebra` on all pairs of small-order and non-canonical encodings and on mutated
 signatures. It frames a message as `length ‖ namespace ‖ message`, so statements got that layout; they are still plain
 Ed25519 messages to any other library.
+
+## A trap in the build
+
+With `lto = "off"` the library's field helpers were not inlined: they showed up as separate symbols in the profile, and
+a replica's CPU time per block roughly tripled. That looked like a regression of the pacing change that was being
+measured at the time. The release profile now compiles the library and its caller in one unit each.
