@@ -65,9 +65,9 @@ impl LeaderMonitor {
         now: MonotonicTime,
         pool: &BatchPool,
         proposed: &[Digest],
-        commit_latency: Duration,
+        prepare_latency: Duration,
     ) -> Vec<Digest> {
-        let delay = MIN_OFFER_DELAY + 4 * commit_latency;
+        let delay = MIN_OFFER_DELAY + 8 * prepare_latency;
         let digests: Vec<Digest> = pool
             .iter_waiting_senders(proposed)
             .filter_map(|sender| pool.iter_sender(sender).find(|pooled| !proposed.contains(&pooled.batch.digest)))

@@ -1,9 +1,12 @@
 //! Timing of batches and proposals.
 //!
-//! A block has a fixed cost, so under load the leader leaves an interval between proposals, and announces it in each
-//! block. Every replica sends its next batch one interval after it has seen a block. The batches of all replicas
-//! therefore reach the leader together, just before its next proposal, and each replica verifies their signatures
-//! together. After an idle interval, batches and proposals are sent at once.
+//! A block has a fixed cost, so the group clocks itself: a replica sends its next batch once it has executed the newest
+//! block. The batch then shares a packet with the signature share, the batches of all replicas arrive together and are
+//! verified together, and blocks grow with the load. After an idle period, batches and proposals are sent at once.
+//!
+//! Self-clocking alone would occupy every core of a host that replicas share. The leader therefore also announces a
+//! minimum interval in each block. It is a multiple of the time that votes take, which rises when replicas wait for
+//! a core.
 
 use std::time::Duration;
 
@@ -11,65 +14,87 @@ use ssc_types::{Height, MonotonicTime};
 
 /// The longest interval that a leader chooses and a follower accepts.
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
+/// How long after its interval a batch still waits for the newest block to execute. Across distant sites this keeps
+/// several blocks in progress.
+const MAX_EXECUTION_WAIT: Duration = Duration::from_millis(40);
+/// The interval as a multiple of the time from a proposal to its prepare certificate.
+const INTERVAL_FACTOR: u32 = 2;
+
+#[derive(Default)]
+struct NewestBlock {
+    height: Height,
+    arrival_time: MonotonicTime,
+    interval: Duration,
+    is_prepared: bool,
+    is_certified: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Pacer {
-    /// The interval that the newest block announced.
-    interval: Duration,
-    newest_height: Height,
-    newest_block_time: MonotonicTime,
-    /// The number of batches in the newest block, which predicts the number of senders for the next one.
-    newest_batch_count: usize,
+    newest: NewestBlock,
     next_batch_time: MonotonicTime,
-    /// The block whose time from proposal to certificate is being measured.
-    measured_block: Option<(Height, MonotonicTime)>,
-    smoothed_commit_latency: Duration,
+    prepare_latency: Duration,
 }
 
 impl Pacer {
     /// Records the arrival of a proposed block.
-    pub fn observe_block(&mut self, now: MonotonicTime, height: Height, interval_us: u32, batch_count: usize) {
-        if height < self.newest_height {
-            return;
+    pub fn observe_block(&mut self, now: MonotonicTime, height: Height, interval_us: u32) {
+        if height >= self.newest.height {
+            let interval = Duration::from_micros(interval_us.into()).min(MAX_INTERVAL);
+            self.newest = NewestBlock { height, arrival_time: now, interval, ..NewestBlock::default() };
+            if now > self.next_batch_time {
+                self.next_batch_time = now + interval + MAX_EXECUTION_WAIT;
+            }
         }
-        self.interval = Duration::from_micros(interval_us.into()).min(MAX_INTERVAL);
-        (self.newest_height, self.newest_block_time, self.newest_batch_count) = (height, now, batch_count);
-        self.next_batch_time = now + self.interval;
-        self.measured_block.get_or_insert((height, now));
+    }
+
+    /// Records that the block at `height` is locked.
+    pub fn observe_lock(&mut self, now: MonotonicTime, height: Height) {
+        if height == self.newest.height && !std::mem::replace(&mut self.newest.is_prepared, true) {
+            // One stall must not slow down the blocks after it.
+            let sample = (now - self.newest.arrival_time).min(2 * self.prepare_latency + Duration::from_millis(1));
+            self.prepare_latency = (7 * self.prepare_latency + sample) / 8;
+        }
+    }
+
+    pub fn observe_execution(&mut self, height: Height) {
+        let is_newest = height == self.newest.height;
+        self.next_batch_time = if is_newest { self.newest.arrival_time + self.newest.interval } else { Duration::ZERO };
     }
 
     /// Records that the blocks up to `height` are certified.
-    pub fn observe_commit(&mut self, now: MonotonicTime, height: Height) {
-        self.newest_height = height;
-        if let Some((_, start_time)) = self.measured_block.take_if(|(measured, _)| *measured <= height) {
-            // One stall, such as a view change, must not slow down the blocks after it.
-            let sample = (now - start_time).min(4 * self.smoothed_commit_latency + Duration::from_millis(2));
-            self.smoothed_commit_latency = (7 * self.smoothed_commit_latency + sample) / 8;
-        }
+    pub fn observe_commit(&mut self, height: Height) {
+        self.newest.is_certified |= height >= self.newest.height;
     }
 
-    /// Records that an own batch was sent. The next one waits for the block that contains it, but not indefinitely.
     pub fn observe_own_batch(&mut self, now: MonotonicTime) {
-        self.next_batch_time = now + 2 * self.interval;
+        self.next_batch_time = now + self.newest.interval + MAX_EXECUTION_WAIT;
     }
 
+    /// Returns when a batch that is not full may be sent.
     pub fn get_next_batch_time(&self) -> MonotonicTime {
         self.next_batch_time
     }
 
     /// Returns when the leader proposes, if batches of `sender_count` senders are waiting.
     pub fn get_next_proposal_time(&self, sender_count: usize, connected_member_count: usize) -> MonotonicTime {
-        let has_all_senders = sender_count >= self.newest_batch_count.min(connected_member_count);
-        self.newest_block_time + self.interval + if has_all_senders { Duration::ZERO } else { self.interval / 4 }
+        let NewestBlock { arrival_time, interval, is_certified, .. } = self.newest;
+        if sender_count >= connected_member_count {
+            arrival_time + interval
+        } else if is_certified {
+            arrival_time + interval + self.prepare_latency / 2
+        } else {
+            arrival_time + interval + MAX_EXECUTION_WAIT
+        }
     }
 
     /// Returns the interval that the leader announces in its next block.
     pub fn choose_interval_us(&self) -> u32 {
-        self.smoothed_commit_latency.min(MAX_INTERVAL).as_micros() as u32
+        (INTERVAL_FACTOR * self.prepare_latency).min(MAX_INTERVAL).as_micros() as u32
     }
 
-    /// Returns the typical time from a proposal to its certificate.
-    pub fn get_commit_latency(&self) -> Duration {
-        self.smoothed_commit_latency
+    /// Returns the typical time from a proposal to its prepare certificate.
+    pub fn get_prepare_latency(&self) -> Duration {
+        self.prepare_latency
     }
 }

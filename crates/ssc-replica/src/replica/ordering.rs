@@ -54,8 +54,8 @@ impl Replica {
             Action::StorePayload(block) => match self.track_block(now, &block)? {
                 Some(entry) => {
                     entry.is_awaited = true;
-                    let (interval_us, batch_count) = (entry.list.interval_us, entry.list.batches.len());
-                    self.pacer.observe_block(now.monotonic, block.height, interval_us, batch_count);
+                    let interval_us = entry.list.interval_us;
+                    self.pacer.observe_block(now.monotonic, block.height, interval_us);
                 }
                 None => self.consensus.handle_payload_invalid(now, block.get_digest()),
             },
@@ -63,6 +63,7 @@ impl Replica {
                 self.locked_chain = blocks.iter().map(|block| get_block_key(block)).collect();
                 for block in &blocks {
                     self.track_block(now, block)?;
+                    self.pacer.observe_lock(now.monotonic, block.height);
                 }
             }
             Action::Commit { blocks, certificate } => self.handle_commit(now, &blocks, certificate)?,
@@ -95,7 +96,8 @@ impl Replica {
         }
         let Some(list) = self.decode_batch_list(block) else { return Ok(None) };
         let is_certified = self.log.find_certified_key(block.height) == Some(key);
-        let fetch_delay = if is_certified { Duration::ZERO } else { MIN_FETCH_DELAY + self.pacer.get_commit_latency() };
+        let fetch_delay =
+            if is_certified { Duration::ZERO } else { MIN_FETCH_DELAY + self.pacer.get_prepare_latency() };
         let mut entry = WindowBlock::new(block.clone(), list, now.monotonic + fetch_delay);
         entry.is_certified = is_certified;
         entry.fill(|digest| self.pool.get(digest));
@@ -152,7 +154,7 @@ impl Replica {
     }
 
     fn handle_commit(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Certificate) -> Result<(), ReplicaError> {
-        self.pacer.observe_commit(now.monotonic, certificate.header.height);
+        self.pacer.observe_commit(certificate.header.height);
         self.log.append_certified(blocks, certificate);
         // The window takes its batches from the pool before they are removed there.
         self.load_certified_blocks(now)?;
@@ -207,8 +209,8 @@ impl Replica {
             return;
         }
         let (proposed, certified_height) = (self.collect_proposed_digests(), self.log.get_certified_height());
-        let commit_latency = self.pacer.get_commit_latency();
-        for digest in self.leader_monitor.collect_offers(now.monotonic, &self.pool, &proposed, commit_latency) {
+        let prepare_latency = self.pacer.get_prepare_latency();
+        for digest in self.leader_monitor.collect_offers(now.monotonic, &self.pool, &proposed, prepare_latency) {
             self.outbox.send_member(status.leader, &PeerMessage::OfferBatch { digest, certified_height });
         }
         let serial_number = self.random.random();

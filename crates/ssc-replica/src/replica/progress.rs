@@ -49,6 +49,7 @@ impl Replica {
                 self.consensus.handle_executed(now, header);
             }
         });
+        self.pacer.observe_execution(key.0);
         self.handle_execution_result(now, result)
     }
 
