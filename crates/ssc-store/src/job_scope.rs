@@ -1,5 +1,6 @@
 //! Keeps the jobs of a discarded tree or sync from changing the files of its successor.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use crate::StoreError;
@@ -8,9 +9,16 @@ use crate::StoreError;
 #[derive(Default)]
 pub(crate) struct JobScope(JobToken);
 
-/// Ties a job to its scope. The flag is set once the scope is cancelled.
+/// Ties a job to its scope.
 #[derive(Clone, Default)]
-pub(crate) struct JobToken(Arc<RwLock<bool>>);
+pub(crate) struct JobToken(Arc<ScopeState>);
+
+#[derive(Default)]
+struct ScopeState {
+    is_cancelled: AtomicBool,
+    /// Each running job holds a read lock.
+    running_jobs: RwLock<()>,
+}
 
 /// The result of a job, which only the job's scope can unwrap.
 pub(crate) struct ScopedResult<T> {
@@ -23,13 +31,14 @@ impl JobScope {
         self.0.clone()
     }
 
-    /// Waits for the jobs that are running, and turns the others into no-ops.
+    /// Waits until the running jobs have noticed the cancellation, and turns the others into no-ops.
     pub fn cancel(&self) {
-        *self.0.0.write().unwrap_or_else(PoisonError::into_inner) = true;
+        self.0.0.is_cancelled.store(true, Ordering::Relaxed);
+        drop(self.0.0.running_jobs.write().unwrap_or_else(PoisonError::into_inner));
     }
 
     pub fn is_cancelled(&self) -> bool {
-        *self.0.0.read().unwrap_or_else(PoisonError::into_inner)
+        self.0.is_cancelled()
     }
 
     /// Returns `None` if the job was cancelled or belongs to another scope.
@@ -45,10 +54,42 @@ impl Drop for JobScope {
 }
 
 impl JobToken {
-    pub fn run_job<T>(self, job: impl FnOnce() -> Result<T, StoreError>) -> ScopedResult<T> {
-        let is_cancelled = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        let result = (!*is_cancelled).then(job);
-        drop(is_cancelled);
+    /// A long job polls this, because the thread that cancels it waits. It may then return any result.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled.load(Ordering::Relaxed)
+    }
+
+    pub fn run_job<T>(self, job: impl FnOnce(&Self) -> Result<T, StoreError>) -> ScopedResult<T> {
+        let running = self.0.running_jobs.read().unwrap_or_else(PoisonError::into_inner);
+        let result = (!self.is_cancelled()).then(|| job(&self));
+        drop(running);
         ScopedResult { token: self, result }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn running_job_observes_the_cancellation_that_waits_for_it() {
+        let (scope, (sender, receiver)) = (JobScope::default(), mpsc::channel());
+        let (token, deadline) = (scope.create_token(), Instant::now() + Duration::from_secs(60));
+        let thread = std::thread::spawn(move || {
+            token.run_job(|token| {
+                sender.send(()).unwrap();
+                while !token.is_cancelled() {
+                    assert!(Instant::now() < deadline, "the job was not cancelled");
+                    std::thread::yield_now();
+                }
+                Ok(())
+            })
+        });
+        receiver.recv().unwrap();
+        scope.cancel();
+        assert!(scope.accept_result(thread.join().unwrap()).is_none());
     }
 }

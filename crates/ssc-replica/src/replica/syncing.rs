@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ssc_execution::ExecutionError;
 use ssc_store::{
-    FileSystem, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, TreeJobResult,
+    FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, TreeJobResult,
 };
 use ssc_types::{
     CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
@@ -134,16 +134,17 @@ impl Replica {
 
     pub(super) fn serve_sync_request(&mut self, now: Now, peer: MemberIndex, request: SyncRequest) {
         let job_count = &mut self.serve_job_counts[usize::from(peer)];
-        match self.state.get_tree_mut().filter(|_| *job_count < MAX_SERVE_JOB_COUNT) {
-            Some(tree) => {
-                *job_count += 1;
-                self.outbox.run_job(Work::Serve(peer, tree.serve_sync_request(now.monotonic, peer, request)));
-            }
-            None => {
-                let response = SyncResponse { part: request.part, data: None };
-                self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
-            }
+        if *job_count >= MAX_SERVE_JOB_COUNT {
+            let response = SyncResponse { part: request.part, data: None };
+            return self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
         }
+        *job_count += 1;
+        let job = match self.state.get_tree_mut() {
+            Some(tree) => tree.serve_sync_request(now.monotonic, peer, request),
+            // Otherwise replicas with different corrupt files could not repair each other.
+            None => ServeJob::new(self.file_system.clone(), request.part),
+        };
+        self.outbox.run_job(Work::Serve(peer, job));
     }
 
     pub(super) fn run_state_jobs(&mut self, now: Now) -> Result<(), ReplicaError> {

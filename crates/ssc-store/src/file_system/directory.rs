@@ -6,6 +6,9 @@ use std::sync::Arc;
 use super::{File, FileSystem};
 use crate::error::{IoContext, StoreError};
 
+/// Linux reports an unreadable sector as `EIO`, and some file systems a failed checksum as `EBADMSG`.
+const UNREADABLE_DATA_ERRNOS: [i32; 2] = [5, 74];
+
 #[derive(Clone)]
 pub(crate) struct Directory(pub Arc<dyn FileSystem>);
 
@@ -58,15 +61,18 @@ impl NamedFile {
         self.file.get_length().add_context("get the length of", &self.name)
     }
 
-    /// Fills `buffer` from `offset`. Returns false if the file ends first.
+    /// Fills `buffer` from `offset`. Returns false if the file ends first, or if the disk has lost the data.
     pub fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool, StoreError> {
         match self.file.read_at(offset, buffer) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+            Err(error) if error.raw_os_error().is_some_and(|errno| UNREADABLE_DATA_ERRNOS.contains(&errno)) => {
+                Ok(false)
+            }
             result => result.map(|()| true).add_context("read", &self.name),
         }
     }
 
-    /// Returns `None` if the file ends before `offset + length`.
+    /// Returns `None` where [`Self::read_into`] returns false.
     pub fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StoreError> {
         let mut buffer = vec![0; length];
         Ok(self.read_into(offset, &mut buffer)?.then_some(buffer))

@@ -1,6 +1,6 @@
 //! A deterministic file system in memory, with the faults of a real disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -11,6 +11,7 @@ use super::{File, FileSystem};
 
 /// The unit in which a power loss tears a write.
 const SECTOR_BYTES: usize = 512;
+const EIO: i32 = 5;
 
 type SharedInode = Arc<Mutex<Inode>>;
 
@@ -23,6 +24,8 @@ struct Inode {
     dirty_sectors: BTreeMap<usize, Vec<Vec<u8>>>,
     /// The durable contents of sectors whose sync failed. As in Linux, a later sync does not retry them.
     abandoned_sectors: BTreeMap<usize, Vec<u8>>,
+    /// Reads of these sectors fail until they are written.
+    unreadable_sectors: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -30,6 +33,7 @@ impl Inode {
         let end = offset + bytes.len();
         let data = Arc::make_mut(&mut self.data);
         for sector in offset / SECTOR_BYTES..end.min(data.len()).div_ceil(SECTOR_BYTES) {
+            self.unreadable_sectors.remove(&sector);
             let versions = self.dirty_sectors.entry(sector).or_default();
             versions.extend(self.abandoned_sectors.remove(&sector));
             versions.extend(data.chunks(SECTOR_BYTES).nth(sector).map(<[u8]>::to_vec));
@@ -197,6 +201,13 @@ impl MemoryFileSystem {
         true
     }
 
+    /// Makes reads of the sector at `offset` of file `name` fail with `EIO`, until it is written.
+    pub fn make_sector_unreadable(&self, name: &str, offset: u64) -> io::Result<()> {
+        let inode = lock(&self.0).find_inode(name)?;
+        lock(&inode).unreadable_sectors.insert(offset as usize / SECTOR_BYTES);
+        Ok(())
+    }
+
     /// Makes writes fail that would grow the files beyond `capacity_bytes` in total.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         lock(&self.0).capacity_bytes = capacity_bytes;
@@ -292,7 +303,8 @@ impl File for MemoryFile {
         let inode = lock(&self.inode);
         let data = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));
         buffer.copy_from_slice(data.ok_or(ErrorKind::UnexpectedEof)?);
-        Ok(())
+        let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
+        inode.unreadable_sectors.range(sectors).next().map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(EIO)))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -63,7 +63,9 @@ impl SyncJob {
     /// Performs the I/O.
     pub fn run(self) -> SyncJobResult {
         let Self { token, directory, tasks } = self;
-        SyncJobResult(token.run_job(|| tasks.into_iter().map(|task| task.run(&directory)).collect()))
+        SyncJobResult(token.run_job(|token| {
+            tasks.into_iter().take_while(|_| !token.is_cancelled()).map(|task| task.run(&directory)).collect()
+        }))
     }
 }
 

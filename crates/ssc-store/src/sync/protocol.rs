@@ -1,12 +1,14 @@
 //! The messages of state sync, and the serving side.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use ssc_types::{CheckpointId, Digest};
 
-use crate::StoreError;
 use crate::blob::{MAX_PART_BYTES, format_blob_name, open_blob};
 use crate::file_system::Directory;
+use crate::{FileSystem, StoreError};
 
 /// A part of a state file that the requester can verify on arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,8 +59,9 @@ pub struct ServeJob {
 }
 
 impl ServeJob {
-    pub(crate) fn new(directory: Directory, part: BlobPart) -> Self {
-        Self { directory, part }
+    /// Returns a job that serves `part` without a lease, for a replica whose state tree is closed.
+    pub fn new(file_system: Arc<dyn FileSystem>, part: BlobPart) -> Self {
+        Self { directory: Directory(file_system), part }
     }
 
     /// Reads the part. If that fails, the response says that it is missing and the requester asks another peer.

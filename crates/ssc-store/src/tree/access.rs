@@ -4,10 +4,25 @@ use bytes::Bytes;
 use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Timestamp};
 
 use super::StateTree;
+use super::empty_ranges::{EmptyRange, compute_successor};
 use super::memtable::{Memtable, Write};
 use super::merging_cursor::{MergingCursor, Source};
 use crate::StoreError;
 use crate::table::{NO_EXPIRY, RunCursor, compare_keys, hash_key};
+
+/// A scan consults the cache of empty ranges once per this many consecutive entries without a value.
+const GAP_LOOKUP_INTERVAL: u64 = 16;
+/// Stepping over fewer entries is about as fast as a seek.
+const MIN_CACHED_GAP_ENTRY_COUNT: u64 = 64;
+
+/// The entries without a value that a scan has passed since the last one with a value.
+#[derive(Default)]
+struct Gap {
+    entry_count: u64,
+    /// The key of the entry at the first lookup.
+    first_key: Bytes,
+    has_skipped_range: bool,
+}
 
 impl StateTree {
     /// Yields the memtables, newest first.
@@ -59,10 +74,71 @@ impl StateTree {
         Ok(MergingCursor::new(sources, direction))
     }
 
+    /// Scans until `visit` breaks, the range ends, or a cached empty range begins. In the last case, returns the start
+    /// and the end of the keys that remain after it.
+    fn scan_until_empty_range(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        gap: &mut Gap,
+        visit: &mut ScanVisitor,
+    ) -> Result<Option<(Bytes, Bytes)>, StoreError> {
+        let is_forward = direction == Direction::Forward;
+        if start < end {
+            let mut cursor = self.seek_range(start, end, direction)?;
+            while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
+                if let Some(value) = entry.get_live_value(self.chain.time) {
+                    self.finish_gap(gap, direction, || {
+                        if is_forward { Bytes::copy_from_slice(key) } else { compute_successor(key) }
+                    });
+                    if visit(key, value).is_break() {
+                        return Ok(None);
+                    }
+                } else if let Some(range) = self.extend_gap(gap, key) {
+                    let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));
+                    return Ok(Some(if is_forward { (range.end, end) } else { (start, range.start) }));
+                }
+                cursor.advance()?;
+            }
+        }
+        self.finish_gap(gap, direction, || Bytes::copy_from_slice(if is_forward { end } else { start }));
+        Ok(None)
+    }
+
+    /// Adds the entry of `key` to `gap`, and returns a range to skip.
+    fn extend_gap(&self, gap: &mut Gap, key: &[u8]) -> Option<EmptyRange> {
+        self.skipped_entry_count.update(|count| count + 1);
+        gap.entry_count += 1;
+        if !gap.entry_count.is_multiple_of(GAP_LOOKUP_INTERVAL) {
+            return None;
+        }
+        if gap.entry_count == GAP_LOOKUP_INTERVAL {
+            gap.first_key = Bytes::copy_from_slice(key);
+        }
+        self.empty_ranges.borrow().find_range(key).cloned().inspect(|_| gap.has_skipped_range = true)
+    }
+
+    /// Resets `gap`, and caches it if it is long. `compute_bound` returns its end, or in reverse its start.
+    #[inline]
+    fn finish_gap(&self, gap: &mut Gap, direction: Direction, compute_bound: impl FnOnce() -> Bytes) {
+        let entry_count = std::mem::take(&mut gap.entry_count);
+        if std::mem::take(&mut gap.has_skipped_range) || entry_count >= MIN_CACHED_GAP_ENTRY_COUNT {
+            let (start, end) = match direction {
+                Direction::Forward => (gap.first_key.clone(), compute_bound()),
+                Direction::Reverse => (compute_bound(), compute_successor(&gap.first_key)),
+            };
+            self.empty_ranges.borrow_mut().add_range(EmptyRange { start, end, entry_count });
+        }
+    }
+
     fn apply_write(&mut self, key: &[u8], write: Write) {
         assert!(self.open_block.is_some(), "write of key {key:?} outside a block");
         self.write_hasher.add_write(key, write.to_entry(), write.is_new);
         self.schedule.written_bytes += write.compute_size(key);
+        if write.value.is_some() {
+            self.empty_ranges.get_mut().exclude_key(key);
+        }
         self.undo_log.push_back(self.memtable.apply_write(key, write));
     }
 }
@@ -76,17 +152,10 @@ impl StateRead for StateTree {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
-        if start >= end {
-            return Ok(());
-        }
-        let mut cursor = self.seek_range(start, end, direction)?;
-        while let Some((key, entry)) =
-            cursor.get_current().filter(|(key, _)| direction == Direction::Reverse || *key < end)
-        {
-            if entry.get_live_value(self.chain.time).is_some_and(|value| visit(key, value).is_break()) {
-                break;
-            }
-            cursor.advance()?;
+        let mut gap = Gap::default();
+        let mut remainder = self.scan_until_empty_range(start, end, direction, &mut gap, visit)?;
+        while let Some((start, end)) = remainder {
+            remainder = self.scan_until_empty_range(&start, &end, direction, &mut gap, visit)?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use crate::StoreError;
 use crate::blob::StagedBlob;
 use crate::checkpoint::{Level, Manifest};
 use crate::file_system::Directory;
+use crate::job_scope::JobToken;
 use crate::table::{Entry, Geometry, Run, RunCursor, Table, TableReader, TableWriter};
 
 /// The tables that a flush or a merge step adds to a run.
@@ -95,9 +96,15 @@ pub(super) fn flush_memtable(
     manifest: &Manifest,
     memtable: &Memtable,
     time: Timestamp,
+    token: &JobToken,
 ) -> Result<RunExtension, StoreError> {
     let mut writer = RunWriter::new(directory, geometry, "flush".to_owned(), time, &manifest.levels);
-    memtable.iter_entries().try_for_each(|(key, entry)| writer.add_entry(key, entry))?;
+    for (key, entry) in memtable.iter_entries() {
+        if token.is_cancelled() {
+            return Ok(RunExtension::default());
+        }
+        writer.add_entry(key, entry)?;
+    }
     writer.finish(None)
 }
 
@@ -107,6 +114,7 @@ pub(super) fn run_merge_step(
     geometry: Geometry,
     manifest: &Manifest,
     level_index: usize,
+    token: &JobToken,
 ) -> Result<RunExtension, StoreError> {
     let merge = manifest.levels[level_index].merge.as_ref().expect("steps are planned only for merges");
     let reader = TableReader::new(directory.clone(), 0, 2 * merge.inputs.len());
@@ -121,7 +129,7 @@ pub(super) fn run_merge_step(
     let min_table_bytes = writer.get_min_table_bytes();
     let is_reusable = |table: &Table| table.get_length() >= min_table_bytes && table.earliest_garbage_time > time;
     let mut consumed_bytes = 0;
-    loop {
+    while !token.is_cancelled() {
         if let Some(table) = cursor.take_whole_table(is_reusable)? {
             writer.finish_table()?;
             writer.extension.tables.push(table.clone());
@@ -135,6 +143,7 @@ pub(super) fn run_merge_step(
         consumed_bytes += key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
         consumed_bytes += cursor.advance()?;
     }
+    Ok(RunExtension::default())
 }
 
 /// What an entry takes in a table beyond its key and value, on average.

@@ -70,13 +70,13 @@ impl TreeJob {
     /// Does the work.
     pub fn run(self) -> TreeJobResult {
         let Self { token, directory, geometry, base, task } = self;
-        TreeJobResult(token.run_job(|| match task {
+        TreeJobResult(token.run_job(|token| match task {
             Task::Flush { memtable, time } => {
-                flush_memtable(&directory, geometry, &base.manifest, &memtable, time).map(Output::Flushed)
+                flush_memtable(&directory, geometry, &base.manifest, &memtable, time, token).map(Output::Flushed)
             }
             Task::MergeStep { level_index } => Ok(Output::Merged {
                 level_index,
-                result: run_merge_step(&directory, geometry, &base.manifest, level_index),
+                result: run_merge_step(&directory, geometry, &base.manifest, level_index, token),
             }),
             Task::Seal { chain, annotation, flush, steps } => {
                 let mut written_bytes = 0;

@@ -15,6 +15,7 @@
 mod access;
 mod checkpointer;
 mod compaction;
+mod empty_ranges;
 mod job;
 mod memtable;
 mod merging_cursor;
@@ -23,12 +24,14 @@ mod retention;
 mod schedule;
 mod write_digest;
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use checkpointer::Checkpointer;
+use empty_ranges::EmptyRanges;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::{Memtable, Undo};
@@ -105,6 +108,8 @@ pub struct TreeStatistics {
     pub cached_bytes: u64,
     /// The number of blocks that reads have fetched from files since the start.
     pub block_read_count: u64,
+    /// The number of tombstones and expired entries that scans have stepped over since the start.
+    pub skipped_entry_count: u64,
     /// The size of the tables that have been written since the start.
     pub written_bytes: u64,
 }
@@ -128,6 +133,8 @@ pub struct StateTree {
     open_error: Option<StoreError>,
     open_annotation: Option<Bytes>,
     memtable: Memtable,
+    empty_ranges: RefCell<EmptyRanges>,
+    skipped_entry_count: Cell<u64>,
     chain: ChainState,
     schedule: Schedule,
     open_block: Option<BlockInfo>,
@@ -164,6 +171,8 @@ impl StateTree {
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
             memtable: Memtable::default(),
+            empty_ranges: RefCell::default(),
+            skipped_entry_count: Cell::new(0),
             chain: checkpoint.manifest.chain,
             schedule: if has_checkpoint { Schedule::after_checkpoint() } else { Schedule::default() },
             checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings, limits.flush_log_bytes)),
@@ -264,6 +273,8 @@ impl StateTree {
         assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
         while self.open_block.take().is_some() || self.chain.height > height {
             let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
+            // The rollback restores deleted values, and with the block time also expired ones.
+            self.empty_ranges.take();
             if block.has_frozen_memtable {
                 self.memtable = self.checkpointer.unfreeze();
             }
@@ -308,7 +319,7 @@ impl StateTree {
         self.checkpointer.retry_steps();
     }
 
-    /// Waits for the running jobs and disables all others, so that a state sync can own the directory.
+    /// Interrupts the running jobs and disables all others, so that a state sync can own the directory.
     /// Dropping the tree does the same.
     pub fn cancel_jobs(&mut self) {
         self.job_scope.cancel();
@@ -317,7 +328,7 @@ impl StateTree {
     /// Takes or renews the leases that `request` asks for, and returns a job that reads the response.
     pub fn serve_sync_request(&mut self, now: MonotonicTime, peer: MemberIndex, request: SyncRequest) -> ServeJob {
         self.checkpointer.retention.set_leases(now, peer, request.leases);
-        ServeJob::new(self.directory.clone(), request.part)
+        ServeJob::new(self.directory.0.clone(), request.part)
     }
 
     /// Renews the lease of `peer`, if it has one. Call it while the peer fetches the log after its checkpoint.
@@ -347,6 +358,7 @@ impl StateTree {
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),
             block_read_count: self.reader.get_read_count(),
+            skipped_entry_count: self.skipped_entry_count.get(),
             written_bytes: self.checkpointer.written_bytes,
         }
     }

@@ -1,11 +1,14 @@
 //! Disk faults cost progress, but never give a wrong result.
 
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{FileSystem, MemoryFileSystem, StoreError};
+use ssc_store::{FileSystem, MemoryFileSystem, StateSync, StoreError, SyncSettings};
 use ssc_types::{StateError, StateRead};
 
 use crate::harness::{History, Replica, read_state_files, scan_all};
+use crate::network::{Behavior, Network};
 
 #[test]
 fn restart_after_any_fault_resumes_at_a_durable_checkpoint() {
@@ -103,4 +106,29 @@ fn jobs_of_a_dropped_tree_change_nothing() {
     new.tree.handle_job_result(job.run()).unwrap();
     assert_eq!(file_system.take_snapshot(), snapshot);
     new.finish_history(&history);
+}
+
+#[test]
+fn unreadable_sector_of_a_table_is_repaired_from_a_peer() {
+    let history = History::generate(1, 200);
+    let mut source = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
+    source.finish_history(&history);
+    let file_system = MemoryFileSystem::new();
+    let open_tree = || Replica::open(&file_system, &history.limits, 0).unwrap().tree;
+    let mut repair_count = 0;
+    for name in read_state_files(&source.file_system).keys() {
+        file_system.restore_snapshot(&source.file_system.take_snapshot());
+        let expected = scan_all(&open_tree());
+        file_system.make_sector_unreadable(name, 0).unwrap();
+        let digest = match scan_all(&open_tree()) {
+            Ok(_) => continue,
+            Err(StateError::CorruptFile(digest)) => digest,
+            Err(error) => panic!("{error}"),
+        };
+        let mut repair = StateSync::repair_file(Arc::new(file_system.clone()), digest, SyncSettings::default());
+        Network::new(&[Behavior::Honest], 0).complete_sync(&mut repair, &mut source);
+        assert_eq!(scan_all(&open_tree()), expected);
+        repair_count += 1;
+    }
+    assert!(repair_count > 0);
 }

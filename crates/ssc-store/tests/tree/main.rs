@@ -6,3 +6,4 @@ mod growth;
 mod harness;
 mod network;
 mod sync;
+mod tombstones;
