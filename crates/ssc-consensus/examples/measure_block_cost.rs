@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use ssc_consensus::{Action, Consensus, ConsensusConfig, ConsensusSettings, Recipient, SafetyRecord};
-use ssc_crypto::deal_cluster;
+use ssc_crypto::{RandomSource, deal_cluster};
 use ssc_types::{Bytes, GROUP_SIZES, GroupId, Header, MemberIndex, Now, codec};
 
 const BLOCK_COUNT: usize = 500;
@@ -25,7 +25,15 @@ impl Group {
             let (scope, group) = (registry.get_scope(GroupId(0)), registry.groups[0].clone());
             let config = ConsensusConfig { scope, member, group, keys, settings: ConsensusSettings::default() };
             let safety = Some(SafetyRecord::create_initial());
-            Consensus::new(config, &Header::default(), None, safety, Vec::new(), [member; 32], Now::default())
+            Consensus::new(
+                config,
+                &Header::default(),
+                None,
+                safety,
+                Vec::new(),
+                RandomSource::OperatingSystem,
+                Now::default(),
+            )
         });
         let (replicas, cpu_times) = (replicas.collect(), vec![Duration::ZERO; member_count]);
         let mut group = Self { replicas, messages: VecDeque::new(), cpu_times, message_count: 0, message_bytes: 0 };

@@ -31,7 +31,7 @@ pub enum Action {
     Persist(SafetyRecord),
     /// Fetches and verifies the data that the payload names, appends it and the block to the log, and then calls
     /// [`crate::Consensus::handle_payload_stored`] or [`crate::Consensus::handle_payload_invalid`]. It need not
-    /// finish. A stored block must be kept until a block of equal or higher rank is committed.
+    /// finish, and is issued again if a later view needs it. A stored block must be kept until a block of equal or higher rank is committed.
     StorePayload(Arc<Block>),
     /// Executes these stored blocks, which continue the newest committed block, on an overlay. The replica skips
     /// those that it has executed, rolls back on a fork, and calls [`crate::Consensus::handle_executed`] per block.

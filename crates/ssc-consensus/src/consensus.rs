@@ -13,9 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
-use ssc_crypto::SigningKey;
+use ssc_crypto::{RandomSource, SigningKey};
 use ssc_types::{Certificate, Digest, Header, Height, MemberIndex, MonotonicTime, Now, Signature, View};
 
 use self::dissemination::ResponseBudget;
@@ -119,6 +117,8 @@ pub struct Consensus {
     settings: ConsensusSettings,
     now: Now,
     start_time: MonotonicTime,
+    /// Whether the replica executes a block from `now` until the next input.
+    is_blocked: bool,
     actions: VecDeque<Action>,
     peers: Vec<Peer>,
 
@@ -153,14 +153,14 @@ impl Consensus {
     ///
     /// `root` is the newest certified block that the replica has applied, and `certificate` the highest one that it
     /// knows. `safety` is `None` if the record is lost. `stored_blocks` are the logged blocks above `root` whose
-    /// payloads are present. `seed` must be secret and fresh at every start, because nonces derive from it (K1).
+    /// payloads are present. Nonces are drawn from `generator` (K1).
     pub fn new(
         config: ConsensusConfig,
         root: &Header,
         certificate: Option<Certificate>,
         safety: Option<SafetyRecord>,
         stored_blocks: Vec<Arc<Block>>,
-        seed: [u8; 32],
+        mut generator: RandomSource,
         now: Now,
     ) -> Self {
         let ConsensusConfig { scope, member, group, keys, settings } = config;
@@ -170,7 +170,6 @@ impl Consensus {
             (member, group.members.len(), group.key),
             "the key share must belong to this member of this group"
         );
-        let mut generator = ChaCha20Rng::from_seed(seed);
         let mut tree = BlockTree::new(root);
         stored_blocks.into_iter().for_each(|block| tree.insert(block, PayloadState::Stored));
         let safety = recovery::restore_safety_record(safety, scope.epoch);
@@ -179,10 +178,11 @@ impl Consensus {
             identity: keys.identity,
             now,
             start_time: now.monotonic,
+            is_blocked: false,
             actions: VecDeque::new(),
             peers: vec![Peer::default(); group.members.len()],
             is_safety_dirty: safety.is_recovering,
-            recovery: Recovery::new(ChaCha20Rng::from_rng(&mut generator), safety.highest_vote),
+            recovery: Recovery::new(generator.derive_source(), safety.highest_vote),
             safety,
             rejoins: RejoinPool::new(group.members.len()),
             tree,
@@ -214,7 +214,7 @@ impl Consensus {
 
     /// Handles a message from the authenticated member `from`. An error shows that `from` is faulty.
     pub fn handle_message(&mut self, now: Now, from: MemberIndex, message: Message) -> Result<(), MessageError> {
-        self.now = now;
+        self.set_time(now);
         let result = self.verifier.check_member(from).and_then(|()| self.dispatch_message(from, message));
         self.advance();
         result
@@ -235,7 +235,7 @@ impl Consensus {
 
     /// Handles the passing of time. Call it at [`Self::get_next_deadline`]; an early call is harmless.
     pub fn handle_timeout(&mut self, now: Now) {
-        self.now = now;
+        self.set_time(now);
         self.advance();
     }
 
@@ -265,6 +265,14 @@ impl Consensus {
             self.applied_height = height;
             self.handle_timeout(now);
         }
+    }
+
+    /// States that the replica executes a block from `now` until its next input, which must follow without a wait.
+    ///
+    /// Its peers need about as long for that block, so the time counts against neither the leader nor the signers.
+    pub fn begin_blocking_execution(&mut self, now: Now) {
+        self.set_time(now);
+        self.is_blocked = true;
     }
 
     /// Draws the nonces of the next shares, which takes that work off the critical path of a block. Calling it is
@@ -341,11 +349,23 @@ impl Consensus {
         self.start_resend_timer();
     }
 
+    fn set_time(&mut self, now: Now) {
+        if std::mem::take(&mut self.is_blocked) {
+            let duration = now.monotonic.saturating_sub(self.now.monotonic);
+            self.view_timer.exclude_execution(duration);
+            self.coordinator.exclude_execution(duration);
+        }
+        self.now = now;
+    }
+
     fn set_connection(&mut self, now: Now, member: MemberIndex, connection: Connection) {
         assert_ne!(member, self.member, "a replica has no connection to itself");
-        self.now = now;
+        self.set_time(now);
         self.peers[usize::from(member)].connection = connection;
-        self.coordinator.reset_signer(member);
+        self.coordinator.reset_signer(now.monotonic, member);
+        if member == self.get_leader() {
+            self.signer.discard_nonces();
+        }
     }
 
     /// Leaders rotate from a different member in each group, which spreads them over hosts.

@@ -96,8 +96,14 @@ impl Coordinator {
     }
 
     /// Forgets the commitments and debts of a signer that has lost its connection or has timed out.
-    pub fn reset_signer(&mut self, member: MemberIndex) {
+    ///
+    /// Open debts earn a penalty. Otherwise faulty signers could end attempt after attempt by reconnecting in turn.
+    pub fn reset_signer(&mut self, now: MonotonicTime, member: MemberIndex) {
+        let penalty_end = self.compute_penalty_end(now);
         let signer = &mut self.signers[usize::from(member)];
+        if !signer.debts.is_empty() {
+            signer.penalty_end = penalty_end;
+        }
         signer.commitments.clear();
         signer.debts.clear();
         for target in &mut self.targets {
@@ -139,6 +145,17 @@ impl Coordinator {
         }
     }
 
+    /// Postpones all deadlines after the leader has executed a block for `duration`.
+    pub fn exclude_execution(&mut self, duration: Duration) {
+        for target in &mut self.targets {
+            target.retry_time = target.retry_time.saturating_add(duration);
+            target.attempts.iter_mut().for_each(|attempt| attempt.start += duration);
+        }
+        for (_, due_time) in self.signers.iter_mut().flat_map(|signer| &mut signer.debts) {
+            *due_time = due_time.saturating_add(duration);
+        }
+    }
+
     /// Records the answer of `member`. An answer without a share ends its attempt.
     pub fn handle_share(
         &mut self,
@@ -147,7 +164,7 @@ impl Coordinator {
         attempt_id: u64,
         share: Option<SignatureShare>,
     ) {
-        let penalty_end = now + self.get_share_timeout() * PENALTY_MULTIPLE;
+        let penalty_end = self.compute_penalty_end(now);
         let signer = &mut self.signers[usize::from(member)];
         let Some(debt_index) = signer.debts.iter().position(|(id, _)| *id == attempt_id) else { return };
         if signer.debts.remove(debt_index).1 <= now {
@@ -226,6 +243,10 @@ impl Coordinator {
             }
         }
         None
+    }
+
+    fn compute_penalty_end(&self, now: MonotonicTime) -> MonotonicTime {
+        now + self.get_share_timeout() * PENALTY_MULTIPLE
     }
 
     fn get_share_timeout(&self) -> Duration {

@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use rand_chacha::ChaCha20Rng;
-use ssc_crypto::{GroupKeyShare, NonceCommitment, SigningNonce};
+use ssc_crypto::{GroupKeyShare, NonceCommitment, RandomSource, SigningNonce};
 
 use crate::{MAX_UNCERTIFIED_BLOCKS, SignRequest};
 
@@ -23,7 +22,7 @@ pub(crate) struct Signer {
     pub pending_requests: Vec<PendingRequest>,
     /// Whether the leader has been sent commitments in this view and on this connection.
     pub has_sent_commitments: bool,
-    generator: ChaCha20Rng,
+    generator: RandomSource,
     /// Nonces whose commitments the leader has been sent, oldest first.
     committed_nonces: VecDeque<SigningNonce>,
     /// Nonces whose commitments have not left this replica.
@@ -31,7 +30,7 @@ pub(crate) struct Signer {
 }
 
 impl Signer {
-    pub fn new(key_share: GroupKeyShare, generator: ChaCha20Rng) -> Self {
+    pub fn new(key_share: GroupKeyShare, generator: RandomSource) -> Self {
         Self {
             key_share,
             pending_requests: Vec::new(),
@@ -42,7 +41,11 @@ impl Signer {
         }
     }
 
-    pub fn handle_view_change(&mut self) {
+    /// Ends all nonces with the view or the connection to its leader, which then forgets their commitments.
+    ///
+    /// A process that is restored from a memory snapshot thus drops them as soon as it notices the stale connection.
+    pub fn discard_nonces(&mut self) {
+        self.spare_nonces.clear();
         self.pending_requests.clear();
         self.committed_nonces.clear();
         self.has_sent_commitments = false;

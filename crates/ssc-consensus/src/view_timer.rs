@@ -10,6 +10,8 @@ use crate::ConsensusSettings;
 const WAIT_MULTIPLE: u32 = 6;
 /// Adaptation alone raises the view timeout at most by this factor, because a slow leader controls the mean wait.
 const MAX_ADAPTATION_FACTOR: u32 = 8;
+/// The signers may take this multiple of the own execution time for a block.
+const EXECUTION_MULTIPLE: u32 = 2;
 
 pub(crate) struct ViewTimer {
     min_timeout: Duration,
@@ -70,6 +72,13 @@ impl ViewTimer {
                 }
             }
             Some(_) => {}
+        }
+    }
+
+    /// Postpones the deadline after this replica has executed a block for `duration`.
+    pub fn exclude_execution(&mut self, duration: Duration) {
+        if let Some(run) = self.run.as_mut().filter(|run| run.may_extend) {
+            run.deadline += duration * EXECUTION_MULTIPLE;
         }
     }
 

@@ -130,7 +130,8 @@ fn create_event_loop(
     let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
     let file_system =
         retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&data_path)).map_err(NodeError::DataDirectory)?;
-    let replica = Replica::open(config, Arc::new(file_system), rand::random(), clock.read_time());
+    let replica =
+        Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time());
     let replica = replica.map_err(|error| FileError::new(&data_path, error))?;
 
     // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.

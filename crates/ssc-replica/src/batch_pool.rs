@@ -44,6 +44,10 @@ impl BatchPool {
         Self { own_member, queues, certified_history: VecDeque::new(), first_sender: 0 }
     }
 
+    pub fn get_own_member(&self) -> MemberIndex {
+        self.own_member
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
     }
@@ -92,19 +96,24 @@ impl BatchPool {
         }
     }
 
-    /// Removes the batches of the certified block at `height`, and returns the arrival time of the oldest.
-    pub fn remove_certified(&mut self, height: Height, references: &[BatchReference]) -> Option<MonotonicTime> {
+    /// Removes the batches of the certified block at `height`, and returns their senders and arrival times.
+    pub fn remove_certified(
+        &mut self,
+        height: Height,
+        references: &[BatchReference],
+    ) -> Vec<(MemberIndex, MonotonicTime)> {
         let is_certified =
             |pooled: &PooledBatch| references.iter().any(|reference| reference.digest == pooled.batch.digest);
-        let certified = self.queues.iter().flatten().filter(|pooled| is_certified(pooled));
-        let arrival_time = certified.map(|pooled| pooled.arrival_time).min();
-        for queue in &mut self.queues {
+        let mut arrivals = Vec::new();
+        for (sender, queue) in (0..).zip(&mut self.queues) {
+            arrivals
+                .extend(queue.iter().filter(|pooled| is_certified(pooled)).map(|pooled| (sender, pooled.arrival_time)));
             queue.retain(|pooled| !is_certified(pooled));
         }
         self.certified_history.extend(references.iter().map(|reference| (reference.digest, height)));
         let excess = self.certified_history.len().saturating_sub(CERTIFIED_HISTORY_LENGTH);
         self.certified_history.drain(..excess);
-        arrival_time
+        arrivals
     }
 
     /// Drops the batches of peers that no block has contained for a long time.

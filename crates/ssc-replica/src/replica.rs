@@ -13,6 +13,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use ssc_consensus::{Consensus, ConsensusConfig, Phase};
+use ssc_crypto::RandomSource;
 use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
 use ssc_types::{
@@ -63,6 +64,8 @@ pub struct Replica {
     has_just_verified: bool,
     /// Whether the previous [`Self::advance`] left its slow step for later.
     has_deferred_step: bool,
+    /// When the previous [`Self::advance`] started to execute a block.
+    execution_start_time: Option<MonotonicTime>,
     counters: ReplicaCounters,
 
     request_queue: RequestQueue,
@@ -107,18 +110,18 @@ impl Replica {
         BlockLog::create(file_system, config)
     }
 
-    /// Opens a replica on its data directory. `seed` must be secret, and fresh at every start.
+    /// Opens a replica on its data directory. Its signing nonces are drawn from `random_source`.
     pub fn open(
         config: ReplicaConfig,
         file_system: Arc<dyn FileSystem>,
-        seed: [u8; 32],
+        mut random_source: RandomSource,
         now: Now,
     ) -> Result<Self, ReplicaError> {
         let ReplicaConfig { registry, id, keys, settings } = &config;
         if registry.get_member(*id).is_none_or(|member| member.key != keys.identity.get_public_key()) {
             return Err(ReplicaError::NotAMember(*id));
         }
-        let mut random = ChaCha20Rng::from_seed(seed);
+        let mut random = ChaCha20Rng::from_rng(&mut random_source);
         let (state, checkpoint) = State::open(&file_system, &config, now)?;
         let (log, recovered) = BlockLog::open(file_system.clone(), &config, &checkpoint, random.random())?;
         let group = config.get_group();
@@ -135,7 +138,7 @@ impl Replica {
             recovered.highest_certificate,
             recovered.safety,
             recovered.uncertified_blocks,
-            random.random(),
+            random_source,
             now,
         );
         consensus.set_applied_height(now, checkpoint.height);
@@ -148,6 +151,7 @@ impl Replica {
             next_tick_time: now.monotonic,
             has_just_verified: false,
             has_deferred_step: false,
+            execution_start_time: None,
             counters: ReplicaCounters::default(),
             request_queue: RequestQueue::default(),
             waiters: Waiters::default(),
@@ -261,7 +265,10 @@ impl Replica {
         self.fatal_error.take().map_or(Ok(()), Err)?;
         self.next_deadline = None;
         let queued_action_count = self.outbox.actions.len();
-        if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+        if let Some(start_time) = self.execution_start_time.take() {
+            self.leader_monitor.observe_execution(now.monotonic - start_time);
+            self.consensus.handle_timeout(now);
+        } else if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
             self.consensus.handle_timeout(now);
         }
         self.run_consensus(now)?;

@@ -5,6 +5,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ssc_crypto::RandomSource;
 use ssc_replica::{
     Action, ClientId, Job, JobResult, Lane, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
 };
@@ -137,7 +138,8 @@ impl Simulation {
         let _span = tracing::info_span!("start", time = ?self.queue.get_time(), replica = %process.config.id).entered();
         tracing::info!("the process starts");
         process.has_power = true;
-        match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), self.random.draw_bytes(), now) {
+        let random_source = RandomSource::from_seed(self.random.draw_bytes());
+        match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(replica) => {
                 process.running = Some(Box::new(Running {
                     replica,

@@ -51,7 +51,7 @@ impl Consensus {
             return Err(MessageError::BrokenChain { root_height: root.rank.height, certified_height });
         }
         self.verifier.verify_certificate(&certificate)?;
-        self.now = now;
+        self.set_time(now);
         self.adopt_certificate(certificate.clone());
         self.commit_blocks(blocks, certificate);
         self.advance();

@@ -177,7 +177,6 @@ impl Consensus {
         self.send_rejoin(to);
         self.requested_blocks.clear();
         if member == self.get_leader() {
-            self.signer.has_sent_commitments = false;
             self.send_commitments();
             self.resend_vote();
         }

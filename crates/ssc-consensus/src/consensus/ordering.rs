@@ -52,7 +52,7 @@ impl Consensus {
     pub fn propose(&mut self, now: Now, payload: Bytes) {
         let slot = self.can_propose().expect("propose requires a slot from can_propose");
         assert!(payload.len() <= MAX_BLOCK_PAYLOAD_BYTES, "payload has {} bytes", payload.len());
-        self.now = now;
+        self.set_time(now);
         let parent = self.resolve_lock(&self.safety.lock);
         let chain = self.tree.find_chain(parent).expect("a slot has a chain");
         let block = Arc::new(Block::new(BlockContent {
@@ -309,6 +309,10 @@ impl Consensus {
         if certificate.block.rank > self.safety.lock.get_rank() {
             self.verifier.verify_prepare_certificate(&certificate, self.last_vote.map(|vote| (self.member, vote)))?;
             self.adopt_lock(Lock::Prepared(certificate));
+            // A follower that is too slow to vote must still be available to replace a stalled signer.
+            if !self.signer.has_sent_commitments {
+                self.send_commitments();
+            }
         }
         request.map_or(Ok(()), |request| self.handle_sign_request(from, request))
     }

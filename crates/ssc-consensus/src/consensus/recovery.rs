@@ -3,8 +3,8 @@
 //! A block that carries a rejoin was prepared after the nonce was drawn, by a quorum that had not timed out of its
 //! view. So no later view existed when the replica lost its record, and no forgotten lock ranks above that block.
 
-use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::RngCore;
+use ssc_crypto::RandomSource;
 use ssc_types::{Epoch, Height, MemberIndex};
 
 use super::{Connection, Consensus, Phase};
@@ -22,7 +22,7 @@ enum Stage {
 
 pub(super) struct Recovery {
     stage: Stage,
-    generator: ChaCha20Rng,
+    generator: RandomSource,
     probe_nonce: [u8; 16],
     /// Drawn once the replica is recovering and caught up. It is never persisted.
     rejoin_nonce: Option<[u8; 16]>,
@@ -34,7 +34,7 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(mut generator: ChaCha20Rng, restored_vote: Rank) -> Self {
+    pub fn new(mut generator: RandomSource, restored_vote: Rank) -> Self {
         let probe_nonce = draw_nonce(&mut generator);
         let stage = Stage::Probing;
         Self {
@@ -57,7 +57,7 @@ impl Recovery {
     }
 }
 
-fn draw_nonce(generator: &mut ChaCha20Rng) -> [u8; 16] {
+fn draw_nonce(generator: &mut RandomSource) -> [u8; 16] {
     let mut nonce = [0; 16];
     generator.fill_bytes(&mut nonce);
     nonce

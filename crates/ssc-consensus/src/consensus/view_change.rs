@@ -17,7 +17,7 @@ const MAX_LEADER_LAG_BLOCKS: Height = 32;
 impl Consensus {
     /// Suspects the leader of censorship or slowness. The suspicion expires unless the call is repeated.
     pub fn suspect_leader(&mut self, now: Now) {
-        self.now = now;
+        self.set_time(now);
         self.view_state.misbehaviour_expiry = self.compute_suspicion_expiry();
         self.advance();
     }
@@ -57,7 +57,7 @@ impl Consensus {
             self.verifier.verify_timeout(view, &timeout)?;
         }
         timeouts.insert(index, timeout);
-        self.coordinator.reset_signer(from);
+        self.coordinator.reset_signer(self.now.monotonic, from);
         if timeouts.len() == self.verifier.group.get_quorum_size() {
             let certificate = TimeoutCertificate { view, timeouts: std::mem::take(timeouts) };
             self.enter_view(view + 1, Some(certificate));
@@ -81,7 +81,9 @@ impl Consensus {
         self.safety.enter_view(view, timeout_certificate);
         self.is_safety_dirty = true;
         self.view_state = ViewState::default();
-        self.signer.handle_view_change();
+        self.signer.discard_nonces();
+        // The replica drops the unfinished requests of earlier views.
+        self.tree.cancel_requests();
         self.coordinator.handle_view_change();
         self.rejoins.clear_pending();
         self.recovery.handle_view_change();

@@ -183,6 +183,23 @@ fn a_nonce_signs_once_and_an_unknown_commitment_is_declined() {
 }
 
 #[test]
+fn nonces_end_with_the_connection_to_the_leader() {
+    let mut fixture = Fixture::new();
+    let block = fixture.build_block(0, (&fixture.root).into(), 0);
+    fixture.propose(&block, None).unwrap();
+    fixture.prepare(&block, None);
+    let (now, header) = (fixture.cluster.get_now(TARGET), compute_header(&fixture.root, &block));
+    fixture.get_consensus().handle_executed(now, &header);
+    let messages = fixture.deliver(0, Message::CommitmentRequest { view: 0 }).unwrap();
+    let [Message::Commitments { commitments, .. }] = &messages[..] else { panic!("unexpected {messages:?}") };
+    fixture.get_consensus().handle_peer_connected(now, 0);
+    let commitments = vec![(0, commitments[0]), (1, commitments[1]), (3, commitments[3])];
+    let request = SignRequest { attempt_id: 100, block: block.get_id(), commitments };
+    let messages = fixture.deliver(0, Message::SignRequest(request)).unwrap();
+    assert!(matches!(messages.last(), Some(Message::Share { share: None, .. })), "{messages:?}");
+}
+
+#[test]
 fn floods_of_requests_far_views_and_unrequested_blocks_leave_no_state_and_get_few_responses() {
     let mut fixture = Fixture::new();
     let mut response_count = 0;

@@ -10,7 +10,7 @@ use ssc_consensus::{
     Action, Block, Consensus, ConsensusConfig, ConsensusSettings, ConsensusStatus, MAX_UNCERTIFIED_BLOCKS, Message,
     Phase, Rank, Recipient,
 };
-use ssc_crypto::{ReplicaKeys, deal_cluster};
+use ssc_crypto::{RandomSource, ReplicaKeys, deal_cluster};
 use ssc_types::{Bytes, Certificate, GroupId, Header, Height, MemberIndex, Now, Registry, Timestamp, codec};
 
 use crate::byzantine::Behaviour;
@@ -26,6 +26,7 @@ enum Event {
     Synced { length: usize },
     FetchPayload(Arc<Block>),
     Executed(Box<Header>),
+    ExecuteBlocking(Box<Header>),
     Applied(Height),
     CatchUp,
 }
@@ -122,8 +123,9 @@ impl Cluster {
         let blocks = node.iter_stored_blocks().filter(|block| block.height > root.height).cloned().collect();
         node.start_count += 1;
         node.pause_end = Duration::ZERO;
+        let generator = RandomSource::from_seed(self.generator.random());
         node.process = Some(Process {
-            consensus: Consensus::new(config, &root, certificate, safety, blocks, self.generator.random(), now),
+            consensus: Consensus::new(config, &root, certificate, safety, blocks, generator, now),
             held_messages: Default::default(),
             is_syncing: false,
             is_catching_up: false,
@@ -198,6 +200,8 @@ impl Cluster {
             }
             if node.pause_end > time {
                 self.schedule_event(node.pause_end - time, index, event);
+            } else if let Event::ExecuteBlocking(header) = event {
+                self.execute_blocking(index, header);
             } else {
                 self.handle_event(index, event);
                 self.perform_actions(index);
@@ -245,6 +249,7 @@ impl Cluster {
             }
             Event::FetchPayload(block) => self.fetch_payload(index, block),
             Event::Executed(header) => self.get_process(index).consensus.handle_executed(now, &header),
+            Event::ExecuteBlocking(_) => unreachable!("no action is performed during a blocking execution"),
             Event::Applied(height) => self.get_process(index).consensus.set_applied_height(now, height),
             Event::CatchUp => self.catch_up(index),
         }
@@ -363,11 +368,23 @@ impl Cluster {
             assert!(self.nodes[index].has_payload(block), "a block is executed before it is stored");
             header = compute_header(&header, block);
             if self.get_process(index).overlay.insert(block.get_digest(), header.clone()).is_none() {
+                if !block.executes_nothing && !self.nodes[index].blocking_execution_time.is_zero() {
+                    self.schedule_event(Duration::ZERO, index, Event::ExecuteBlocking(Box::new(header.clone())));
+                    continue;
+                }
                 let bound = if block.executes_nothing { Duration::ZERO } else { self.delays.execution };
                 let delay = self.reserve_execution_time(index, bound) + self.nodes[index].extra_execution_time;
                 self.schedule_event(delay, index, Event::Executed(Box::new(header.clone())));
             }
         }
+    }
+
+    /// Executes a block as the production replica does, which handles no input meanwhile.
+    fn execute_blocking(&mut self, index: usize, header: Box<Header>) {
+        let (now, duration) = (self.get_now(index), self.nodes[index].blocking_execution_time);
+        self.get_process(index).consensus.begin_blocking_execution(now);
+        self.nodes[index].pause_end = self.time + duration;
+        self.schedule_event(duration, index, Event::Executed(header));
     }
 
     fn reserve_execution_time(&mut self, index: usize, bound: Duration) -> Duration {

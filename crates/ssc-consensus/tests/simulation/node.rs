@@ -37,6 +37,8 @@ pub struct Node {
     pub clock_offset_ms: i64,
     pub pause_end: Duration,
     pub extra_execution_time: Duration,
+    /// If it is not zero, the execution of a block takes this long, and the node handles no input meanwhile.
+    pub blocking_execution_time: Duration,
     /// Counts the starts, so that the events of an earlier process are dropped.
     pub start_count: u32,
     pub process: Option<Process>,
@@ -55,6 +57,7 @@ impl Node {
             clock_offset_ms: 0,
             pause_end: Duration::ZERO,
             extra_execution_time: Duration::ZERO,
+            blocking_execution_time: Duration::ZERO,
             start_count: 0,
             process: None,
             log: vec![Record::Safety(SafetyRecord::create_initial())],

@@ -148,6 +148,36 @@ fn slow_networks_and_disks_cause_no_view_change() {
 }
 
 #[test]
+fn a_long_execution_between_short_ones_causes_no_view_change() {
+    let mut cluster = start_honest_cluster(4);
+    for duration_ms in [400, 1050, 0, 1400, 0, 0, 6000] {
+        for (node, percentage) in cluster.nodes.iter_mut().zip([130, 100, 100, 110]) {
+            node.blocking_execution_time = Duration::from_millis(duration_ms) * percentage / 100;
+        }
+        commit_blocks(&mut cluster, 1, 10 * SECOND);
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(get_view(&cluster, 1), 0);
+}
+
+#[test]
+fn silent_signers_that_reconnect_in_turn_do_not_stall_the_leader() {
+    let mut behaviours = [Behaviour::Honest; 7];
+    behaviours[1..3].fill(Behaviour::WithholdShares);
+    let mut cluster = Cluster::start(&behaviours, ConsensusSettings::default(), Delays::LOCAL, 1);
+    cluster.run_for(SECOND / 10);
+    // Members 5 and 6 vote last, so the leader prefers the faulty signers unless they are penalized.
+    (5..7).for_each(|index| cluster.nodes[index].pause_end = cluster.time + SECOND / 200);
+    cluster.submit_work(1);
+    for index in [1, 2].into_iter().cycle().take(8) {
+        cluster.run_for(SECOND / 100);
+        cluster.set_connection(0, index, false);
+        cluster.set_connection(0, index, true);
+    }
+    assert_eq!(cluster.get_committed_height(), 1);
+}
+
+#[test]
 fn backoff_outlasts_a_sudden_slowdown() {
     let mut cluster = start_honest_cluster(4);
     cluster.delays = Delays { network: SECOND, disk: 2 * SECOND, execution: 3 * SECOND };

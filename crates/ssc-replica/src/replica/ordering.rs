@@ -160,11 +160,11 @@ impl Replica {
         self.load_certified_blocks(now)?;
         for block in blocks {
             let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
-            let arrival_time = self.pool.remove_certified(block.height, &list.batches);
+            let arrivals = self.pool.remove_certified(block.height, &list.batches);
             let cost_us = self.window.blocks.get(&get_block_key(block)).map_or(0, WindowBlock::compute_cost_us);
             let has_room = 2 * cost_us < MAX_BLOCK_COST_US
                 && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
-            self.leader_monitor.observe_commit(now.monotonic, has_room, arrival_time.map(|time| now.monotonic - time));
+            self.leader_monitor.observe_commit(now.monotonic, has_room, &arrivals);
         }
         // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
         let (log, last_height) = (&self.log, self.get_applied_height().unwrap_or(0) + MAX_WINDOW_BLOCK_COUNT);

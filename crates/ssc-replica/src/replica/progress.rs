@@ -50,6 +50,8 @@ impl Replica {
             }
         });
         self.pacer.observe_execution(key.0);
+        self.consensus.begin_blocking_execution(now);
+        self.execution_start_time = Some(now.monotonic);
         self.handle_execution_result(now, result)
     }
 
