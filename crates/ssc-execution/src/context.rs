@@ -29,7 +29,9 @@ pub struct BlockOutput {
 }
 
 impl BlockContext<'_> {
-    pub fn execute_payloads(&mut self, payloads: &[&Payload]) -> Result<(), ExecutionError> {
+    /// Without `needs_replies`, reads are skipped unless one is signed. An answer to a signed read is recorded in the
+    /// state, and whether it is answered depends on the budget that the other reads leave.
+    pub fn execute_payloads(&mut self, payloads: &[&Payload], needs_replies: bool) -> Result<(), ExecutionError> {
         for slice in payloads.iter().flat_map(|payload| &payload.slices) {
             self.induct_slice(slice)?;
         }
@@ -41,7 +43,9 @@ impl BlockContext<'_> {
         let admission = self.admit_requests(payloads)?;
         self.run_tasks()?;
         self.record_pending_requests(&admission.accepted);
-        self.answer_reads(admission.reads)?;
+        if needs_replies || admission.reads.iter().any(|(_, request)| request.authentication.is_some()) {
+            self.answer_reads(admission.reads)?;
+        }
         self.state.write_changes(self.tree, self.limits);
 
         let (statistics, state) = (&mut self.output.statistics, &self.state);

@@ -106,6 +106,17 @@ impl Executor {
 
     /// Executes the child of the newest executed block. After an error, the executor is as it was before.
     pub fn execute_block(&mut self, input: &BlockInput) -> Result<ExecutedBlock, ExecutionError> {
+        self.run_block(input, None)
+    }
+
+    /// As [`Self::execute_block`], for a block whose certified header has `reply_root` and whose replies nobody needs.
+    ///
+    /// The result has no replies. Public queries change no state, so they are skipped where possible.
+    pub fn replay_block(&mut self, input: &BlockInput, reply_root: Digest) -> Result<ExecutedBlock, ExecutionError> {
+        self.run_block(input, Some(reply_root))
+    }
+
+    fn run_block(&mut self, input: &BlockInput, reply_root: Option<Digest>) -> Result<ExecutedBlock, ExecutionError> {
         let parent = &self.header;
         assert_eq!(input.height, parent.height + 1, "blocks execute in order");
         assert!(input.time >= parent.time, "block time {:?} is before the parent's {:?}", input.time, parent.time);
@@ -115,14 +126,14 @@ impl Executor {
         let BlockInput { height, time, log_bytes, executes_nothing, .. } = *input;
         self.tree.begin_block(BlockInfo { height, time, log_bytes, executes_nothing });
         let mut output = BlockOutput::default();
-        if !executes_nothing && let Err(error) = self.apply_block(input, &mut output) {
+        if !executes_nothing && let Err(error) = self.apply_block(input, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
             let _ = self.roll_back(&self.header.clone());
             return Err(error);
         }
         let summary = self.tree.finish_block();
         let BlockOutput { replies, statistics, logs } = output;
-        let (replies, leaves) = replies.into_parts();
+        let (replies, leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
         let reply_tree = MerkleTree::new(leaves);
         self.header = Header {
             epoch: input.epoch,
@@ -133,7 +144,7 @@ impl Executor {
             parent_header_digest: self.header.compute_digest(),
             state_digest: summary.state_digest,
             checkpoint: summary.checkpoint,
-            reply_root: reply_tree.get_root(),
+            reply_root: reply_root.unwrap_or_else(|| reply_tree.get_root()),
             stream_root: self.streams.get_root(),
         };
         Ok(ExecutedBlock {
@@ -177,12 +188,17 @@ impl Executor {
         Ok(())
     }
 
-    fn apply_block(&mut self, input: &BlockInput, output: &mut BlockOutput) -> Result<(), ExecutionError> {
+    fn apply_block(
+        &mut self,
+        input: &BlockInput,
+        needs_replies: bool,
+        output: &mut BlockOutput,
+    ) -> Result<(), ExecutionError> {
         let Self { registry, group, tree, modules, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
         let (group, time) = (*group, input.time);
         BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }
-            .execute_payloads(input.payloads)?;
+            .execute_payloads(input.payloads, needs_replies)?;
         self.streams = state.streams.finish_block(tree, time)?;
         self.next_work_time = state.compute_next_work_time(registry, group);
         Ok(())

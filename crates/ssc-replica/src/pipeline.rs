@@ -37,11 +37,15 @@ impl Pipeline {
         self.executor.roll_back(self.executed_blocks.back().map_or(&self.applied_header, |block| &block.header))
     }
 
-    /// Executes the child of the newest executed block.
-    pub fn execute_block(&mut self, entry: &WindowBlock) -> Result<&Header, ExecutionError> {
+    /// Executes the child of the newest executed block. With its certified `reply_root`, no replies are computed.
+    pub fn execute_block(
+        &mut self,
+        entry: &WindowBlock,
+        reply_root: Option<Digest>,
+    ) -> Result<&Header, ExecutionError> {
         let block = &entry.block;
         let payloads: Vec<&Payload> = entry.iter_batches().map(|batch| &batch.payload).collect();
-        let executed = self.executor.execute_block(&BlockInput {
+        let input = BlockInput {
             epoch: block.epoch,
             view: block.view,
             height: block.height,
@@ -50,7 +54,11 @@ impl Pipeline {
             log_bytes: entry.list.compute_log_bytes(),
             executes_nothing: block.executes_nothing,
             payloads: &payloads,
-        })?;
+        };
+        let executed = match reply_root {
+            Some(reply_root) => self.executor.replay_block(&input, reply_root)?,
+            None => self.executor.execute_block(&input)?,
+        };
         self.executed_blocks.push_back(executed);
         Ok(self.executor.get_header())
     }

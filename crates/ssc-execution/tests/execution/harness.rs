@@ -73,6 +73,16 @@ impl Replica {
         time: Timestamp,
         payload: Option<&Payload>,
     ) -> Result<ExecutedBlock, ExecutionError> {
+        self.run_block(time, payload, None)
+    }
+
+    /// Replays the block if its `reply_root` is given.
+    pub fn run_block(
+        &mut self,
+        time: Timestamp,
+        payload: Option<&Payload>,
+        reply_root: Option<Digest>,
+    ) -> Result<ExecutedBlock, ExecutionError> {
         let input = BlockInput {
             epoch: 0,
             view: 0,
@@ -83,7 +93,10 @@ impl Replica {
             executes_nothing: payload.is_none(),
             payloads: payload.as_slice(),
         };
-        self.executor.execute_block(&input)
+        match reply_root {
+            Some(reply_root) => self.executor.replay_block(&input, reply_root),
+            None => self.executor.execute_block(&input),
+        }
     }
 
     pub fn commit_block(&mut self, header: &Header) {
@@ -381,7 +394,13 @@ impl Cluster {
                     }
                     replica.executor.roll_back(&parent).unwrap();
                 }
-                let block = replica.execute_block(expected.header.time, expected.payload.as_ref());
+                let Header { time, reply_root, .. } = expected.header;
+                if replica.executor.is_ready_for_block() {
+                    let replayed = replica.run_block(time, expected.payload.as_ref(), Some(reply_root)).unwrap();
+                    assert_eq!(replayed.header, expected.header, "seed {seed}, group {group}");
+                    replica.executor.roll_back(&parent).unwrap();
+                }
+                let block = replica.execute_block(time, expected.payload.as_ref());
                 assert_eq!(block.header, expected.header, "seed {seed}, group {group}");
                 assert_eq!(block.statistics, expected.statistics);
                 assert_eq!(replica.executor.get_next_work_time(), expected.next_work_time);

@@ -142,3 +142,21 @@ fn large_outcomes_are_bounded_per_block() {
     assert!(duplicates[5..].iter().all(|outcome| *outcome == RequestOutcome::Unknown(UnknownReason::Overloaded)));
     cluster.finish_test();
 }
+
+#[test]
+fn replay_skips_public_queries_unless_the_block_has_a_signed_read() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let query = Action::Query(build_call(&service, "absent", ()));
+    let requests = [None, Some(USER)].map(|sender| cluster.build_request(sender, query.clone()));
+    let requests = requests.map(|request| (request.compute_id(cluster.registry.cluster, GROUP), request));
+    let (time, replica) = (cluster.time, &mut cluster.groups[0].replica);
+    let parent = replica.executor.get_header().clone();
+    for (request_count, expects_queries) in [(1, false), (2, true)] {
+        let payload = Payload { requests: requests[..request_count].to_vec(), slices: Vec::new() };
+        let expected = replica.execute_block(time, Some(&payload)).header;
+        replica.executor.roll_back(&parent).unwrap();
+        let block = replica.run_block(time, Some(&payload), Some(expected.reply_root)).unwrap();
+        assert_eq!((block.header, block.statistics.query_fuel_used > 0), (expected, expects_queries));
+        replica.executor.roll_back(&parent).unwrap();
+    }
+}

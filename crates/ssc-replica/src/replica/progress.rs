@@ -43,8 +43,11 @@ impl Replica {
 
     /// Executes the block of [`Self::find_executable_block`].
     pub(super) fn execute_block(&mut self, now: Now, key: BlockKey) -> Result<(), ReplicaError> {
+        // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
+        let certificate = if self.is_serving { None } else { self.log.read_certificate(key)? };
+        let reply_root = certificate.map(|certificate| certificate.header.reply_root);
         let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
-        let result = pipeline.execute_block(&self.window.blocks[&key]).map(|header| {
+        let result = pipeline.execute_block(&self.window.blocks[&key], reply_root).map(|header| {
             if header.height > self.log.get_certified_height() {
                 self.consensus.handle_executed(now, header);
             }
