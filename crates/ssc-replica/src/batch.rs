@@ -28,6 +28,13 @@ pub(crate) fn estimate_cost_us(is_signed: bool, size: usize) -> u64 {
     (if is_signed { SIGNED_ENTRY_COST_US } else { UNSIGNED_ENTRY_COST_US }) + size as u64 / BYTES_PER_COST_US
 }
 
+/// Returns the cost that the requests of an own batch with `slice_count` slices may reach, which is at most
+/// `batch_cost_us`. It leaves room for the cost of the bytes and of the last request, so the batch is valid.
+pub(crate) fn limit_request_cost_us(batch_cost_us: u64, slice_count: usize) -> u64 {
+    let reserved_cost_us = estimate_cost_us(true, MAX_BATCH_BYTES) + slice_count as u64 * SIGNED_ENTRY_COST_US;
+    batch_cost_us.min(MAX_BLOCK_COST_US.saturating_sub(reserved_cost_us))
+}
+
 /// Why a batch or a list of batches is invalid.
 #[derive(Debug, thiserror::Error)]
 pub enum BatchError {

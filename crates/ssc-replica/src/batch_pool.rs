@@ -20,6 +20,8 @@ const QUOTA_BATCH_COUNT: usize = 4 * MAX_OWN_BATCH_COUNT;
 const QUOTA_BYTES: usize = 2 * (MAX_OWN_BYTES + MAX_BATCH_BYTES);
 /// How long the batch of a peer is held. Its origin holds it until it is certified.
 const PEER_BATCH_LIFETIME: Duration = Duration::from_secs(10);
+/// How long a sender has no quota after an invalid batch. Such batches cost CPU time, but never fill the quota.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
 /// How many certified batches are remembered, so that a late copy is not ordered again.
 const CERTIFIED_HISTORY_LENGTH: usize = 256;
 
@@ -33,6 +35,8 @@ pub(crate) struct BatchPool {
     own_member: MemberIndex,
     /// By sender, oldest first.
     queues: Vec<VecDeque<PooledBatch>>,
+    /// By sender, the end of its suspension.
+    suspension_ends: Vec<MonotonicTime>,
     certified_history: VecDeque<(Digest, Height)>,
     /// The sender whose batch comes first in the next block.
     first_sender: usize,
@@ -41,7 +45,8 @@ pub(crate) struct BatchPool {
 impl BatchPool {
     pub fn new(own_member: MemberIndex, member_count: usize) -> Self {
         let queues = (0..member_count).map(|_| VecDeque::new()).collect();
-        Self { own_member, queues, certified_history: VecDeque::new(), first_sender: 0 }
+        let suspension_ends = vec![Duration::ZERO; member_count];
+        Self { own_member, queues, suspension_ends, certified_history: VecDeque::new(), first_sender: 0 }
     }
 
     pub fn get_own_member(&self) -> MemberIndex {
@@ -74,6 +79,16 @@ impl BatchPool {
         let all_sizes = self.iter_sender(sender).map(|pooled| pooled.batch.encoded.len()).chain(sizes);
         let (count, size) = all_sizes.fold((0, 0), |(count, total), size| (count + 1, total + size));
         count <= QUOTA_BATCH_COUNT && size <= QUOTA_BYTES
+    }
+
+    /// Records that `sender` sent an invalid batch, which no honest member does.
+    pub fn suspend_sender(&mut self, now: MonotonicTime, sender: MemberIndex) {
+        self.suspension_ends[usize::from(sender)] = now + SUSPENSION_DURATION;
+    }
+
+    /// Returns whether the batches of `sender` are ignored, except those that a block names.
+    pub fn is_suspended(&self, now: MonotonicTime, sender: MemberIndex) -> bool {
+        now < self.suspension_ends[usize::from(sender)]
     }
 
     /// Returns the height of the recent certified block that contains the batch.

@@ -16,6 +16,8 @@ use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 
 const FORMAT_VERSION: u32 = 1;
+/// The size of the unwritten records at which no batches are appended.
+const FULL_BUFFER_BYTES: usize = 16 << 20;
 
 /// The height and digest of a block.
 pub(crate) type BlockKey = (Height, Digest);
@@ -158,6 +160,12 @@ impl BlockLog {
     pub fn find_certified_key(&self, height: Height) -> Option<BlockKey> {
         let (&key, _) = self.index.range((height, Digest::default())..).next()?;
         (key.0 == height && height <= self.certified_height).then_some(key)
+    }
+
+    /// Returns whether the disk is too far behind for more batches. The other members form a quorum without this
+    /// replica, so nothing else slows their blocks down to the speed of its disk.
+    pub fn is_buffer_full(&self) -> bool {
+        self.log.get_buffered_bytes() >= FULL_BUFFER_BYTES
     }
 
     pub fn has_batches(&self, key: BlockKey) -> bool {

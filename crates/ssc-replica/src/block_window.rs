@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_consensus::Block;
-use ssc_types::{Digest, Height, MonotonicTime};
+use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, View};
 
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
 use crate::block_log::{BlockKey, get_block_key};
@@ -26,6 +26,10 @@ pub(crate) struct WindowBlock {
     pub is_stored: bool,
     /// Whether consensus waits to hear that the block is stored or invalid.
     pub is_awaited: bool,
+    /// The last view in which consensus asked to store the block.
+    pub request_view: View,
+    /// The recipient of the first request for its batches.
+    pub first_peer: Option<MemberIndex>,
     /// Whether a batch of the block is invalid.
     has_invalid_batch: bool,
     next_fetch_time: MonotonicTime,
@@ -41,6 +45,8 @@ impl WindowBlock {
             is_certified: false,
             is_stored: false,
             is_awaited: false,
+            request_view: 0,
+            first_peer: None,
             has_invalid_batch: false,
             next_fetch_time: first_fetch_time,
             fetch_count: 0,

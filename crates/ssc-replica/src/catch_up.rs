@@ -1,43 +1,67 @@
 //! Decides when to ask which peer for certified blocks, and when the log of the peers no longer suffices.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ssc_types::{Height, MemberIndex, MonotonicTime};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// After a slower answer the next peer is asked, so a faulty peer cannot hold the rate below that of new blocks.
+const MAX_ANSWER_DURATION: Duration = Duration::from_millis(50);
+/// How long a peer that left a request for batches unanswered gets no first requests.
+const SILENCE_PENALTY: Duration = Duration::from_secs(5);
 /// How long a replica without progress believes fewer than f + 1 peers that their log is trimmed.
 const TRIMMED_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    /// Selects the peer. It advances when a request times out, so a peer that answers is asked again.
+    /// Selects the peer. It advances when a request times out, so a peer that answers fast is asked again.
     rotation: usize,
-    /// The deadline of the open request for blocks.
-    request_deadline: Option<MonotonicTime>,
+    /// The recipient and the start of the open request for blocks.
+    request: Option<(MemberIndex, MonotonicTime)>,
+    /// By peer, the end of its penalty for an unanswered request.
+    penalty_ends: BTreeMap<MemberIndex, MonotonicTime>,
     /// The peers that have trimmed a needed block since the last progress, and when the first one said so.
     trimmed_reports: Option<(Vec<MemberIndex>, MonotonicTime)>,
 }
 
 impl CatchUp {
-    /// Returns the rotation of the peer to ask for blocks now, unless a request is open.
-    pub fn start_request(&mut self, now: MonotonicTime) -> Option<usize> {
-        match self.request_deadline {
+    /// Returns the peer to ask for blocks now, unless a request is open.
+    pub fn start_request(&mut self, now: MonotonicTime, peers: &[MemberIndex]) -> Option<MemberIndex> {
+        match self.get_next_deadline() {
             Some(deadline) if now < deadline => return None,
             Some(_) => self.rotation += 1,
             None => {}
         }
-        self.request_deadline = Some(now + REQUEST_TIMEOUT);
-        Some(self.rotation)
+        self.request = self.rotation.checked_rem(peers.len()).map(|index| (peers[index], now));
+        self.request.map(|(peer, _)| peer)
     }
 
-    /// Ends the open request. If its answer was short, the next request goes to another peer.
-    pub fn finish_request(&mut self, is_answer_short: bool) {
-        self.request_deadline = None;
-        self.rotation += usize::from(is_answer_short);
+    /// Ends the open request if it went to `peer`. After a short or slow answer, the next one goes to another peer.
+    pub fn finish_request(&mut self, now: MonotonicTime, peer: MemberIndex, is_answer_short: bool) {
+        if let Some((_, start_time)) = self.request.take_if(|(recipient, _)| *recipient == peer) {
+            self.rotation += usize::from(is_answer_short || now > start_time + MAX_ANSWER_DURATION);
+        }
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.request_deadline
+        self.request.map(|(_, start_time)| start_time + REQUEST_TIMEOUT)
+    }
+
+    /// Records that `peer` did not answer a request for batches in time.
+    pub fn penalize_peer(&mut self, now: MonotonicTime, peer: MemberIndex) {
+        self.penalty_ends.insert(peer, now + SILENCE_PENALTY);
+    }
+
+    /// Returns the peer at `rotation` modulo the number of those `peers` that have no penalty.
+    pub fn choose_responsive_peer(
+        &self,
+        now: MonotonicTime,
+        peers: &[MemberIndex],
+        rotation: usize,
+    ) -> Option<MemberIndex> {
+        let mut responsive = peers.iter().copied().filter(|peer| self.penalty_ends.get(peer) <= Some(&now));
+        responsive.nth(rotation.checked_rem(responsive.clone().count())?)
     }
 
     /// Records that `peer` has trimmed a block above `applied_height`. Returns whether that is news.
@@ -69,5 +93,22 @@ impl CatchUp {
         self.trimmed_reports
             .as_ref()
             .is_some_and(|(peers, time)| peers.len() > fault_tolerance || now >= *time + TRIMMED_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fast_full_answer_of_the_recipient_keeps_the_peer() {
+        let (mut catch_up, peers, mut now) = (CatchUp::default(), [1, 2, 3], Duration::ZERO);
+        for (expected_peer, duration_ms) in [(1, 10), (1, 290), (2, 10), (2, 10)] {
+            assert_eq!(catch_up.start_request(now, &peers), Some(expected_peer));
+            catch_up.finish_request(now, 3, true);
+            assert_eq!(catch_up.start_request(now, &peers), None);
+            now += Duration::from_millis(duration_ms);
+            catch_up.finish_request(now, expected_peer, false);
+        }
     }
 }

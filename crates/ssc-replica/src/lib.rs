@@ -23,6 +23,7 @@ mod pacer;
 mod pipeline;
 mod replica;
 mod request_queue;
+mod serve_budget;
 mod waiters;
 
 pub use action::{Action, ClientId, Job, JobResult, Lane, Priority};

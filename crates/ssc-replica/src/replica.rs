@@ -5,6 +5,8 @@ mod fetching;
 mod ordering;
 mod progress;
 mod syncing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,6 +35,7 @@ use crate::message::PeerMessage;
 use crate::pacer::Pacer;
 use crate::pipeline::Pipeline;
 use crate::request_queue::RequestQueue;
+use crate::serve_budget::ServeBudget;
 use crate::waiters::Waiters;
 use syncing::State;
 
@@ -99,6 +102,8 @@ pub struct Replica {
     state: State,
     /// The number of running jobs that serve a state sync, by member.
     serve_job_counts: Vec<usize>,
+    /// By member.
+    serve_budgets: Vec<ServeBudget>,
 }
 
 impl Replica {
@@ -173,6 +178,7 @@ impl Replica {
             trimmed_height: 0,
             state,
             serve_job_counts: vec![0; group.members.len()],
+            serve_budgets: vec![ServeBudget::default(); group.members.len()],
             config,
         })
     }
@@ -185,7 +191,12 @@ impl Replica {
         }
         self.outbox.set_connected(peer.member, true);
         self.consensus.handle_peer_connected(now, peer.member);
+        let budget = &mut self.serve_budgets[usize::from(peer.member)];
+        if !budget.admit_request(now.monotonic) {
+            return;
+        }
         for pooled in self.pool.iter_sender(self.config.id.member) {
+            budget.charge_item(now.monotonic, pooled.batch.encoded.len());
             self.outbox.send_member(peer.member, &PeerMessage::Batch(pooled.batch.encoded.clone()));
         }
     }
@@ -210,12 +221,17 @@ impl Replica {
             PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
             PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
             _ if !is_member => return Err(PeerError::WrongSender(peer)),
+            PeerMessage::OfferBatch { .. }
+            | PeerMessage::GetBatches { .. }
+            | PeerMessage::GetBlocks { .. }
+            | PeerMessage::Ping(_)
+                if !self.serve_budgets[usize::from(member)].admit_request(now.monotonic) => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
-            PeerMessage::Batch(encoded) => self.handle_batch(member, encoded)?,
+            PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
             PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
-            PeerMessage::GetBlocks { start_height } => self.serve_blocks(member, start_height),
-            PeerMessage::Blocks { blocks, certificate } => self.handle_blocks(now, blocks, certificate)?,
+            PeerMessage::GetBlocks { start_height } => self.serve_blocks(now, member, start_height),
+            PeerMessage::Blocks { blocks, certificate } => self.handle_blocks(now, member, blocks, certificate)?,
             PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
@@ -347,7 +363,7 @@ impl Replica {
             return;
         }
         let deadline = *self.log_write_deadline.get_or_insert(now.monotonic + MAX_LOG_DELAY);
-        if (!self.held_messages.is_empty() || self.check_due(now, deadline))
+        if (!self.held_messages.is_empty() || self.log.is_buffer_full() || self.check_due(now, deadline))
             && let Some(job) = self.log.log.take_write_job(true)
         {
             (self.log_job_time, self.log_write_deadline) = (Some(now.monotonic), None);

@@ -6,11 +6,13 @@ use rand::Rng;
 use ssc_crypto::{find_invalid_signatures, verify_signatures};
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
-use ssc_types::{Action, Bytes, ClientMessage, DeclineReason, MemberIndex, MonotonicTime, Now, Request, ServerMessage};
+use ssc_types::{
+    Action, Bytes, ClientMessage, DeclineReason, Digest, MemberIndex, MonotonicTime, Now, Request, ServerMessage,
+};
 
 use super::Replica;
 use crate::action::ClientId;
-use crate::batch::{Batch, FULL_BATCH_BYTES, MAX_BLOCK_COST_US, collect_statements};
+use crate::batch::{Batch, FULL_BATCH_BYTES, MAX_BLOCK_COST_US, collect_statements, limit_request_cost_us};
 use crate::error::PeerError;
 use crate::message::PeerMessage;
 use crate::request_queue::QueuedRequest;
@@ -94,7 +96,10 @@ impl Replica {
         // Slices go first, because their calls are accepted already.
         let slices = self.exchange.take_slices(FULL_BATCH_BYTES);
         let slice_bytes = ssc_types::codec::compute_encoded_size(&slices);
-        let requests = self.request_queue.take_requests(batch_cost_us, FULL_BATCH_BYTES.saturating_sub(slice_bytes));
+        let requests = self.request_queue.take_requests(
+            limit_request_cost_us(batch_cost_us, slices.len()),
+            FULL_BATCH_BYTES.saturating_sub(slice_bytes),
+        );
         let payload = self.verify_own_entries(now, requests, slices);
         if payload.requests.is_empty() && payload.slices.is_empty() {
             return;
@@ -141,7 +146,7 @@ impl Replica {
     }
 
     /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.
-    pub(super) fn handle_batch(&mut self, sender: MemberIndex, encoded: Bytes) -> Result<(), PeerError> {
+    pub(super) fn handle_batch(&mut self, now: Now, sender: MemberIndex, encoded: Bytes) -> Result<(), PeerError> {
         let digest = Batch::compute_digest(&encoded);
         let demand = self.window.find_demand(&digest);
         let is_known = self.pool.get(&digest).is_some()
@@ -149,16 +154,23 @@ impl Replica {
             || (demand.is_none() && self.pool.find_certified_height(&digest).is_some());
         let unverified = self.unverified_batches.iter().filter(|(member, _)| *member == sender);
         let unverified_sizes = unverified.map(|(_, batch)| batch.encoded.len());
-        if is_known || (demand.is_none() && !self.pool.has_quota(sender, unverified_sizes.chain([encoded.len()]))) {
+        let has_quota = !self.pool.is_suspended(now.monotonic, sender)
+            && self.pool.has_quota(sender, unverified_sizes.chain([encoded.len()]));
+        if is_known || (demand.is_none() && !has_quota) {
             return Ok(());
         }
         let batch = Batch::decode(digest, encoded, self.config.registry.cluster, self.config.id.group)
-            .inspect_err(|_| self.window.add_invalid_batch(&digest))?;
+            .inspect_err(|_| self.reject_batch(now, sender, &digest))?;
         match demand {
             Some(true) => self.window.add_batch(&Arc::new(batch)),
             _ => self.unverified_batches.push((sender, batch)),
         }
         Ok(())
+    }
+
+    fn reject_batch(&mut self, now: Now, sender: MemberIndex, digest: &Digest) {
+        self.window.add_invalid_batch(digest);
+        self.pool.suspend_sender(now.monotonic, sender);
     }
 
     /// Verifies the signatures of all received batches together.
@@ -180,7 +192,7 @@ impl Replica {
                 self.pool.insert(now.monotonic, sender, batch);
             } else {
                 tracing::warn!(sender, "a batch has an invalid signature");
-                self.window.add_invalid_batch(&batch.digest);
+                self.reject_batch(now, sender, &batch.digest);
             }
         }
     }

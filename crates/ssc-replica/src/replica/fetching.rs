@@ -1,5 +1,6 @@
 //! Fetches missing batches and certified blocks from peers, and serves them to peers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ssc_consensus::Block;
@@ -8,6 +9,7 @@ use ssc_types::{Certificate, Digest, Height, MemberIndex, Now};
 use super::Replica;
 use crate::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
 use crate::block_log::BlockKey;
+use crate::block_window::Fetch;
 use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
 
@@ -19,13 +21,7 @@ const MAX_FETCHED_BLOCK_COUNT: Height = 4096;
 impl Replica {
     pub(super) fn fetch_missing(&mut self, now: Now) {
         for fetch in self.window.collect_fetches(now.monotonic) {
-            // The leader certainly has the batches of its proposal. Certified blocks are spread over all peers.
-            let leader = self.consensus.get_status().leader;
-            let peer = match fetch.attempt {
-                0 if !fetch.is_certified && leader != self.config.id.member => Some(leader),
-                attempt => self.outbox.choose_peer(fetch.key.0 as usize + attempt as usize),
-            };
-            if let Some(peer) = peer {
+            if let Some(peer) = self.choose_batch_source(now, &fetch) {
                 self.outbox
                     .send_member(peer, &PeerMessage::GetBatches { block: Some(fetch.key), digests: fetch.digests });
             }
@@ -39,12 +35,29 @@ impl Replica {
         if is_behind
             && self.get_applied_height().is_some_and(|height| certified_height < height + MAX_FETCHED_BLOCK_COUNT)
         {
-            let rotation = self.catch_up.start_request(now.monotonic);
-            if let Some(peer) = rotation.and_then(|rotation| self.outbox.choose_peer(rotation)) {
+            if let Some(peer) = self.catch_up.start_request(now.monotonic, self.outbox.get_connected_peers()) {
                 self.outbox.send_member(peer, &PeerMessage::GetBlocks { start_height: certified_height + 1 });
             }
-            self.wake_at(self.catch_up.get_next_deadline().expect("a request is open"));
+            if let Some(deadline) = self.catch_up.get_next_deadline() {
+                self.wake_at(deadline);
+            }
         }
+    }
+
+    /// The leader certainly has the batches of its proposal. Certified blocks are spread over the peers that answer,
+    /// because each silent peer would stop the whole window for a timeout. Later attempts go to all peers in turn.
+    fn choose_batch_source(&mut self, now: Now, fetch: &Fetch) -> Option<MemberIndex> {
+        let (leader, rotation) = (self.consensus.get_status().leader, fetch.key.0 as usize + fetch.attempt as usize);
+        let first_peer = &mut self.window.blocks.get_mut(&fetch.key)?.first_peer;
+        if let Some(peer) = first_peer.take() {
+            self.catch_up.penalize_peer(now.monotonic, peer);
+        } else if fetch.attempt == 0 && fetch.is_certified {
+            *first_peer =
+                self.catch_up.choose_responsive_peer(now.monotonic, self.outbox.get_connected_peers(), rotation);
+        } else if fetch.attempt == 0 && leader != self.config.id.member {
+            return Some(leader);
+        }
+        first_peer.or_else(|| self.outbox.choose_peer(rotation))
     }
 
     fn get_highest_height(&self) -> Height {
@@ -54,6 +67,7 @@ impl Replica {
     pub(super) fn handle_blocks(
         &mut self,
         now: Now,
+        peer: MemberIndex,
         mut blocks: Vec<Arc<Block>>,
         certificate: Certificate,
     ) -> Result<(), PeerError> {
@@ -64,7 +78,7 @@ impl Replica {
         if !blocks.is_empty() {
             let is_answer_short = (blocks.len() as Height) < BLOCKS_PER_ANSWER;
             self.consensus.handle_certified_blocks(now, blocks, certificate)?;
-            self.catch_up.finish_request(is_answer_short);
+            self.catch_up.finish_request(now.monotonic, peer, is_answer_short);
         }
         Ok(())
     }
@@ -72,26 +86,33 @@ impl Replica {
     pub(super) fn handle_trimmed(&mut self, now: Now, peer: MemberIndex, height: Height) {
         let Some(applied_height) = self.get_applied_height() else { return };
         if self.catch_up.report_trimmed(now.monotonic, peer, height, applied_height) {
-            self.catch_up.finish_request(true);
+            self.catch_up.finish_request(now.monotonic, peer, true);
         }
     }
 
-    pub(super) fn serve_blocks(&mut self, peer: MemberIndex, start_height: Height) {
+    pub(super) fn serve_blocks(&mut self, now: Now, peer: MemberIndex, start_height: Height) {
         if self.log.is_trimmed(start_height) {
             return self.outbox.send_member(peer, &PeerMessage::Trimmed { height: start_height });
         }
-        match self.read_certified_range(start_height) {
+        match self.read_certified_range(now, peer, start_height) {
             Ok(Some(message)) => self.outbox.send_member(peer, &message),
             Ok(None) => {}
             Err(error) => self.record_error(Err(error)),
         }
     }
 
-    fn read_certified_range(&self, start_height: Height) -> Result<Option<PeerMessage>, ReplicaError> {
+    fn read_certified_range(
+        &mut self,
+        now: Now,
+        peer: MemberIndex,
+        start_height: Height,
+    ) -> Result<Option<PeerMessage>, ReplicaError> {
         let mut blocks = Vec::new();
         for height in start_height..=self.log.get_certified_height() {
             let Some(key) = self.log.find_certified_key(height) else { break };
-            blocks.push(self.log.read_block(key)?);
+            let block = self.log.read_block(key)?;
+            self.serve_budgets[usize::from(peer)].charge_item(now.monotonic, block.payload.len());
+            blocks.push(block);
             if (blocks.len() as Height >= BLOCKS_PER_ANSWER || height == self.log.get_certified_height())
                 && let Some(certificate) = self.log.read_certificate(key)?
             {
@@ -112,15 +133,19 @@ impl Replica {
         {
             tree.renew_lease(now.monotonic, peer);
         }
+        let budget = &mut self.serve_budgets[usize::from(peer)];
         let batches = match block.map(|key| self.log.read_batches(key)) {
             Some(Ok(Some(mut batches))) => {
+                batches.iter().for_each(|encoded| budget.charge_item(now.monotonic, encoded.len()));
                 batches.retain(|encoded| digests.contains(&Batch::compute_digest(encoded)));
                 batches
             }
             Some(Err(error)) => return self.record_error(Err(error)),
             Some(Ok(None)) | None => {
                 let find_batch = |digest| self.pool.get(digest).or_else(|| self.window.find_batch(digest));
-                digests.iter().filter_map(find_batch).map(|batch| batch.encoded.clone()).collect()
+                let batches = BTreeSet::from_iter(digests).into_iter().filter_map(find_batch);
+                let batches = batches.map(|batch| batch.encoded.clone());
+                batches.inspect(|encoded| budget.charge_item(now.monotonic, encoded.len())).collect()
             }
         };
         for encoded in batches {

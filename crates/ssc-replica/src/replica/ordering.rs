@@ -51,13 +51,13 @@ impl Replica {
                 self.log.append_safety(safety);
                 self.log_write_deadline = Some(now.monotonic);
             }
-            Action::StorePayload(block) => match self.track_block(now, &block)? {
-                Some(entry) => {
-                    entry.is_awaited = true;
+            Action::StorePayload(block) => match (self.consensus.get_status().view, self.track_block(now, &block)?) {
+                (view, Some(entry)) => {
+                    (entry.is_awaited, entry.request_view) = (true, view);
                     let interval_us = entry.list.interval_us;
                     self.pacer.observe_block(now.monotonic, block.height, interval_us);
                 }
-                None => self.consensus.handle_payload_invalid(now, block.get_digest()),
+                (_, None) => self.consensus.handle_payload_invalid(now, block.get_digest()),
             },
             Action::Execute(blocks) => {
                 self.locked_chain = blocks.iter().map(|block| get_block_key(block)).collect();
@@ -135,13 +135,20 @@ impl Replica {
     }
 
     /// Logs the blocks whose batches have all arrived, and tells consensus about them and about invalid ones.
+    ///
+    /// The abandoned blocks of earlier views leave the window. The log keeps those that got a vote.
     fn store_complete_blocks(&mut self, now: Now) {
-        self.window.blocks.retain(|&(_, digest), entry| {
+        let view = self.consensus.get_status().view;
+        self.window.blocks.retain(|key @ &(height, digest), entry| {
+            if entry.request_view < view && height > self.log.get_certified_height() && !self.locked_chain.contains(key)
+            {
+                return false;
+            }
             if entry.is_invalid() {
                 self.consensus.handle_payload_invalid(now, digest);
                 return false;
             }
-            if !entry.is_stored && entry.is_complete() {
+            if !entry.is_stored && entry.is_complete() && (!self.log.is_buffer_full() || self.log.has_batches(*key)) {
                 self.log
                     .append_batches(&entry.block, entry.iter_batches().map(|batch| batch.encoded.clone()).collect());
                 entry.is_stored = true;

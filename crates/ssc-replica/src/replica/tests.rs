@@ -1,0 +1,228 @@
+//! Faulty peers and slow disks against a group of 4 replicas whose messages and jobs take no time.
+
+use ssc_consensus::Message;
+use ssc_crypto::deal_cluster;
+use ssc_execution::Payload;
+use ssc_store::MemoryFileSystem;
+use ssc_types::{Authentication, ClientMessage, GroupId, MethodCall, Nonce, Request, Timestamp};
+
+use super::*;
+use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
+use crate::{ClientId, Job, Lane};
+
+const SECOND: Duration = Duration::from_secs(1);
+const STEP_DURATION: Duration = Duration::from_micros(500);
+
+/// Returns whether a message from the first member to the second is lost.
+type MessageFilter = fn(usize, usize, &PeerMessage) -> bool;
+
+struct Group {
+    replicas: Vec<Replica>,
+    time: MonotonicTime,
+    is_dropped: MessageFilter,
+    dropped_message_count: usize,
+    /// The member whose log writes do not finish, and those writes.
+    stalled_disk: Option<(usize, Vec<Job>)>,
+    request_count: u128,
+}
+
+fn build_id(index: usize) -> ReplicaId {
+    ReplicaId { group: GroupId(0), member: index as MemberIndex }
+}
+
+impl Group {
+    fn start() -> Self {
+        let (registry, mut keys) = deal_cluster(&[4], |_| String::new(), [1; 32]);
+        let registry = Arc::new(registry);
+        let mut group = Self {
+            replicas: Vec::new(),
+            time: Duration::ZERO,
+            is_dropped: |_, _, _| false,
+            dropped_message_count: 0,
+            stalled_disk: None,
+            request_count: 0,
+        };
+        let now = group.get_now();
+        for (index, keys) in keys.remove(0).into_iter().enumerate() {
+            let config =
+                ReplicaConfig { registry: registry.clone(), id: build_id(index), keys, settings: Default::default() };
+            let disk = Arc::new(MemoryFileSystem::new());
+            Replica::initialize(disk.clone(), &config).unwrap();
+            let mut replica = Replica::open(config, disk, RandomSource::from_seed([index as u8; 32]), now).unwrap();
+            (0..4).filter(|peer| *peer != index).for_each(|peer| replica.handle_peer_connected(now, build_id(peer)));
+            group.replicas.push(replica);
+        }
+        assert!(group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.is_serving)));
+        group
+    }
+
+    fn get_now(&self) -> Now {
+        Now { monotonic: self.time, wall: Timestamp(1_000_000 + self.time.as_millis() as u64) }
+    }
+
+    fn get_height(&self, index: usize) -> Height {
+        self.replicas[index].get_applied_height().unwrap_or(0)
+    }
+
+    fn run_step(&mut self) {
+        self.time += STEP_DURATION;
+        let now = self.get_now();
+        for index in 0..self.replicas.len() {
+            self.replicas[index].advance(now).unwrap();
+            while let Some(action) = self.replicas[index].poll_action() {
+                match (action, &mut self.stalled_disk) {
+                    (Action::SendPeer { peer, message, .. }, _) => {
+                        let peer = usize::from(peer.member);
+                        if (self.is_dropped)(index, peer, &codec::decode(&message).unwrap()) {
+                            self.dropped_message_count += 1;
+                        } else {
+                            self.replicas[peer].handle_peer_message(now, build_id(index), message).unwrap();
+                        }
+                    }
+                    (Action::RunJob(job), Some((stalled, jobs)))
+                        if *stalled == index && job.get_lane() == Lane::Log =>
+                    {
+                        jobs.push(job);
+                    }
+                    (Action::RunJob(job), _) => self.replicas[index].handle_job_result(now, job.run()),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let deadline = self.time + timeout;
+        while !is_done(self) && self.time < deadline {
+            self.run_step();
+        }
+        is_done(self)
+    }
+
+    fn build_query(&mut self, argument_bytes: usize) -> Request {
+        self.request_count += 1;
+        let (service, method) = ("test/absent".parse().unwrap(), "read".parse().unwrap());
+        Request {
+            nonce: Nonce(self.request_count.to_le_bytes()),
+            expiry: self.get_now().wall.add_ms(10_000),
+            action: ssc_types::Action::Query(MethodCall { service, method, argument: vec![0; argument_bytes].into() }),
+            authentication: None,
+        }
+    }
+
+    fn build_batch(&mut self, request: Request) -> Batch {
+        Batch::encode(0, Payload { requests: vec![(Default::default(), request)], slices: Vec::new() })
+    }
+
+    /// Commits `block_count` blocks with one query each, which member 0 receives.
+    fn commit_blocks(&mut self, block_count: usize, argument_bytes: usize) {
+        for _ in 0..block_count {
+            let (height, now, request) = (self.get_height(0), self.get_now(), self.build_query(argument_bytes));
+            self.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+            assert!(self.run_until(SECOND, |group| group.get_height(0) > height), "no block after height {height}");
+        }
+    }
+
+    /// Hands `message` from member 3 to member 1, and returns the size of the immediate responses.
+    fn deliver_message(&mut self, message: &PeerMessage) -> usize {
+        let (now, replica) = (self.get_now(), &mut self.replicas[1]);
+        replica.handle_peer_message(now, build_id(3), codec::encode(message)).unwrap();
+        let get_size = |action| if let Action::SendPeer { message, .. } = action { message.len() } else { 0 };
+        std::iter::from_fn(|| replica.poll_action()).map(get_size).sum()
+    }
+}
+
+#[test]
+fn a_flood_of_requests_gets_a_bounded_response_and_the_budget_recovers() {
+    let mut group = Group::start();
+    group.commit_blocks(1, 1 << 20);
+    assert!(group.run_until(SECOND, |group| group.get_height(1) == 1));
+    let key = group.replicas[1].log.find_certified_key(1).unwrap();
+    let digest = Batch::compute_digest(&group.replicas[1].log.read_batches(key).unwrap().unwrap()[0]);
+    for (message, max_response_count) in [
+        (PeerMessage::GetBatches { block: Some(key), digests: vec![digest] }, 20),
+        (PeerMessage::GetBlocks { start_height: 1 }, 5000),
+        (PeerMessage::Ping(1), 9000),
+    ] {
+        let response_count = (0..2 * max_response_count).filter(|_| group.deliver_message(&message) > 0).count();
+        assert!((1..=max_response_count).contains(&response_count), "{response_count} responses to {message:?}");
+        group.time += SECOND;
+    }
+}
+
+#[test]
+fn a_repeated_digest_is_served_once() {
+    let mut group = Group::start();
+    let request = group.build_query(1 << 20);
+    let batch = Arc::new(group.build_batch(request));
+    group.replicas[1].pool.insert(group.time, 2, batch.clone());
+    let response_bytes =
+        group.deliver_message(&PeerMessage::GetBatches { block: None, digests: vec![batch.digest; 64] });
+    assert_eq!(response_bytes / batch.encoded.len(), 1);
+}
+
+#[test]
+fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
+    let mut group = Group::start();
+    let sender = group.replicas[3].config.keys.identity.get_public_key();
+    for (delay, expected_count) in [(Duration::ZERO, 1), (SECOND, 0), (10 * SECOND, 1)] {
+        group.time += delay;
+        let authentication = Some(Authentication { sender, signature: [1; 64].into() });
+        let request = Request { authentication, ..group.build_query(0) };
+        let batch = group.build_batch(request);
+        group.deliver_message(&PeerMessage::Batch(batch.encoded));
+        assert_eq!(group.replicas[1].unverified_batches.len(), expected_count, "after {delay:?}");
+        let now = group.get_now();
+        group.replicas[1].verify_batches(now);
+    }
+}
+
+#[test]
+fn an_own_batch_of_the_smallest_slices_and_requests_is_valid() {
+    let slice_cost_us = crate::batch::estimate_cost_us(true, 0);
+    for slice_count in [0, 1000, 2000, FULL_BATCH_BYTES / 216] {
+        let request_cost_us = crate::batch::limit_request_cost_us(u64::MAX, slice_count);
+        let byte_cost_us = crate::batch::estimate_cost_us(true, crate::batch::MAX_BATCH_BYTES);
+        assert!(slice_count as u64 * slice_cost_us + request_cost_us + byte_cost_us <= MAX_BLOCK_COST_US);
+    }
+}
+
+#[test]
+fn a_silent_peer_delays_a_catch_up_only_once() {
+    let mut group = Group::start();
+    group.is_dropped = |from, to, _| from == 3 || to == 3;
+    group.commit_blocks(1000, 0);
+    group.is_dropped = |_, to, message| to == 1 && matches!(message, PeerMessage::GetBatches { .. });
+    group.dropped_message_count = 0;
+    group.commit_blocks(1, 0);
+    assert!(group.run_until(4 * SECOND, |group| group.get_height(3) > 1000), "height {}", group.get_height(3));
+    // The silent peer gets its third of the first window of 64 blocks, and nothing of the later ones.
+    assert!(group.dropped_message_count <= 22, "{} requests timed out", group.dropped_message_count);
+}
+
+#[test]
+fn a_stalled_disk_bounds_the_log_buffer_and_the_replica_continues_after_it() {
+    let mut group = Group::start();
+    group.stalled_disk = Some((3, Vec::new()));
+    group.commit_blocks(40, 1 << 20);
+    let buffered_bytes = group.replicas[3].log.log.get_buffered_bytes();
+    assert!(buffered_bytes < 20 << 20, "{buffered_bytes} bytes are buffered");
+    let now = group.get_now();
+    for job in group.stalled_disk.take().unwrap().1 {
+        group.replicas[3].handle_job_result(now, job.run());
+    }
+    assert!(group.run_until(5 * SECOND, |group| group.get_height(3) >= 40), "height {}", group.get_height(3));
+}
+
+#[test]
+fn views_without_a_certificate_leave_no_batches_of_abandoned_blocks_in_memory() {
+    let mut group = Group::start();
+    group.is_dropped = |_, _, message| matches!(message, PeerMessage::Consensus(Message::Vote { .. }));
+    let (now, request) = (group.get_now(), group.build_query(0));
+    group.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+    assert!(group.run_until(10 * SECOND, |group| group.replicas[1].consensus.get_status().view == 3));
+    let lists: Vec<&BatchList> = group.replicas[1].window.blocks.values().map(|entry| &entry.list).collect();
+    assert!(lists.len() <= 1 && lists.iter().all(|list| list.batches.is_empty()), "{lists:?}");
+    group.is_dropped = |_, _, _| false;
+    assert!(group.run_until(10 * SECOND, |group| group.replicas.iter().all(|replica| replica.pool.is_empty())));
+}
