@@ -1,5 +1,6 @@
 //! The command lines of `ssc bench` and `ssc check`.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -39,6 +40,9 @@ pub struct BenchArguments {
     /// The size of the state cache of each replica
     #[arg(long, value_name = "BYTES", conflicts_with = "cluster")]
     pub cache_bytes: Option<usize>,
+    /// The highest rate at which a replica fetches state files from its peers
+    #[arg(long, value_name = "BYTES", conflicts_with = "cluster")]
+    pub sync_bytes_per_s: Option<NonZeroU64>,
     /// The directory in which the local cluster's temporary directory is created
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     pub data_dir: Option<PathBuf>,

@@ -373,8 +373,12 @@ mod tests {
 
     #[test]
     fn committed_workloads_are_valid() {
-        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap() {
-            Workload::load_file(&entry.unwrap().path()).unwrap();
+        let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")];
+        while let Some(path) = paths.pop() {
+            match std::fs::read_dir(&path) {
+                Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+                Err(_) => drop(Workload::load_file(&path).unwrap()),
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! The command line of `ssc node run`.
 
-use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use ssc_types::{GroupId, ReplicaId};
@@ -26,9 +26,12 @@ pub struct NodeArguments {
     /// The size of the state cache
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
-    /// Dial other replicas through the relay of a local cluster
+    /// The highest rate at which the replica fetches state files from its peers [default: no limit]
+    #[arg(long, value_name = "BYTES")]
+    pub sync_bytes_per_s: Option<NonZeroU64>,
+    /// Let the parent process cut the connections, through standard input
     #[arg(long, hide = true)]
-    pub relay: Option<SocketAddr>,
+    pub enable_partitions: bool,
     /// Exit when the parent process, which has this ID, exits
     #[arg(long, hide = true)]
     pub parent_pid: Option<u32>,

@@ -11,6 +11,7 @@ mod event_loop;
 mod lanes;
 mod local_cluster;
 mod node;
+mod partition;
 mod peers;
 mod ports;
 mod process;

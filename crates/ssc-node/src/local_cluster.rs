@@ -1,24 +1,25 @@
 //! A cluster of replica processes on one host, with fault injection.
 
 mod launcher;
-mod relay;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::num::NonZeroU64;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use ssc_client::{Client, ClientSettings, FileError};
+use ssc_transport::Partition;
 use ssc_types::{Registry, ReplicaId, ReplicaPhase};
 use tokio::task::JoinSet;
 
 use self::launcher::Launcher;
-use self::relay::Relay;
+use crate::partition::PartitionControl;
 use crate::{ClusterDirectory, ClusterError, raise_descriptor_limit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -35,8 +36,10 @@ pub struct LocalClusterOptions {
     pub replica_cores: BTreeMap<ReplicaId, Vec<usize>>,
     /// The size of the state cache of each replica.
     pub cache_bytes: Option<usize>,
-    /// Allows [`LocalCluster::partition`]. It is off by default, because all traffic between replicas then passes a
-    /// relay in this process, which costs a hop and two descriptors per connection; see `journal/node-event-loop.md`.
+    /// The highest rate at which a replica fetches state files.
+    pub sync_bytes_per_s: Option<NonZeroU64>,
+    /// Allows [`LocalCluster::partition`]. Only fault tests turn it on, because it costs a thread and a descriptor per
+    /// replica; see `journal/recovery.md`.
     pub enable_partitions: bool,
 }
 
@@ -50,18 +53,27 @@ pub struct LocalCluster {
     /// `None` for a replica that was killed or stopped. A child is reaped only under its lock, so its ID stays valid.
     processes: BTreeMap<ReplicaId, Mutex<Option<Process>>>,
     launcher: Launcher,
-    relay: Option<Relay>,
 }
 
 struct Process {
     child: Child,
     is_paused: bool,
+    partition_control: Option<PartitionControl>,
 }
 
 impl Process {
     fn send_signal(&mut self, signal: Signal) -> std::io::Result<()> {
         if self.child.try_wait()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until all threads have stopped after SIGSTOP, or the process has exited. It does not reap the process.
+    fn wait_until_stopped(&mut self) -> std::io::Result<()> {
+        if self.child.try_wait()?.is_none() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options))?;
         }
         Ok(())
     }
@@ -83,14 +95,12 @@ impl LocalCluster {
     ) -> Result<Self, ClusterError> {
         raise_descriptor_limit();
         let registry = directory.get_registry().clone();
-        let relay = options.enable_partitions.then(|| Relay::start(registry.clone())).transpose();
         let cluster = Self {
             executable: executable.into(),
             directory,
             options,
             processes: registry.iter_replicas().map(|(id, _)| (id, Mutex::default())).collect(),
             launcher: Launcher::start().map_err(|cause| ClusterError::from_system("start a thread", cause))?,
-            relay: relay.map_err(|cause| ClusterError::from_system("start the relay", cause))?,
         };
         cluster.processes.keys().try_for_each(|replica| cluster.restart(*replica))?;
         Ok(cluster)
@@ -158,13 +168,16 @@ impl LocalCluster {
         let mut process = self.lock_process(replica)?;
         *process = None;
         let cores = self.options.replica_cores.get(&replica).unwrap_or(&self.options.cores);
-        let child =
-            self.launcher.spawn_process(self.build_command(replica)?, (!cores.is_empty()).then(|| cores.clone()));
+        let mut command = self.build_command(replica)?;
+        let partition_control = self.options.enable_partitions.then(|| PartitionControl::attach_command(&mut command));
+        let partition_control =
+            partition_control.transpose().map_err(|cause| ClusterError::from_system("create a socket pair", cause))?;
+        let child = self.launcher.spawn_process(command, (!cores.is_empty()).then(|| cores.clone()));
         let child = child.map_err(|cause| {
             let core_text = if cores.is_empty() { String::new() } else { format!(" on cores {cores:?}") };
             ClusterError::from_system(format!("start {}{core_text}", self.executable.display()), cause)
         })?;
-        *process = Some(Process { child, is_paused: false });
+        *process = Some(Process { child, is_paused: false, partition_control });
         Ok(())
     }
 
@@ -179,7 +192,7 @@ impl LocalCluster {
         }
     }
 
-    /// Suspends `replica` with SIGSTOP.
+    /// Suspends `replica` with SIGSTOP, and waits until it has stopped.
     pub fn pause(&self, replica: ReplicaId) -> Result<(), ClusterError> {
         self.set_paused(replica, true)
     }
@@ -189,14 +202,19 @@ impl LocalCluster {
         self.set_paused(replica, false)
     }
 
-    /// Silently drops all traffic between `replica` and every other replica. Clients still reach it.
+    /// Silently cuts all connections of `replica`, until [`Self::heal`] or [`Self::restart`].
     pub fn partition(&self, replica: ReplicaId) -> Result<(), ClusterError> {
-        self.set_partitioned(replica, true)
+        self.set_partition(replica, Partition::All)
+    }
+
+    /// Like [`Self::partition`], but the clients that are connected to `replica` still reach it.
+    pub fn partition_from_replicas(&self, replica: ReplicaId) -> Result<(), ClusterError> {
+        self.set_partition(replica, Partition::Replicas)
     }
 
     /// Ends the partition of `replica`.
     pub fn heal(&self, replica: ReplicaId) -> Result<(), ClusterError> {
-        self.set_partitioned(replica, false)
+        self.set_partition(replica, Partition::None)
     }
 
     /// Ends all replicas with SIGTERM, or with SIGKILL after 5 s, and waits until the processes are gone.
@@ -223,14 +241,20 @@ impl LocalCluster {
         let mut slot = self.lock_process(replica)?;
         let process = slot.as_mut().ok_or(ClusterError::NotRunning(replica))?;
         process.is_paused = is_paused;
-        let result = process.send_signal(if is_paused { Signal::STOP } else { Signal::CONT });
+        let result = if is_paused {
+            process.send_signal(Signal::STOP).and_then(|()| process.wait_until_stopped())
+        } else {
+            process.send_signal(Signal::CONT)
+        };
         result.map_err(|cause| ClusterError::from_system(format!("signal replica {replica}"), cause))
     }
 
-    fn set_partitioned(&self, replica: ReplicaId, is_partitioned: bool) -> Result<(), ClusterError> {
-        self.get_registry().get_member(replica).ok_or(ClusterError::UnknownReplica(replica))?;
-        self.relay.as_ref().ok_or(ClusterError::PartitionsDisabled)?.set_partitioned(replica, is_partitioned);
-        Ok(())
+    fn set_partition(&self, replica: ReplicaId, partition: Partition) -> Result<(), ClusterError> {
+        let mut slot = self.lock_process(replica)?;
+        let process = slot.as_mut().filter(|process| !process.is_paused).ok_or(ClusterError::NotRunning(replica))?;
+        let result =
+            process.partition_control.as_mut().ok_or(ClusterError::PartitionsDisabled)?.set_partition(partition);
+        result.map_err(|cause| ClusterError::from_system(format!("partition replica {replica}"), cause))
     }
 
     fn build_command(&self, replica: ReplicaId) -> Result<Command, FileError> {
@@ -242,7 +266,7 @@ impl LocalCluster {
         command.args(["node", "run", "--cluster"]).arg(self.directory.get_cluster_path());
         command.args([format!("--replica={replica}"), format!("--parent-pid={}", std::process::id())]);
         command.args(self.options.cache_bytes.map(|cache_bytes| format!("--cache-bytes={cache_bytes}")));
-        command.args(self.relay.as_ref().map(|relay| format!("--relay={}", relay.get_address())));
+        command.args(self.options.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
         // In a process group of its own, a replica does not see the terminal's Ctrl-C before its parent does.
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file).process_group(0);
         Ok(command)

@@ -22,6 +22,7 @@ use tracing_subscriber::prelude::*;
 use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::event_loop::{Clock, EventLoop};
 use crate::lanes::Lanes;
+use crate::partition::start_partition_listener;
 use crate::peers::Peers;
 use crate::process::{STACK_BYTES, exit_with_parent};
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
@@ -42,7 +43,11 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
     initialize_logging()?;
     let config = load_config(&arguments)?;
-    let endpoint = create_endpoint(&arguments, &config)?;
+    let endpoint = create_endpoint(&config)?;
+    if arguments.enable_partitions {
+        start_partition_listener(endpoint.get_partition_switch())
+            .map_err(|cause| NodeError::from_system("start the partition thread", cause))?;
+    }
     let (waker, is_stopping) = (endpoint.get_waker(), Arc::new(AtomicBool::new(false)));
 
     let (signal_guard, stop_flag) = (SignalGuard(signals.handle()), is_stopping.clone());
@@ -104,12 +109,13 @@ fn load_config(arguments: &NodeArguments) -> Result<ReplicaConfig, FileError> {
     if let Some(cache_bytes) = arguments.cache_bytes {
         settings.tree.cache_bytes = cache_bytes as u64;
     }
+    settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok(ReplicaConfig { registry: registry.into(), id, keys, settings })
 }
 
 /// Leaves descriptors for the state files and the peers, so that clients cannot use them all.
-fn create_endpoint(arguments: &NodeArguments, config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
-    let mut settings = EndpointSettings { relay: arguments.relay, ..EndpointSettings::default() };
+fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
+    let mut settings = EndpointSettings::default();
     let descriptor_limit = usize::try_from(raise_descriptor_limit()).unwrap_or(usize::MAX);
     let peer_count = config.registry.iter_replicas().count();
     let reserved_count = config.settings.tree.max_open_files + settings.max_handshake_count + peer_count + 128;

@@ -251,20 +251,22 @@ impl BlockLog {
         }
     }
 
-    /// Trims the blocks up to `height`, except the newest `retention_bytes` of them.
-    pub fn trim(&mut self, height: Height, retention_bytes: u64, safety: SafetyRecord) {
+    /// Trims the blocks up to `height`, except the newest `retention_bytes` of them. Returns whether any was trimmed.
+    pub fn trim(&mut self, height: Height, retention_bytes: u64, safety: SafetyRecord) -> bool {
         let mut retained_bytes = 0;
         let last_trimmed = self.index.range(..(height, Digest::default())).rev().find(|(_, location)| {
             retained_bytes += location.size;
             retained_bytes > retention_bytes
         });
-        if let Some((&(last_height, _), _)) = last_trimmed {
+        let last_height = last_trimmed.map(|(&(height, _), _)| height);
+        if let Some(last_height) = last_height {
             self.index = self.index.split_off(&(last_height + 1, Digest::default()));
         }
         let first_needed = self.index.values().map(|location| location.block).fold(self.log.get_end(), Ord::min);
         // The trim takes effect only once this copy is durable.
         self.append_safety(safety);
         self.log.trim_before(first_needed);
+        last_height.is_some()
     }
 }
 

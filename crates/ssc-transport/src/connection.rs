@@ -36,8 +36,6 @@ pub(crate) struct Context {
 pub(crate) struct Dial {
     /// The addresses to try if this one fails, in reverse order.
     pub(crate) fallback_addresses: Vec<SocketAddr>,
-    /// The bytes that precede TLS, for a relay.
-    pub(crate) preamble: Bytes,
 }
 
 pub(crate) struct Connection {
@@ -104,7 +102,7 @@ impl Connection {
         })
     }
 
-    /// Returns whether the TCP connection of a dial is established, and then sends the preamble.
+    /// Returns whether the TCP connection of a dial is established.
     pub(crate) fn finish_dial(&mut self) -> io::Result<bool> {
         if let Some(error) = self.socket.take_error()? {
             return Err(error);
@@ -113,9 +111,7 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::NotConnected => return Ok(false),
             result => result?,
         };
-        if let Some(dial) = self.dial.take() {
-            self.socket.write_all(&dial.preamble)?;
-        }
+        self.dial = None;
         Ok(true)
     }
 

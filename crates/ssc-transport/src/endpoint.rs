@@ -2,10 +2,12 @@
 
 mod establishment;
 mod keep_alive;
+mod partition;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
 use ssc_types::{MAX_FRAME_BYTES, Registry, ReplicaId};
 
+pub use self::partition::{Partition, PartitionSwitch};
 use crate::connection::{Connection, Context};
 use crate::frame::Frame;
 use crate::hello::encode_hello;
@@ -65,6 +68,10 @@ pub struct Endpoint {
     next_tick: Instant,
     /// Limits the warnings that unauthenticated connections can cause to one per tick.
     has_warned: bool,
+    partition: Partition,
+    requested_partition: Arc<AtomicU8>,
+    /// The sockets of connections that ended during the partition. Closing them would notify the remote side.
+    cut_sockets: Vec<socket2::Socket>,
 }
 
 impl Endpoint {
@@ -111,6 +118,9 @@ impl Endpoint {
             client_bytes: 0,
             replica_bytes: 0,
             has_warned: false,
+            partition: Partition::None,
+            requested_partition: Arc::default(),
+            cut_sockets: Vec::new(),
         })
     }
 
@@ -149,6 +159,7 @@ impl Endpoint {
             }
         }
         self.readiness = readiness;
+        self.apply_requested_partition();
         self.client_read_budget = TOTAL_CLIENT_READ_BYTES;
         self.accept_connections();
         self.handle_tick(Instant::now());
@@ -266,6 +277,10 @@ impl Endpoint {
 
     fn read_connection(&mut self, id: ConnectionId) -> Result<(), TransportError> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        if self.partition.cuts_remote(connection.remote) {
+            connection.is_readable = false;
+            return Ok(());
+        }
         let previous_remote = connection.remote;
         let is_replica = matches!(previous_remote, Some(Remote::Replica(_)));
         let mut total_bytes = 0;
@@ -316,6 +331,7 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.needs_flush = false;
         if !connection.is_write_blocked
+            && !self.partition.cuts_remote(connection.remote)
             && let Err(error) = connection.write_socket(&mut self.context.write_buffer)
         {
             return self.fail_connection(id, error);
@@ -357,7 +373,11 @@ impl Endpoint {
 
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
         let mut connection = self.connections.remove(&id)?;
-        connection.write_final_records();
+        if self.partition.cuts_remote(connection.remote) {
+            self.cut_sockets.extend(socket2::SockRef::from(&connection.socket).try_clone().ok());
+        } else {
+            connection.write_final_records();
+        }
         // A forked child may hold a copy of the descriptor, in which case closing alone would not deregister it.
         let _ = self.poll.registry().deregister(&mut connection.socket);
         match connection.remote {

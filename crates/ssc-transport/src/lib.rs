@@ -22,7 +22,7 @@ mod settings;
 mod tls;
 
 pub use backoff::compute_backoff;
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, Partition, PartitionSwitch};
 pub use error::TransportError;
 pub use event::{ConnectionId, Event, EventKind, Remote};
 pub use frame::{Priority, Signal};

@@ -1,6 +1,5 @@
 //! The limits and timeouts of an endpoint.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use ssc_types::MAX_FRAME_BYTES;
@@ -32,8 +31,6 @@ pub struct EndpointSettings {
     pub max_total_client_bytes: usize,
     /// The same for replicas. Members of the own group are disconnected last.
     pub max_total_replica_bytes: usize,
-    /// A relay through which a replica dials, for fault tests. It first receives the source and destination IDs.
-    pub relay: Option<SocketAddr>,
 }
 
 impl Default for EndpointSettings {
@@ -46,7 +43,6 @@ impl Default for EndpointSettings {
             max_queued_bytes: 8 * MAX_FRAME_BYTES,
             max_total_client_bytes: 128 << 20,
             max_total_replica_bytes: 256 << 20,
-            relay: None,
         }
     }
 }

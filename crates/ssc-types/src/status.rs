@@ -46,6 +46,8 @@ pub struct ReplicaCounters {
     pub declined_request_count: u64,
     /// Bytes of state files that were fetched from peers.
     pub synced_bytes: u64,
+    /// How often blocks were trimmed from the log.
+    pub log_trim_count: u64,
 }
 
 /// A snapshot of one replica.

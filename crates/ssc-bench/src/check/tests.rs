@@ -386,7 +386,16 @@ fn commit_without_quorum_is_caught() {
         let replicas = (0..failed_count).map(|member| ReplicaId { group: GroupId(1), member }).collect();
         let (kind, scope) = (FaultKind::Kill, FaultScope::Quorum);
         let (start_us, injected_us, repair_us) = (0, 100, FAULT_DELAY_US + 40_000);
-        model.faults.push(FaultRecord { kind, scope, replicas, start_us, injected_us, repair_us, serving_us: None });
+        model.faults.push(FaultRecord {
+            kind,
+            scope,
+            replicas,
+            start_us,
+            injected_us,
+            repair_us,
+            serving_us: None,
+            sync: None,
+        });
         assert_eq!(model.find_violations(), expected);
     }
 }

@@ -119,6 +119,10 @@ pub struct PhaseUsage {
     pub view_change_count: u64,
     /// The number of blocks that all groups certified.
     pub block_count: u64,
+    /// The largest peak resident memory that a replica reported.
+    pub max_rss_bytes: u64,
+    /// The largest sampled size of a data directory, or 0 without a local cluster.
+    pub max_disk_bytes: u64,
 }
 
 /// One injected fault. Times are from the start of the first phase.
@@ -138,6 +142,21 @@ pub struct FaultRecord {
     pub repair_us: u64,
     /// The time at which all the replicas were first seen serving again.
     pub serving_us: Option<u64>,
+    /// The state sync of the replica that fetched most, if one fetched anything.
+    pub sync: Option<SyncRecord>,
+}
+
+/// The state sync of one repaired replica, as polls of its status observed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRecord {
+    /// The bytes of state files that it received.
+    pub fetched_bytes: u64,
+    /// The size of its state files when it served again.
+    pub state_bytes: u64,
+    /// The time between the polls before and after the sync.
+    pub duration_us: u64,
+    /// The least number of times that a peer trimmed its log between the repair and the end of the recovery.
+    pub peer_trim_count: u64,
 }
 
 impl FaultRecord {

@@ -1,15 +1,20 @@
 //! The recovery time and the commit gap of each injected fault.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use ssc_types::GroupId;
 
+use super::INFINITE_MS;
 use super::tally::ObjectiveCounts;
-use crate::history::{Detail, FaultRecord, History, Operation};
+use crate::history::{Detail, FaultRecord, History, Operation, Outcome, RefusalCause};
 use crate::workload::{FaultKind, FaultScope, OperationKind};
 
 /// The step by which the 5 s window slides, and so the resolution of the recovery time.
 const STEP_US: u64 = 100_000;
 const WINDOW_STEP_COUNT: usize = 50;
+/// The period before a fault with whose latency that during a state sync is compared.
+const BASELINE_US: u64 = 10_000_000;
 const LONGEST_OBJECTIVE_US: u64 = OperationKind::Post.get_latency_objective_us();
 
 /// The effect of one fault, up to the start of the next one.
@@ -27,6 +32,20 @@ pub struct FaultReport {
     pub commit_resume_ms: Option<f64>,
     pub serving_after_repair_s: Option<f64>,
     pub is_objective_met_elsewhere: bool,
+    pub unavailable_after_ms: Option<f64>,
+    pub sync: Option<SyncReport>,
+}
+
+/// The state sync of the repaired replica that fetched most.
+#[derive(Clone, Debug, Serialize)]
+pub struct SyncReport {
+    pub fetched_bytes: u64,
+    pub state_bytes: u64,
+    pub duration_s: f64,
+    pub bytes_per_s: f64,
+    pub peer_trim_count: u64,
+    pub p99_before_ms: Option<f64>,
+    pub p99_during_ms: Option<f64>,
 }
 
 pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
@@ -65,9 +84,63 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
                 .serving_us
                 .map(|time_us| time_us.saturating_sub(fault.repair_us) as f64 / 1e6),
             is_objective_met_elsewhere: is_objective_met_elsewhere(history, &is_affected, fault),
+            unavailable_after_ms: find_first_decline_us(history, &is_affected, fault)
+                .map(|time_us| (time_us - fault.start_us) as f64 / 1e3),
+            sync: build_sync_report(history, &is_affected, fault),
         }
     };
     faults.iter().map(build_report).collect()
+}
+
+fn build_sync_report(history: &History, is_affected: &[bool], fault: &FaultRecord) -> Option<SyncReport> {
+    let sync = fault.sync?;
+    let duration_s = sync.duration_us.max(1) as f64 / 1e6;
+    Some(SyncReport {
+        fetched_bytes: sync.fetched_bytes,
+        state_bytes: sync.state_bytes,
+        duration_s,
+        bytes_per_s: sync.fetched_bytes as f64 / duration_s,
+        peer_trim_count: sync.peer_trim_count,
+        p99_before_ms: compute_p99_ms(history, is_affected, fault.start_us.saturating_sub(BASELINE_US)..fault.start_us),
+        p99_during_ms: compute_p99_ms(history, is_affected, fault.repair_us..fault.serving_us.unwrap_or(u64::MAX)),
+    })
+}
+
+/// Iterates over the operations that were scheduled in `period_us` and addressed to an affected group.
+fn iter_affected_operations<'a>(
+    history: &'a History,
+    is_affected: &'a [bool],
+    period_us: Range<u64>,
+) -> impl Iterator<Item = Operation> + 'a {
+    history.operations.iter_operations().filter(move |operation| {
+        let service = match &operation.detail {
+            Detail::Update(update) => update.steps.first().map(|step| step.service),
+            Detail::Read(read) => Some(read.service),
+            Detail::NoResult(service) | Detail::InvalidReply { service, .. } => Some(*service),
+        };
+        operation.class.is_some()
+            && period_us.contains(&operation.intended_us)
+            && service
+                .is_some_and(|service| is_affected[history.header.run.service_groups[service as usize].to_index()])
+    })
+}
+
+fn compute_p99_ms(history: &History, is_affected: &[bool], period_us: Range<u64>) -> Option<f64> {
+    let get_latency_ms = |operation: Operation| {
+        if operation.outcome == Outcome::Completed { operation.latency_us as f64 / 1e3 } else { INFINITE_MS }
+    };
+    let mut latencies_ms =
+        Vec::from_iter(iter_affected_operations(history, is_affected, period_us).map(get_latency_ms));
+    let index = (latencies_ms.len() * 99).div_ceil(100).checked_sub(1)?;
+    Some(*latencies_ms.select_nth_unstable_by(index, f64::total_cmp).1)
+}
+
+/// Returns when the client first reported an operation of the fault's period as unavailable.
+fn find_first_decline_us(history: &History, is_affected: &[bool], fault: &FaultRecord) -> Option<u64> {
+    iter_affected_operations(history, is_affected, fault.start_us..fault.repair_us)
+        .filter(|operation| operation.outcome == Outcome::Refused(RefusalCause::Unavailable))
+        .map(|operation| operation.get_reply_time_us())
+        .min()
 }
 
 /// Returns the time from `origin_us` until every later 5 s window before `end_us` meets the objective. If less than 5 s

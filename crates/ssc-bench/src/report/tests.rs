@@ -82,6 +82,7 @@ fn recovery_is_measured_from_the_fault_or_from_the_repair_if_quorum_was_lost() {
             injected_us: 4_000_000,
             repair_us: 6_000_000,
             serving_us: Some(6_500_000),
+            sync: None,
         });
         let report = Report::build(&[history]).unwrap();
         let fault = &report.faults[0];
@@ -107,6 +108,7 @@ fn operations_that_the_next_fault_delays_do_not_count_against_the_previous_one()
         injected_us: start_us,
         repair_us: start_us + 1_000_000,
         serving_us: None,
+        sync: None,
     };
     history.header.faults = [2_000_000, 12_000_000].map(build_fault).to_vec();
     let recovery_times_s = Report::build(&[history]).unwrap().faults.into_iter().map(|fault| fault.recovery_s);

@@ -81,6 +81,11 @@ impl Display for PhaseReport {
             self.blocks_per_group_per_s,
             self.view_change_count
         )?;
+        let (rss_mib, disk_mib) = (self.max_replica_rss_bytes >> 20, self.max_replica_disk_bytes >> 20);
+        match disk_mib {
+            0 => writeln!(formatter, "  largest replica: {rss_mib} MiB of memory")?,
+            _ => writeln!(formatter, "  largest replica: {rss_mib} MiB of memory, {disk_mib} MiB of disk")?,
+        }
         let generator_cores = self.generator_cpu_s / self.duration_s;
         writeln!(formatter, "  generator: {generator_cores:.2} cores, p99 send lag {:.2} ms", self.send_lag_p99_ms)?;
         writeln!(formatter, "  class              offered  completed   refused   p50 ms   p99 ms   max ms  objective")?;
@@ -131,6 +136,22 @@ impl Display for FaultReport {
             self.commit_gap_ms,
             format_duration(self.serving_after_repair_s, "s"),
             format_objective(self.is_objective_met_elsewhere)
+        )?;
+        if let Some(time_ms) = self.unavailable_after_ms {
+            writeln!(formatter, "  first \"unavailable\" after {time_ms:.0} ms")?;
+        }
+        let Some(sync) = &self.sync else { return Ok(()) };
+        let format_p99 = |p99_ms: Option<f64>| p99_ms.map_or("not observed".into(), format_ms);
+        writeln!(
+            formatter,
+            "  state sync: {:.0} of {:.0} MB in {:.1} s, {:.0} MB/s, {} log trims; p99 ms {} before, {} during",
+            sync.fetched_bytes as f64 / 1e6,
+            sync.state_bytes as f64 / 1e6,
+            sync.duration_s,
+            sync.bytes_per_s / 1e6,
+            sync.peer_trim_count,
+            format_p99(sync.p99_before_ms),
+            format_p99(sync.p99_during_ms)
         )
     }
 }

@@ -1,6 +1,6 @@
 //! The cluster of a run: local processes in a temporary directory, or those that `--cluster` describes.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions
 use ssc_types::{GroupId, Limits, Registry, ReplicaId, ServiceName};
 use tempfile::TempDir;
 
+use super::faults::validate_wipes;
 use super::host;
 use crate::BenchArguments;
 use crate::beryl::NAMESPACE;
@@ -53,6 +54,12 @@ impl Cluster {
         };
         host::raise_thread_priority();
         Ok(Self { registry, administrator, start_time, local, fault_lock: tokio::sync::Mutex::default() })
+    }
+
+    /// Returns the data directories of the local replicas.
+    pub fn list_data_paths(&self) -> Vec<PathBuf> {
+        let Some((cluster, _)) = &self.local else { return Vec::new() };
+        self.registry.iter_replicas().map(|(replica, _)| cluster.get_directory().get_data_path(replica)).collect()
     }
 
     /// Waits until all local replicas serve.
@@ -148,9 +155,12 @@ fn start_local_cluster(arguments: &BenchArguments, workload: &Workload) -> Resul
     ensure!(hot_group_size >= group_size, "--hot-group-replicas {hot_group_size} is below --replicas {group_size}");
     group_sizes[hot_group.to_index()] = hot_group_size;
 
+    validate_wipes(workload, group_size)?;
+
     let mut options = LocalClusterOptions {
         cores: arguments.replica_cores.clone().map_or_else(Vec::new, |cores| cores.0),
         cache_bytes: arguments.cache_bytes,
+        sync_bytes_per_s: arguments.sync_bytes_per_s,
         enable_partitions: workload.faults.iter().any(|fault| fault.kind == FaultKind::Partition),
         ..LocalClusterOptions::default()
     };

@@ -1,21 +1,22 @@
 //! Injects the faults of a workload into the local cluster, and repairs them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use rand::SeedableRng;
 use rand::seq::index;
 use rand_chacha::ChaCha8Rng;
-use ssc_types::{GroupId, Registry, ReplicaId, ReplicaPhase};
+use ssc_types::{GroupId, Registry, ReplicaCounters, ReplicaId, ReplicaPhase, ReplicaStatus};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::cluster::Cluster;
 use super::monitor::Monitor;
 use crate::beryl::Deployment;
-use crate::history::FaultRecord;
+use crate::history::{FaultRecord, SyncRecord};
 use crate::schedule::Schedule;
 use crate::workload::{Fault, FaultGroups, FaultKind, FaultScope, Workload};
 
@@ -25,6 +26,21 @@ const SERVING_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct PlannedFault {
     fault: Fault,
     groups: Vec<GroupId>,
+}
+
+/// Fails if one fault of `workload` wipes more than f replicas of a group of `group_size`.
+pub fn validate_wipes(workload: &Workload, group_size: usize) -> Result<()> {
+    let fault_tolerance = (group_size - 1) / 3;
+    for (index, Fault { kind, scope, .. }) in workload.faults.iter().enumerate() {
+        let count = scope.get_replica_count(fault_tolerance);
+        ensure!(
+            *kind != FaultKind::Wipe || count <= fault_tolerance,
+            "[[fault]] {} (scope = \"{scope}\") wipes {count} of {group_size} replicas; a group that loses more than f = {fault_tolerance} \
+             disks halts, because it may have lost acknowledged updates. Use a smaller scope, or kind = \"kill\"",
+            index + 1
+        );
+    }
+    Ok(())
 }
 
 /// Chooses the groups of each fault of `workload`.
@@ -43,9 +59,6 @@ pub fn plan_faults(workload: &Workload, deployment: &Deployment, registry: &Regi
                 vec![schedule.find_hottest_group((fault.at_s * 1e6) as u64, &deployment.service_groups)]
             }
         };
-        if fault.kind == FaultKind::Wipe && matches!(fault.scope, FaultScope::Quorum | FaultScope::Group) {
-            eprintln!("warning: wiping more than f replicas halts a group for good, so the final audit will fail");
-        }
         Ok(PlannedFault { fault: *fault, groups })
     };
     workload.faults.iter().map(plan_fault).collect()
@@ -60,7 +73,9 @@ pub async fn inject_faults(
     period: Range<Instant>,
     timeout: Duration,
 ) -> Result<Vec<FaultRecord>> {
-    let injector = Injector { cluster, monitor, period, timeout, failed_replicas: Mutex::default() };
+    let wipe_semaphores =
+        cluster.registry.groups.iter().map(|group| Semaphore::new(group.get_fault_tolerance())).collect();
+    let injector = Injector { cluster, monitor, period, timeout, failed_replicas: Mutex::default(), wipe_semaphores };
     try_join_all(faults.iter().map(|fault| injector.run_fault(fault))).await
 }
 
@@ -71,6 +86,8 @@ struct Injector<'a> {
     timeout: Duration,
     /// Overlapping faults never choose the same replica.
     failed_replicas: Mutex<BTreeSet<ReplicaId>>,
+    /// f permits per group. A wipe holds one per replica until the replicas serve again.
+    wipe_semaphores: Vec<Semaphore>,
 }
 
 impl Injector<'_> {
@@ -86,18 +103,58 @@ impl Injector<'_> {
     async fn run_fault(&self, PlannedFault { fault, groups }: &PlannedFault) -> Result<FaultRecord> {
         let Fault { kind, scope, .. } = *fault;
         self.sleep_until_s(fault.at_s).await;
-        let replicas = self.choose_replicas(groups, scope).await;
+        let wipe_permits = self.acquire_wipe_permits(fault, groups).await;
+        let delay_s =
+            if kind == FaultKind::Wipe { (self.get_time_us() as f64 / 1e6 - fault.at_s).max(0.0) } else { 0.0 };
+        let replicas = if wipe_permits.is_some() { self.choose_replicas(groups, scope).await } else { Vec::new() };
+        // The counters of a process that is restarted begin at zero.
+        let keeps_process = matches!(kind, FaultKind::Pause | FaultKind::Partition);
+        let initial_counters = self.fetch_counters(replicas.iter().copied().filter(|_| keeps_process)).await;
         let start_us = self.get_time_us();
         self.cluster.inject_fault(kind, &replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         let injected_us = self.get_time_us();
 
-        self.sleep_until_s(fault.at_s + fault.duration_s).await;
+        self.sleep_until_s(fault.at_s + delay_s + fault.duration_s).await;
         let repair_us = self.get_time_us();
         // The cluster applies changes in order, so a fault that starts now finds these replicas repaired.
         self.failed_replicas.lock().expect("no holder panics").retain(|replica| !replicas.contains(replica));
         self.cluster.repair_fault(kind, &replicas).await.with_context(|| format!("cannot repair the {kind} fault"))?;
-        let serving_us = self.wait_until_serving(replicas.clone()).await;
-        Ok(FaultRecord { kind, scope, replicas, start_us, injected_us, repair_us, serving_us })
+        let (serving_us, sync) = self.observe_recovery(&replicas, initial_counters).await;
+        if serving_us.is_none() {
+            wipe_permits.into_iter().flatten().for_each(SemaphorePermit::forget);
+        }
+        Ok(FaultRecord { kind, scope, replicas, start_us, injected_us, repair_us, serving_us, sync })
+    }
+
+    /// Waits until `fault` leaves at most f replicas of each group without a disk. Returns `None` if the run ends first.
+    async fn acquire_wipe_permits(&self, fault: &Fault, groups: &[GroupId]) -> Option<Vec<SemaphorePermit<'_>>> {
+        let mut permits = Vec::new();
+        // All faults list their groups in one order, which excludes a deadlock.
+        for group in groups.iter().filter(|_| fault.kind == FaultKind::Wipe) {
+            let fault_tolerance = self.cluster.registry.groups[group.to_index()].get_fault_tolerance();
+            let (semaphore, count) =
+                (&self.wipe_semaphores[group.to_index()], fault.scope.get_replica_count(fault_tolerance));
+            if semaphore.available_permits() < count {
+                eprintln!(
+                    "warning: the wipe at {} s waits until the wiped replicas of group {group} have recovered, because \
+                     the group tolerates only f = {fault_tolerance} lost disks",
+                    fault.at_s
+                );
+            }
+            let Ok(permit) =
+                tokio::time::timeout_at(self.period.end.into(), semaphore.acquire_many(count as u32)).await
+            else {
+                eprintln!("warning: the wipe at {} s is skipped, because the phases have ended", fault.at_s);
+                return None;
+            };
+            permits.push(permit.expect("the semaphore is never closed"));
+        }
+        Some(permits)
+    }
+
+    async fn fetch_counters(&self, replicas: impl Iterator<Item = ReplicaId>) -> BTreeMap<ReplicaId, ReplicaCounters> {
+        let statuses = self.monitor.fetch_statuses(replicas).await;
+        statuses.into_iter().map(|status| (status.replica, status.counters)).collect()
     }
 
     /// Returns the leader of each group and as many of the following members as `scope` needs.
@@ -124,11 +181,47 @@ impl Injector<'_> {
         self.failed_replicas.lock().expect("no holder panics").contains(replica)
     }
 
-    async fn wait_until_serving(&self, mut replicas: Vec<ReplicaId>) -> Option<u64> {
+    /// Returns the time at which all `replicas` serve, and the largest state sync among them.
+    async fn observe_recovery(
+        &self,
+        replicas: &[ReplicaId],
+        initial_counters: BTreeMap<ReplicaId, ReplicaCounters>,
+    ) -> (Option<u64>, Option<SyncRecord>) {
+        let start_us = self.get_time_us();
+        let groups = BTreeSet::from_iter(replicas.iter().map(|replica| replica.group));
+        let peers = self.cluster.registry.iter_replicas().map(|(replica, _)| replica);
+        let peers =
+            peers.filter(|peer| groups.contains(&peer.group) && !replicas.contains(peer) && !self.is_failed(peer));
+        let initial_peer_counters = self.fetch_counters(peers).await;
+
+        let build_observation = |replica: &ReplicaId| {
+            let synced_bytes = initial_counters.get(replica).map_or(0, |counters| counters.synced_bytes);
+            (*replica, Observation { time_us: start_us, synced_bytes, ..Observation::default() })
+        };
+        let mut observations = BTreeMap::from_iter(replicas.iter().map(build_observation));
+        let serving_us = self.wait_until_serving(&mut observations).await;
+        let largest = observations.into_iter().max_by_key(|(_, observation)| observation.sync.fetched_bytes);
+        let Some((replica, Observation { sync, .. })) =
+            largest.filter(|(_, observation)| observation.sync.fetched_bytes > 0)
+        else {
+            return (serving_us, None);
+        };
+        let peers = initial_peer_counters.keys().copied().filter(|peer| peer.group == replica.group);
+        let trim_counts = self.fetch_counters(peers).await.into_iter().map(|(peer, counters)| {
+            counters.log_trim_count.saturating_sub(initial_peer_counters[&peer].log_trim_count)
+        });
+        (serving_us, Some(SyncRecord { peer_trim_count: trim_counts.min().unwrap_or(0), ..sync }))
+    }
+
+    async fn wait_until_serving(&self, observations: &mut BTreeMap<ReplicaId, Observation>) -> Option<u64> {
+        let mut replicas = Vec::from_iter(observations.keys().copied());
         while Instant::now() < self.period.end + self.timeout {
-            let statuses = self.monitor.fetch_statuses(replicas.iter().copied()).await;
-            for status in statuses.iter().filter(|status| status.phase == ReplicaPhase::Serving) {
-                replicas.retain(|replica| *replica != status.replica);
+            for status in self.monitor.fetch_statuses(replicas.iter().copied()).await {
+                let Some(observation) = observations.get_mut(&status.replica) else { continue };
+                observation.add_status(self.get_time_us(), &status);
+                if status.phase == ReplicaPhase::Serving {
+                    replicas.retain(|replica| *replica != status.replica);
+                }
             }
             if replicas.is_empty() {
                 return Some(self.get_time_us());
@@ -137,5 +230,29 @@ impl Injector<'_> {
         }
         eprintln!("warning: {} repaired replicas do not serve, among them {}", replicas.len(), replicas.first()?);
         None
+    }
+}
+
+/// The last status of a repaired replica, and its state sync so far.
+#[derive(Default)]
+struct Observation {
+    time_us: u64,
+    was_syncing: bool,
+    synced_bytes: u64,
+    sync: SyncRecord,
+}
+
+impl Observation {
+    fn add_status(&mut self, time_us: u64, status: &ReplicaStatus) {
+        // A counter below the previous one is that of a restarted process.
+        let synced_bytes = status.counters.synced_bytes;
+        let fetched_bytes = synced_bytes.checked_sub(self.synced_bytes).unwrap_or(synced_bytes);
+        let is_syncing = status.phase == ReplicaPhase::Syncing;
+        if self.was_syncing || is_syncing || fetched_bytes > 0 {
+            self.sync.duration_us += time_us - self.time_us;
+        }
+        self.sync.fetched_bytes += fetched_bytes;
+        self.sync.state_bytes = status.sync.map_or(status.state_bytes, |sync| sync.total_bytes);
+        (self.time_us, self.was_syncing, self.synced_bytes) = (time_us, is_syncing, synced_bytes);
     }
 }

@@ -1,6 +1,7 @@
 //! Polls the status of the replicas, and accumulates their resource use across restarts.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,8 @@ use crate::history::PhaseUsage;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a sample waits for a replica that is paused or cut off.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+/// The number of data directories that one sample measures, in rotation.
+const DIRECTORIES_PER_SAMPLE: usize = 8;
 
 #[derive(Default)]
 struct Totals {
@@ -20,6 +23,7 @@ struct Totals {
     positions: BTreeMap<GroupId, (View, Height)>,
     usage: PhaseUsage,
     max_rss_bytes: u64,
+    next_directory_index: usize,
 }
 
 impl Totals {
@@ -32,6 +36,7 @@ impl Totals {
         self.usage.view_change_count += status.view.saturating_sub(*view);
         self.usage.block_count += status.height.saturating_sub(*height);
         (*view, *height) = (status.view.max(*view), status.height.max(*height));
+        self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(status.max_rss_bytes);
         self.max_rss_bytes = self.max_rss_bytes.max(status.max_rss_bytes);
     }
 }
@@ -40,13 +45,14 @@ impl Totals {
 pub struct Monitor {
     client: Client,
     replicas: Vec<ReplicaId>,
+    data_paths: Vec<PathBuf>,
     totals: Mutex<Totals>,
 }
 
 impl Monitor {
-    pub fn new(client: Client) -> Arc<Self> {
+    pub fn new(client: Client, data_paths: Vec<PathBuf>) -> Arc<Self> {
         let replicas = client.get_registry().iter_replicas().map(|(replica, _)| replica).collect();
-        Arc::new(Self { client, replicas, totals: Mutex::default() })
+        Arc::new(Self { client, replicas, data_paths, totals: Mutex::default() })
     }
 
     /// Returns the statuses of those of `replicas` that answer in time.
@@ -89,9 +95,23 @@ impl Monitor {
 
     async fn sample_replicas(&self) {
         let statuses = self.fetch_statuses(self.replicas.iter().copied()).await;
+        let first_index = self.totals.lock().expect("no holder panics").next_directory_index;
+        let paths = self.data_paths.iter().cycle().skip(first_index);
+        let paths = Vec::from_iter(paths.take(DIRECTORIES_PER_SAMPLE.min(self.data_paths.len())).cloned());
+        let sizes = tokio::task::spawn_blocking(move || paths.iter().map(|path| measure_directory_bytes(path)).max());
+        let disk_bytes = sizes.await.ok().flatten().unwrap_or(0);
+
         let mut totals = self.totals.lock().expect("no holder panics");
+        totals.next_directory_index = (first_index + DIRECTORIES_PER_SAMPLE) % self.data_paths.len().max(1);
+        totals.usage.max_disk_bytes = totals.usage.max_disk_bytes.max(disk_bytes);
         statuses.iter().for_each(|status| totals.add_status(status));
     }
+}
+
+/// Returns the total length of the files in `path`, ignoring those that are deleted meanwhile.
+fn measure_directory_bytes(path: &Path) -> u64 {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 fn get_process_cpu_us() -> u64 {

@@ -116,7 +116,7 @@ impl<'a> Session<'a> {
         let settings_digest = blake3::hash(format!("{workload:?} {}", shard.count).as_bytes()).into();
         let mut control = Control::new(&self.deployment, shard.index, shard.count, settings_digest)?;
         // Asking for the statuses opens the connections before the first operation needs them.
-        Monitor::new(self.load_client.clone()).take_usage().await;
+        Monitor::new(self.load_client.clone(), Vec::new()).take_usage().await;
 
         if shard.count > 1 {
             eprintln!("waiting for the other shards");
@@ -174,7 +174,7 @@ impl<'a> Session<'a> {
         let (shard, drain_timeout) = (self.arguments.shard, Duration::from_secs(self.arguments.drain_timeout_s));
         let schedule = Schedule::new(workload, &self.deployment.service_groups, shard.index.into())?;
         let faults = plan_faults(workload, &self.deployment, &self.cluster.registry)?;
-        let monitor = Monitor::new(self.deployment.client.clone());
+        let monitor = Monitor::new(self.deployment.client.clone(), self.cluster.list_data_paths());
         monitor.take_usage().await;
 
         let (start, phase_ends_us) = (Instant::now() + START_DELAY, header.run.compute_phase_ends_us());

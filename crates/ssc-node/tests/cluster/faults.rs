@@ -67,7 +67,8 @@ pub async fn partitioned_replica_declines_and_catches_up_after_healing() {
     let fixture = Fixture::start(&[4], LocalClusterOptions { enable_partitions: true, ..Default::default() }).await;
     let counter = fixture.deploy_counter(0).await;
     let (isolated, other) = (build_member_id(0), build_member_id(1));
-    fixture.cluster.partition(isolated).unwrap();
+    fixture.client.get_status(isolated).await.unwrap();
+    fixture.cluster.partition_from_replicas(isolated).unwrap();
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
     let height = fixture.wait_for_status(other, |status| status.connected_member_count == 3).await.height;
     let status = fixture.wait_for_status(isolated, |status| status.connected_member_count == 1).await;

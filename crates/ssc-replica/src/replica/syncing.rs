@@ -163,7 +163,8 @@ impl Replica {
         if retention_height > self.trimmed_height {
             self.trimmed_height = retention_height;
             let safety = self.consensus.get_safety_record().clone();
-            self.log.trim(retention_height, self.config.settings.log_retention_bytes, safety);
+            let has_trimmed = self.log.trim(retention_height, self.config.settings.log_retention_bytes, safety);
+            self.counters.log_trim_count += u64::from(has_trimmed);
         }
         Ok(())
     }

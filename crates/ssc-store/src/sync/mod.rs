@@ -15,6 +15,7 @@ mod peer;
 mod protocol;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ use crate::{FileSystem, StoreError};
 
 /// Bounds the share of the bandwidth that the manifests of newer checkpoints take.
 const TABLE_BYTES_PER_MANIFEST_BYTE: u64 = 16;
+/// The longest idle time that `max_bytes_per_s` credits. It exceeds the interval at which the caller polls.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
 
 /// The local settings of a state sync.
 #[derive(Clone, Debug)]
@@ -47,6 +50,9 @@ pub struct SyncSettings {
     pub hedging_delay: Duration,
     /// After this time a request counts as lost, and the peer gets fewer requests.
     pub request_timeout: Duration,
+    /// The highest rate at which chunks are requested. There is no limit by default, because the group tolerates one
+    /// fault less until the sync ends. Set it if a sync saturates a shared link; see `journal/recovery.md`.
+    pub max_bytes_per_s: Option<NonZeroU64>,
 }
 
 impl Default for SyncSettings {
@@ -57,6 +63,7 @@ impl Default for SyncSettings {
             max_buffered_bytes: 32 << 20,
             hedging_delay: Duration::from_millis(200),
             request_timeout: Duration::from_secs(3),
+            max_bytes_per_s: None,
         }
     }
 }
@@ -105,6 +112,8 @@ pub struct StateSync {
     is_job_in_flight: bool,
     buffered_bytes: usize,
     fetched_bytes: u64,
+    /// The time from which `max_bytes_per_s` allows the next request.
+    next_request_time: MonotonicTime,
     now: MonotonicTime,
 }
 
@@ -129,6 +138,7 @@ impl StateSync {
             is_job_in_flight: false,
             buffered_bytes: 0,
             fetched_bytes: 0,
+            next_request_time: MonotonicTime::ZERO,
             now: MonotonicTime::ZERO,
         }
     }
@@ -175,7 +185,10 @@ impl StateSync {
     pub fn poll_request(&mut self, peer: MemberIndex, now: MonotonicTime) -> Option<SyncRequest> {
         self.now = now;
         let state = self.peers.entry(peer).or_default();
-        if !state.poll_capacity(now, &self.settings) || self.buffered_bytes >= self.settings.max_buffered_bytes {
+        if !state.poll_capacity(now, &self.settings)
+            || self.buffered_bytes >= self.settings.max_buffered_bytes
+            || now < self.next_request_time
+        {
             return None;
         }
         let is_overdue = |time: MonotonicTime| now >= time + self.settings.hedging_delay;
@@ -189,6 +202,10 @@ impl StateSync {
         *request_time = Some(now);
         let part = *part;
         state.add_request(now, part);
+        if let (Some(rate), BlobPart::Chunk { length, .. }) = (self.settings.max_bytes_per_s, part) {
+            let duration = Duration::from_nanos(u64::from(length) * 1_000_000_000 / rate);
+            self.next_request_time = self.next_request_time.max(now.saturating_sub(MAX_BURST_DURATION)) + duration;
+        }
         self.find_download(part.get_blob())?.waiting_since.get_or_insert(now);
         Some(SyncRequest { part, leases: self.get_leases() })
     }

@@ -3,13 +3,12 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token};
 use socket2::{Domain, Socket, Type};
-use ssc_types::{ReplicaId, codec};
+use ssc_types::ReplicaId;
 
-use super::{Endpoint, LISTENER_TOKEN};
+use super::{Endpoint, LISTENER_TOKEN, Partition};
 use crate::connection::{Connection, Dial};
 use crate::{ConnectionId, Remote, TransportError};
 
@@ -44,10 +43,9 @@ impl Endpoint {
     }
 
     fn resolve_dial(&mut self, id: ConnectionId, replica: ReplicaId) {
-        if let (Some(relay), Some(source)) = (self.settings.relay, self.local_replica) {
-            let route = codec::encode(&(source, replica));
-            let preamble = [&[route.len() as u8][..], &route].concat().into();
-            return self.connect_socket(id, replica, Dial { fallback_addresses: vec![relay], preamble }, None);
+        if self.partition != Partition::None {
+            let error = io::Error::from(ErrorKind::NetworkUnreachable);
+            return self.report_failure(id, Remote::Replica(replica), error.into());
         }
         let member = self.context.registry.get_member(replica);
         let address = &member.unwrap_or_else(|| panic!("dialed replica {replica} is not in the registry")).address;
@@ -55,7 +53,7 @@ impl Endpoint {
             None => self.unresolved_dials.push((id, replica)),
             Some(Ok(mut fallback_addresses)) => {
                 fallback_addresses.reverse();
-                self.connect_socket(id, replica, Dial { fallback_addresses, preamble: Bytes::new() }, None);
+                self.connect_socket(id, replica, Dial { fallback_addresses }, None);
             }
             Some(Err(cause)) => {
                 let error = TransportError::Resolution { address: address.clone(), cause };
@@ -118,7 +116,9 @@ impl Endpoint {
 
     /// At the handshake limit, further connections wait in the backlog of the kernel.
     pub(super) fn can_accept(&self) -> bool {
-        self.is_listener_ready && self.handshake_count < self.settings.max_handshake_count
+        self.is_listener_ready
+            && self.partition == Partition::None
+            && self.handshake_count < self.settings.max_handshake_count
     }
 
     pub(super) fn accept_connections(&mut self) {
