@@ -42,6 +42,7 @@ Four were not found in up to a minute of seeds each:
 |---|---|---|
 | The stream exchange did not run during a state sync or repair, so its deadline stayed due | A whole core busy | The check for spinning |
 | A rejoined replica reported that it served before the end of its recovery was durable | After a crash it recovered again. If the next replica had been wiped meanwhile, the group halted | The check that an intact disk never recovers |
+| The wait before fetching a batch followed a latency that includes that wait | An origin that sent different batches to each peer lengthened it with every block, to about 1 s; one seed took 90 s to drain | No check fails; the list of slowest recoveries showed it. The wait is now at most 50 ms |
 | A peer's block height overflowed in a request for batches | A panic in builds with overflow checks | `Fuzzer` |
 
 ## Speed

@@ -16,6 +16,9 @@ use crate::message::PeerMessage;
 
 /// How long a proposal may overtake one of its batches before the batch is fetched.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(5);
+/// Bounds that wait. It follows the prepare latency, which includes it, so an origin that sends its batches to the leader
+/// alone would otherwise lengthen it with every block.
+const MAX_FETCH_DELAY: Duration = Duration::from_millis(50);
 /// The number of certified blocks above the applied height whose batches are loaded or fetched at once.
 const MAX_WINDOW_BLOCK_COUNT: Height = 64;
 /// The size of their batches at which no further block is added.
@@ -96,8 +99,11 @@ impl Replica {
         }
         let Some(list) = self.decode_batch_list(block) else { return Ok(None) };
         let is_certified = self.log.find_certified_key(block.height) == Some(key);
-        let fetch_delay =
-            if is_certified { Duration::ZERO } else { MIN_FETCH_DELAY + self.pacer.get_prepare_latency() };
+        let fetch_delay = if is_certified {
+            Duration::ZERO
+        } else {
+            MAX_FETCH_DELAY.min(MIN_FETCH_DELAY + self.pacer.get_prepare_latency())
+        };
         let mut entry = WindowBlock::new(block.clone(), list, now.monotonic + fetch_delay);
         entry.is_certified = is_certified;
         entry.fill(|digest| self.pool.get(digest));
