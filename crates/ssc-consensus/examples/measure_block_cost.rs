@@ -1,4 +1,5 @@
 //! Prints the fixed CPU time and traffic of a block per replica: consensus, signatures and encoding, without I/O.
+//! With the argument `--broadcast-votes`, votes go to all members.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -23,7 +24,9 @@ impl Group {
         let (registry, mut keys) = deal_cluster(&[member_count], |_| String::new(), [1; 32]);
         let replicas = (0..).zip(keys.remove(0)).map(|(member, keys)| {
             let (scope, group) = (registry.get_scope(GroupId(0)), registry.groups[0].clone());
-            let config = ConsensusConfig { scope, member, group, keys, settings: ConsensusSettings::default() };
+            let broadcasts_votes = std::env::args().any(|argument| argument == "--broadcast-votes");
+            let settings = ConsensusSettings { broadcasts_votes, ..ConsensusSettings::default() };
+            let config = ConsensusConfig { scope, member, group, keys, settings };
             let safety = Some(SafetyRecord::create_initial());
             Consensus::new(
                 config,

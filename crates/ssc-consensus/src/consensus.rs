@@ -97,7 +97,7 @@ struct ViewState {
     proposal: Option<PendingProposal>,
     /// The rank of the last proposal that was accepted or made since the start.
     proposal_rank: Option<Rank>,
-    /// The leader's votes for `proposal` in order of arrival. `None` marks an invalid signature.
+    /// The votes for `proposal` in order of arrival. `None` marks an invalid signature.
     votes: Vec<(MemberIndex, Option<Signature>)>,
     /// The peers that suspect the leader, with the time at which each suspicion expires.
     suspicions: Vec<(MemberIndex, MonotonicTime)>,

@@ -16,6 +16,7 @@ use crate::signer::COMMITMENT_BATCH_SIZE;
 use crate::{BlockId, SignRequest};
 
 const MAX_ATTEMPTS_PER_BLOCK: usize = 16;
+const NO_DEADLINE: MonotonicTime = MonotonicTime::MAX;
 const MAX_DEBT_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
 /// The share timeout is at least this multiple of the mean time to the median share of an attempt. Faulty signers
 /// cannot delay the median share, but could raise a timeout that follows the last share without limit.
@@ -41,9 +42,11 @@ struct Attempt {
     package: Option<SigningPackage>,
 }
 
-/// A prepared block without a certificate.
+/// A block without a certificate.
 struct Target {
     block: BlockId,
+    /// Until it is prepared, a block gets one attempt, and no share is overdue.
+    is_prepared: bool,
     /// In order of arrival.
     voters: Vec<MemberIndex>,
     /// The attempts that can still complete, oldest first.
@@ -82,7 +85,32 @@ impl Coordinator {
     }
 
     pub fn add_target(&mut self, block: BlockId, voters: Vec<MemberIndex>) {
-        self.targets.push(Target { block, voters, attempts: Vec::new(), attempt_count: 0, retry_time: Duration::ZERO });
+        let retry_time = Duration::ZERO;
+        self.targets.push(Target {
+            block,
+            is_prepared: false,
+            voters,
+            attempts: Vec::new(),
+            attempt_count: 0,
+            retry_time,
+        });
+    }
+
+    /// Adds the target for `block`, or starts the timeout of the attempt that went out with its proposal.
+    pub fn handle_prepared(&mut self, now: MonotonicTime, block: BlockId, voters: Vec<MemberIndex>) {
+        if self.targets.last().is_none_or(|target| target.block != block) {
+            self.add_target(block, Vec::new());
+        }
+        let deadline = now + self.get_share_timeout();
+        let target = self.targets.last_mut().expect("the block has a target");
+        (target.is_prepared, target.voters) = (true, voters);
+        target.retry_time = target.retry_time.min(deadline);
+        target.attempts.iter_mut().for_each(|attempt| attempt.start = now);
+        for (_, due_time) in self.signers.iter_mut().flat_map(|signer| &mut signer.debts) {
+            if *due_time == NO_DEADLINE {
+                *due_time = deadline;
+            }
+        }
     }
 
     pub fn remove_targets(&mut self, certified_height: Height) {
@@ -120,7 +148,7 @@ impl Coordinator {
     }
 
     pub fn iter_deadlines(&self) -> impl Iterator<Item = MonotonicTime> {
-        self.targets.iter().map(|target| target.retry_time)
+        self.targets.iter().filter(|target| target.is_prepared).map(|target| target.retry_time)
     }
 
     pub fn cache_package(&mut self, attempt_id: u64, package: SigningPackage) {
@@ -200,7 +228,8 @@ impl Coordinator {
         let target = &mut self.targets[target_index];
         let attempt_id = self.next_attempt_id;
         self.next_attempt_id += 1;
-        target.retry_time = now + share_timeout * (1 << target.attempt_count.min(10));
+        let timeout = share_timeout * (1 << target.attempt_count.min(10));
+        target.retry_time = if target.is_prepared { now + timeout } else { NO_DEADLINE };
         target.attempt_count += 1;
         let take_commitment = |member: MemberIndex| {
             let signer = &mut self.signers[usize::from(member)];
@@ -256,7 +285,9 @@ impl Coordinator {
     /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.
     fn choose_signers(&self, now: MonotonicTime, target: &Target) -> Option<Vec<MemberIndex>> {
         let is_due = target.retry_time <= now;
-        if (!is_due && !target.attempts.is_empty()) || target.attempts.iter().any(Attempt::is_complete) {
+        if (!is_due && (!target.is_prepared || !target.attempts.is_empty()))
+            || target.attempts.iter().any(Attempt::is_complete)
+        {
             return None;
         }
         let candidates = (0..).zip(&self.signers).filter(|(_, signer)| {

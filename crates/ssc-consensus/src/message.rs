@@ -18,7 +18,7 @@ pub enum Message {
         /// Present exactly if the parent is from an earlier view.
         justification: Option<Box<Justification>>,
     },
-    /// A replica sends its vote to the leader (C2).
+    /// A replica sends its vote to the leader, or to all members (C2).
     Vote {
         /// The vote.
         vote: Vote,
@@ -121,7 +121,7 @@ pub struct Justification {
 pub struct SignRequest {
     /// Unique within the view of the block.
     pub attempt_id: u64,
-    /// A prepared block.
+    /// The block. The signers answer only once it is prepared.
     pub block: BlockId,
     /// The signers and their commitments, by increasing member index.
     pub commitments: Vec<(MemberIndex, NonceCommitment)>,

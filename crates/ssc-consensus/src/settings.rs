@@ -22,6 +22,12 @@ pub struct ConsensusSettings {
     pub rejoin_interval: Duration,
     /// How far the time of a block may differ from a voter's clock. A late block may also use one view timeout.
     pub max_clock_skew: Duration,
+    /// Whether votes go to all members, and the leader names the signers along with its proposal.
+    ///
+    /// A block then takes four message delays instead of five, which saves half a round trip. It is off because it
+    /// needs about (n - 1)² more messages per block. Turn it on for round trips of 20 ms or more, where blocks are rare
+    /// enough for that not to matter. Members with different values interoperate. See `journal/vote-collection.md`.
+    pub broadcasts_votes: bool,
 }
 
 impl Default for ConsensusSettings {
@@ -34,6 +40,7 @@ impl Default for ConsensusSettings {
             heartbeat_interval: Duration::from_secs(10),
             rejoin_interval: Duration::from_secs(5),
             max_clock_skew: Duration::from_secs(5),
+            broadcasts_votes: false,
         }
     }
 }

@@ -180,6 +180,7 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
     settings.consensus.min_view_timeout = random.draw_duration_ms(200, 1000);
     settings.consensus.resend_interval = random.draw_duration_ms(200, 500);
     settings.consensus.heartbeat_interval = random.draw_duration_ms(3000, 10_000);
+    settings.consensus.broadcasts_votes = settings.consensus.heartbeat_interval.as_millis().is_multiple_of(4);
     settings.consensus.rejoin_interval = random.draw_duration_ms(500, 5000);
     randomize_fields! { random,
         settings.batch_cost_us => 30, 1000;

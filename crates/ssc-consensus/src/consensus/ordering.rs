@@ -74,6 +74,10 @@ impl Consensus {
             Recipient::AllPeers,
             Message::Proposal { block: block.clone(), justification: justification.clone() },
         );
+        if self.settings.broadcasts_votes {
+            // The voters of the parent, in order of arrival, predict the fastest signers.
+            self.coordinator.add_target(block.get_id(), self.view_state.votes.iter().map(|vote| vote.0).collect());
+        }
         self.accept_proposal(block, justification);
         self.advance();
     }
@@ -195,6 +199,10 @@ impl Consensus {
         self.tree.insert(block.clone(), PayloadState::Absent);
         self.view_state.proposal_rank = Some(block.get_rank());
         self.view_state.votes.clear();
+        // Broadcast votes may overtake the proposal.
+        let votes = (0..).zip(&self.peers).filter_map(|(member, peer)| Some((member, peer.highest_vote?)));
+        let early_votes = votes.filter(|(member, vote)| *member != self.member && vote.block == block.get_id());
+        self.view_state.votes.extend(early_votes.map(|(member, vote)| (member, Some(vote.signature))));
         self.view_state.proposal = Some(PendingProposal { block, justification, arrival_time: self.now.wall });
     }
 
@@ -221,7 +229,13 @@ impl Consensus {
     pub(super) fn send_vote(&mut self, vote: Vote) {
         let commitments =
             if self.signer.has_sent_commitments { Vec::new() } else { self.signer.create_commitment_batch() };
-        self.send_after_persist(Recipient::Member(self.get_leader()), Message::Vote { vote, commitments });
+        let message = Message::Vote { vote, commitments };
+        if self.settings.broadcasts_votes {
+            self.send_after_persist(Recipient::AllPeers, message.clone());
+            self.send_after_persist(Recipient::Member(self.member), message);
+        } else {
+            self.send_after_persist(Recipient::Member(self.get_leader()), message);
+        }
     }
 
     /// C6. A block may always repeat the time of its parent, which a quorum has accepted, so a clock that was ahead
@@ -260,10 +274,11 @@ impl Consensus {
         self.handle_commitments(from, vote.block.rank.view, commitments)?;
         let is_pending =
             self.view_state.proposal.as_ref().is_some_and(|proposal| proposal.block.get_id() == vote.block);
-        if self.is_leader() && is_pending && self.view_state.votes.iter().all(|(member, _)| *member != from) {
+        if is_pending && self.view_state.votes.iter().all(|(member, _)| *member != from) {
             self.view_state.votes.push((from, Some(vote.signature)));
-            if let Some(signatures) = self.verify_vote_quorum(vote.block) {
-                self.announce_prepared(vote.block, signatures);
+            if let Some(mut signatures) = self.verify_vote_quorum(vote.block) {
+                signatures.sort_unstable();
+                self.adopt_lock(Lock::Prepared(PrepareCertificate { block: vote.block, signatures }));
             }
         }
         Ok(())
@@ -272,8 +287,10 @@ impl Consensus {
     /// Verifies votes in one batch, and only once there are enough of them. Later votes are never verified.
     fn verify_vote_quorum(&mut self, block: BlockId) -> Option<Vec<(MemberIndex, Signature)>> {
         let votes = &mut self.view_state.votes;
-        let signatures: Vec<_> = votes.iter().filter_map(|&(member, signature)| Some((member, signature?))).collect();
-        if signatures.len() < self.verifier.group.get_quorum_size() {
+        let quorum_size = self.verifier.group.get_quorum_size();
+        let signatures = votes.iter().filter_map(|&(member, signature)| Some((member, signature?)));
+        let signatures: Vec<_> = signatures.take(quorum_size).collect();
+        if signatures.len() < quorum_size {
             return None;
         }
         let statement = build_vote_statement(&self.verifier.scope, &block);
@@ -288,11 +305,12 @@ impl Consensus {
         invalid_indices.is_empty().then_some(signatures)
     }
 
-    fn announce_prepared(&mut self, block: BlockId, mut signatures: Vec<(MemberIndex, Signature)>) {
-        self.coordinator.add_target(block, signatures.iter().map(|(member, _)| *member).collect());
-        signatures.sort_unstable();
-        let certificate = PrepareCertificate { block, signatures };
-        self.adopt_lock(Lock::Prepared(certificate.clone()));
+    /// Starts to certify the leader's own `block`, which has become its lock. Followers need the prepare certificate
+    /// even if votes are broadcast, because faulty voters may omit some of them.
+    fn announce_prepared(&mut self, block: BlockId) {
+        let Lock::Prepared(certificate) = self.safety.lock.clone() else { return };
+        let voters = self.view_state.votes.iter().filter_map(|&(member, signature)| signature.map(|_| member));
+        self.coordinator.handle_prepared(self.now.monotonic, block, voters.collect());
         let request = self.coordinator.start_attempt(self.now.monotonic);
         self.send(Recipient::AllPeers, Message::Prepared { certificate, request: request.clone() });
         if let Some(request) = request {
@@ -320,7 +338,7 @@ impl Consensus {
     /// Makes the verified `lock` the own lock if it ranks higher, and enters its view if that is later (C3, C5).
     pub(super) fn adopt_lock(&mut self, lock: Lock) {
         self.record_votes(&lock);
-        let rank = lock.get_rank();
+        let (rank, block) = (lock.get_rank(), lock.get_block());
         if rank <= self.safety.lock.get_rank() {
             return;
         }
@@ -329,6 +347,9 @@ impl Consensus {
         }
         self.safety.raise_lock(lock);
         self.is_safety_dirty = true;
-        self.view_state.proposal.take_if(|proposal| proposal.block.get_rank() <= rank);
+        let proposal = self.view_state.proposal.take_if(|proposal| proposal.block.get_rank() <= rank);
+        if let Some(proposal) = proposal.filter(|proposal| self.is_leader() && Some(proposal.block.get_id()) == block) {
+            self.announce_prepared(proposal.block.get_id());
+        }
     }
 }

@@ -10,3 +10,4 @@ mod network;
 mod node;
 mod randomized;
 mod scenarios;
+mod vote_collection;

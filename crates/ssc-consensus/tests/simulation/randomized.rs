@@ -40,6 +40,7 @@ fn start_cluster(seed: u64) -> Cluster {
         min_share_timeout: draw_duration(&mut generator, 1.0, 50.0),
         heartbeat_interval: draw_duration(&mut generator, 2000.0, 10_000.0),
         rejoin_interval: draw_duration(&mut generator, 10.0, 5000.0),
+        broadcasts_votes: seed % 3 == 2,
         ..ConsensusSettings::default()
     };
     Cluster::start(&behaviours, settings, draw_delays(&mut generator, 50.0), seed)

@@ -133,21 +133,23 @@ impl Replica {
         {
             tree.renew_lease(now.monotonic, peer);
         }
-        let budget = &mut self.serve_budgets[usize::from(peer)];
-        let batches = match block.map(|key| self.log.read_batches(key)) {
-            Some(Ok(Some(mut batches))) => {
-                batches.iter().for_each(|encoded| budget.charge_item(now.monotonic, encoded.len()));
+        let (budget, digests) = (&mut self.serve_budgets[usize::from(peer)], BTreeSet::from_iter(digests));
+        let mut batches = Vec::new();
+        for digest in &digests {
+            let batch = self.pool.get(digest).or_else(|| self.window.find_batch(digest));
+            budget.charge_item(now.monotonic, batch.map_or(0, |batch| batch.encoded.len()));
+            batches.extend(batch.map(|batch| batch.encoded.clone()));
+        }
+        // The log holds the batches of a block in one record, so a read costs as much as all of them.
+        match block.filter(|_| batches.len() < digests.len()).map(|key| self.log.read_batches(key)) {
+            Some(Ok(Some(logged))) => {
+                budget.charge_item(now.monotonic, logged.iter().map(|encoded| encoded.len()).sum());
+                batches = logged;
                 batches.retain(|encoded| digests.contains(&Batch::compute_digest(encoded)));
-                batches
             }
             Some(Err(error)) => return self.record_error(Err(error)),
-            Some(Ok(None)) | None => {
-                let find_batch = |digest| self.pool.get(digest).or_else(|| self.window.find_batch(digest));
-                let batches = BTreeSet::from_iter(digests).into_iter().filter_map(find_batch);
-                let batches = batches.map(|batch| batch.encoded.clone());
-                batches.inspect(|encoded| budget.charge_item(now.monotonic, encoded.len())).collect()
-            }
-        };
+            Some(Ok(None)) | None => {}
+        }
         for encoded in batches {
             self.outbox.send_member(peer, &PeerMessage::Batch(encoded));
         }
