@@ -135,6 +135,43 @@ async fn all_operations_complete_with_f_stalling_members() {
 }
 
 #[tokio::test]
+async fn silent_or_slow_member_gets_only_copies_until_it_recovers() {
+    let cases = [
+        (Behaviour::Stall, Duration::from_millis(300)),
+        (Behaviour::Delay(Duration::from_millis(600)), Duration::from_secs(100)),
+    ];
+    for (behaviour, min_attempt_timeout) in cases {
+        let fixture = Fixture::new(4, ClientSettings { min_attempt_timeout, ..build_settings() });
+        // Returns how many requests went to member 0 alone, and how many went there as a copy, in about a second.
+        let count_requests = async || {
+            for _ in 0..40 {
+                fixture.spawn_updates(4).join_all().await;
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+            let attempts = fixture.take_attempts();
+            let has_copy = |request: &Request| attempts.iter().any(|(member, other)| *member != 0 && other == request);
+            let requests = attempts.iter().filter(|(member, _)| *member == 0);
+            let (copies, others): (Vec<_>, Vec<_>) = requests.partition(|(_, request)| has_copy(request));
+            (others.len(), copies.len())
+        };
+        fixture.group.lock_script().behaviours[0] = behaviour;
+        for round in 0.. {
+            assert!(round < 20, "member 0 is not suspected");
+            if matches!(count_requests().await, (0, 1..=7)) {
+                break;
+            }
+        }
+        fixture.group.lock_script().behaviours[0] = Behaviour::Echo;
+        for round in 0.. {
+            assert!(round < 20, "member 0 is still suspected");
+            if count_requests().await.0 > 0 {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn signed_query_gets_a_new_nonce_per_attempt() {
     let fixture = Fixture::new(4, build_settings());
     let replayed = Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed));

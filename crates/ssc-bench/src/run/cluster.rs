@@ -79,14 +79,18 @@ impl Cluster {
         }
     }
 
+    /// A wipe only kills the replicas here, and [`Self::delete_data`] completes it.
     pub async fn inject_fault(&self, kind: FaultKind, replicas: &[ReplicaId]) -> Result<()> {
         let change = match kind {
-            FaultKind::Kill => LocalCluster::kill,
+            FaultKind::Kill | FaultKind::Wipe => LocalCluster::kill,
             FaultKind::Pause => LocalCluster::pause,
-            FaultKind::Wipe => LocalCluster::wipe,
             FaultKind::Partition => LocalCluster::partition,
         };
         self.change_replicas(change, replicas.to_vec()).await
+    }
+
+    pub async fn delete_data(&self, replicas: &[ReplicaId]) -> Result<()> {
+        self.change_replicas(LocalCluster::wipe, replicas.to_vec()).await
     }
 
     pub async fn repair_fault(&self, kind: FaultKind, replicas: &[ReplicaId]) -> Result<()> {

@@ -113,6 +113,9 @@ impl Injector<'_> {
         let start_us = self.get_time_us();
         self.cluster.inject_fault(kind, &replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         let injected_us = self.get_time_us();
+        if kind == FaultKind::Wipe {
+            self.cluster.delete_data(&replicas).await.context("cannot inject the wipe fault")?;
+        }
 
         self.sleep_until_s(fault.at_s + delay_s + fault.duration_s).await;
         let repair_us = self.get_time_us();

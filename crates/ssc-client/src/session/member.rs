@@ -13,8 +13,10 @@ use crate::ClientError;
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
 /// The longest redial delay, and the longest time for which a decline diverts requests from a replica.
 const MAX_DELAY: Duration = Duration::from_secs(1);
-const INITIAL_SUSPICION: Duration = Duration::from_secs(2);
-const MAX_SUSPICION: Duration = Duration::from_secs(60);
+/// The interval at which a suspected replica gets a copy of a request.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The number of consecutive slow messages after which a replica is suspected. One may hold only awaited calls.
+const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 /// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 
@@ -44,9 +46,11 @@ pub(super) struct Member {
     /// Until this time the replica gets no requests, because it declined one.
     declining_until: Instant,
     decline_count: u32,
-    /// Until this time other replicas are preferred, because this one was silent or sent an invalid message.
-    suspected_until: Instant,
-    suspicion_count: u32,
+    /// The lowest latency among the replies of its last message.
+    pub(super) last_latency: Option<Duration>,
+    slow_message_count: u32,
+    /// Set while other replicas are preferred, because this one was silent or slow, or sent an invalid message.
+    next_probe_time: Option<Instant>,
 }
 
 impl Member {
@@ -64,8 +68,9 @@ impl Member {
             failure_count: 0,
             declining_until: now,
             decline_count: 0,
-            suspected_until: now,
-            suspicion_count: 0,
+            last_latency: None,
+            slow_message_count: 0,
+            next_probe_time: None,
         }
     }
 
@@ -86,8 +91,17 @@ impl Member {
         now < self.declining_until
     }
 
-    pub(super) fn is_suspected(&self, now: Instant) -> bool {
-        now < self.suspected_until
+    pub(super) fn is_suspected(&self) -> bool {
+        self.next_probe_time.is_some()
+    }
+
+    /// Returns whether the replica is suspected and gets a probe now, and then schedules the next one.
+    pub(super) fn poll_probe(&mut self, now: Instant, endpoint: &Endpoint) -> bool {
+        let is_due = self.next_probe_time.is_some_and(|time| now >= time) && self.can_send(now, endpoint);
+        if is_due {
+            self.next_probe_time = Some(now + PROBE_INTERVAL);
+        }
+        is_due
     }
 
     pub(super) fn can_send(&self, now: Instant, endpoint: &Endpoint) -> bool {
@@ -105,10 +119,16 @@ impl Member {
         self.status_waiters.push_back((responder, now));
     }
 
-    pub(super) fn record_reply(&mut self, now: Instant) {
-        self.last_reply_time = Some(now);
-        self.suspected_until = now;
-        (self.failure_count, self.decline_count, self.suspicion_count) = (0, 0, 0);
+    /// Records a verified message whose fastest reply took `latency`. Only a message that is not slow ends a suspicion.
+    pub(super) fn record_reply(&mut self, now: Instant, latency: Duration, is_slow: bool) {
+        (self.last_reply_time, self.last_latency) = (Some(now), Some(latency));
+        (self.failure_count, self.decline_count) = (0, 0);
+        self.slow_message_count = if is_slow { self.slow_message_count.saturating_add(1) } else { 0 };
+        if !is_slow {
+            self.next_probe_time = None;
+        } else if self.slow_message_count >= MAX_SLOW_MESSAGE_COUNT {
+            self.record_suspicion(now);
+        }
     }
 
     /// Diverts requests for `retry_after`, or for a backoff that grows until the replica delivers a certified reply.
@@ -123,10 +143,7 @@ impl Member {
     }
 
     pub(super) fn record_suspicion(&mut self, now: Instant) {
-        if !self.is_suspected(now) {
-            self.suspected_until = now + compute_backoff(INITIAL_SUSPICION, MAX_SUSPICION, self.suspicion_count);
-            self.suspicion_count = self.suspicion_count.saturating_add(1);
-        }
+        self.next_probe_time.get_or_insert(now + PROBE_INTERVAL);
     }
 
     /// Closes the connection, fails the status requests with `cause`, and returns the unanswered attempts.

@@ -8,12 +8,14 @@ use ssc_types::{
     Bytes, CertifiedReplies, DeclineReason, RequestOutcome, RequestTag, ServerMessage, UnknownReason, codec,
 };
 
-use super::member::Attempt;
+use super::member::{Attempt, Member};
 use super::{OperationId, Phase, Session};
 use crate::{CertifiedOutcome, ClientError, VerificationError, compute_certified_statement};
 
 /// A connection is closed if it has this many more unanswered attempts than the session has operations.
 const MAX_ORPHANED_ATTEMPT_COUNT: usize = 8192;
+/// A reply is slow if it takes this much more than twice the latency of most members.
+const SLOW_MARGIN: Duration = Duration::from_millis(50);
 /// The most characters of a replica's own text that reach an error message.
 const MAX_CAUSE_LENGTH: usize = 300;
 
@@ -111,7 +113,10 @@ impl Session {
     }
 
     fn deliver_replies(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, replies: CertifiedReplies) {
-        self.members[member].record_reply(now);
+        let attempts = replies.replies.iter().filter_map(|reply| self.members[member].attempts.get(&reply.tag));
+        let latency = attempts.map(|attempt| now - attempt.send_time).min().unwrap_or_default();
+        let is_slow = self.is_latency_slow(latency);
+        self.members[member].record_reply(now, latency, is_slow);
         let (height, time) = (replies.header.height, replies.header.time);
         for reply in replies.replies {
             // A block may hold several leaves for one request, and a faulty replica may give them the same tag.
@@ -136,6 +141,12 @@ impl Session {
                 }
             }
         }
+    }
+
+    /// Returns whether `latency` is far above the last latency of most members.
+    fn is_latency_slow(&self, latency: Duration) -> bool {
+        let is_faster = |member: &&Member| member.last_latency.is_some_and(|other| latency > 2 * other + SLOW_MARGIN);
+        2 * self.members.iter().filter(is_faster).count() > self.members.len()
     }
 
     fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {

@@ -9,6 +9,9 @@
 //!
 //! An attempt after a backoff takes a token of the retry budget. An immediate attempt needs none, because the failure
 //! that caused it also diverts new requests from the member that failed.
+//!
+//! A member that is silent, slow or lies is suspected. It gets only probes, which are copies of requests that another
+//! member gets too, so that no operation waits for it. A timely certified reply ends the suspicion.
 
 use std::time::{Duration, Instant};
 
@@ -33,7 +36,7 @@ const QUEUED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl Session {
     /// Returns the first member from the rotation on that is not in `excluded`, accepts requests and is not suspected.
     fn find_healthy_member(&self, now: Instant, endpoint: &Endpoint, excluded: MemberSet) -> Option<usize> {
-        self.find_member(now, endpoint, |index| excluded & 1 << index == 0 && !self.members[index].is_suspected(now))
+        self.find_member(now, endpoint, |index| excluded & 1 << index == 0 && !self.members[index].is_suspected())
     }
 
     /// Returns a member that accepts requests, preferring healthy members and then those not in `tried`.
@@ -56,6 +59,7 @@ impl Session {
         }
         if let Some(member) = self.find_best_member(now, endpoint, 0) {
             self.rotation.member = member;
+            self.send_probe(now, endpoint, id, member);
             self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
             return true;
         }
@@ -65,6 +69,14 @@ impl Session {
             self.finish_as_unavailable(id);
         }
         is_hopeless
+    }
+
+    /// Sends a copy of operation `id` to a suspected member, if one is due. The operation waits for `chosen_member`.
+    fn send_probe(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId, chosen_member: usize) {
+        let mut others = (0..self.members.len()).filter(|index| *index != chosen_member);
+        if let Some(member) = others.find(|index| self.members[*index].poll_probe(now, endpoint)) {
+            self.send_attempt(now, endpoint, id, member);
+        }
     }
 
     /// Sends operation `id` to `member`, and returns the size of the message.

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ssc_crypto::{MerkleTree, SigningKey, deal_cluster};
 use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, EventKind, Priority};
@@ -18,6 +18,8 @@ pub enum Behaviour {
     Forge(fn(&mut CertifiedReplies)),
     Decline(DeclineReason),
     Stall,
+    /// Echoes after this delay.
+    Delay(Duration),
     Close,
     SendGarbage,
 }
@@ -77,6 +79,7 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
             height: 0,
             leaves: Vec::new(),
             answers: Vec::new(),
+            delayed_requests: Vec::new(),
         };
         std::thread::spawn(move || {
             while !is_stopping.load(Ordering::Relaxed) {
@@ -103,10 +106,15 @@ struct Server {
     height: Height,
     leaves: Vec<Digest>,
     answers: Vec<Answer>,
+    delayed_requests: Vec<(Instant, (usize, ConnectionId), RequestTag, Request)>,
 }
 
 impl Server {
     fn read_requests(&mut self, script: &mut Script) {
+        let due_requests = Vec::from_iter(self.delayed_requests.extract_if(.., |(time, ..)| *time <= Instant::now()));
+        for (_, destination, tag, request) in due_requests {
+            self.handle_request(destination, tag, &request, Behaviour::Echo);
+        }
         for member in 0..self.endpoints.len() {
             self.endpoints[member].wait(Some(Duration::ZERO)).unwrap();
             while let Some(event) = self.endpoints[member].poll_event() {
@@ -146,6 +154,9 @@ impl Server {
                 );
             }
             Behaviour::Stall => return,
+            Behaviour::Delay(delay) => {
+                return self.delayed_requests.push((Instant::now() + delay, destination, tag, request.clone()));
+            }
             Behaviour::Close => return endpoint.close(connection),
             Behaviour::SendGarbage => return endpoint.send(connection, vec![0xff; 9].into(), Priority::Bulk),
         };
