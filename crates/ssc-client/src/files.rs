@@ -43,6 +43,7 @@ pub fn load_registry(path: impl AsRef<Path>) -> Result<Registry, FileError> {
     let find_group = |index: usize| text.match_indices("[[groups]]").nth(index).map(|(offset, _)| offset);
     if let Err(error) = registry.validate() {
         let offset = match &error {
+            RegistryError::ProtocolVersion(_) => text.find("protocol_version"),
             RegistryError::GroupCount(_) => None,
             RegistryError::Limit(_) => text.find("[limits]"),
             RegistryError::GroupSize(group, _) | RegistryError::SlotOrder(group, _) => find_group(group.to_index()),

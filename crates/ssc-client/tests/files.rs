@@ -29,8 +29,9 @@ fn cluster_file_errors_name_the_file_the_line_and_the_cause() {
     let text = fs::read_to_string(&path).unwrap();
     let [first_key, last_key] = [0, 3].map(|member| registry.groups[1].members[member].key.to_string());
     for (original, replacement, cause) in [
-        ("version = 1", "versoin = 1", "unknown field `versoin`"),
-        ("version = 1", "version = \"1\"", "expected u64"),
+        ("protocol_version", "protocol_versoin", "unknown field `protocol_versoin`"),
+        ("protocol_version = 1", "protocol_version = 2", "this build supports only version 1"),
+        ("protocol_version = 1", "protocol_version = \"1\"", "expected u32"),
         ("host-1.2:7000", "host-1.2", "replica 1.2 has address \"host-1.2\"; expected HOST:PORT"),
         (&last_key, "abcd", "Invalid string length"),
         (&last_key, &first_key, "replica 1.3 has the same key"),

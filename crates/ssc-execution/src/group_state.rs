@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, Limits, Registry, StateError, StateWrite, Timestamp, codec};
+use ssc_types::{GroupId, Limits, Registry, StateError, StateRead, StateWrite, Timestamp, codec};
 
 use crate::cost::MIN_DEBT_DIVISOR;
 use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
-use crate::keys::{Table, build_record_error, read_record};
+use crate::keys::{Table, build_record_error, decode_record};
+use crate::modules::ResidentModules;
 use crate::scheduler::Scheduler;
 use crate::services::ServiceTable;
 use crate::storage::SpareWrites;
@@ -19,7 +20,7 @@ use crate::waits::TimerKey;
 use crate::wire::Outbox;
 
 /// The version of the keys, records, stream messages and costs of this crate.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = ssc_types::PROTOCOL_VERSION;
 
 /// The one record that every block rewrites.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -39,6 +40,7 @@ pub struct Counters {
     pub gap_end_time: Timestamp,
     /// The groups to which calls are refused.
     pub unavailable_groups: BTreeSet<GroupId>,
+    pub resident_modules: ResidentModules,
 }
 
 impl Counters {
@@ -46,6 +48,16 @@ impl Counters {
     pub fn allocate_sequence(&mut self) -> u64 {
         self.last_sequence += 1;
         self.last_sequence
+    }
+}
+
+/// Checks the version first, because another version may have another layout.
+fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
+    match postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))? {
+        (FORMAT_VERSION, content) => decode_record(key, content),
+        (version, _) => Err(StateError::Io(format!(
+            "it has protocol version {version}, but this build supports only version {FORMAT_VERSION}"
+        ))),
     }
 }
 
@@ -65,10 +77,8 @@ impl GroupState {
     /// Rebuilds all structures, in time proportional to the number of invocations and backlogged services.
     pub fn load(registry: &Registry, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
         let key = Table::Counters.build_key(&[]);
-        let (version, counters) = read_record(tree, &key)?.unwrap_or((FORMAT_VERSION, Counters::default()));
-        if version != FORMAT_VERSION {
-            return Err(build_record_error(&key, format!("format version {version}; expected {FORMAT_VERSION}")));
-        }
+        let counters =
+            tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
         let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
         InvocationTable::scan_invocations(tree, |key, invocation| {
             let InvocationKey { service_id: caller, invocation_id } = key;
@@ -157,4 +167,17 @@ impl GroupState {
 /// Returns whether so many responses to `group` are unacknowledged that none of its calls may start.
 pub fn is_group_blocked(streams: &Streams, limits: &Limits, own_group: GroupId, group: GroupId) -> bool {
     group != own_group && streams.get_unacknowledged_response_bytes(group) >= limits.max_unacknowledged_response_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_of_another_version_is_refused_by_name_whatever_its_layout() {
+        assert_eq!(
+            decode_counters(&[], &[2, 0xff]).unwrap_err().to_string(),
+            "cannot read the state: it has protocol version 2, but this build supports only version 1"
+        );
+    }
 }

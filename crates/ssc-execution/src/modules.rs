@@ -1,14 +1,49 @@
-//! The bounded cache of compiled modules. It survives rollbacks, and affects neither results nor fuel.
+//! The bounded cache of compiled modules, and the replicated model of it by which loads are charged.
+//!
+//! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] has the same capacity and
+//! the same eviction order. So a replica loads a module without a charge only after a restart or a rollback.
 
+use serde::{Deserialize, Serialize};
 use ssc_runtime::{Module, Runtime};
 use ssc_types::{Digest, StateRead};
 
 use crate::ExecutionError;
+use crate::context::BlockContext;
 use crate::keys::{Table, decode_record, read_required};
 
-const MAX_CACHED_MODULE_COUNT: usize = 128;
-/// The total size of the cached modules as uploaded.
-const MAX_CACHED_MODULE_BYTES: usize = 32 << 20;
+/// The total [`ssc_runtime::LoadCost::memory_bytes`] of the loaded modules. It is part of the protocol.
+const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+
+/// The ID and the memory bytes of each module that runs without a charge for its load, least recently used first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ResidentModules(Vec<(u64, u64)>);
+
+impl ResidentModules {
+    /// Makes module `id` the most recently used one, or returns `false` if it is not resident.
+    pub fn mark_used(&mut self, id: u64) -> bool {
+        self.0.iter().rposition(|entry| entry.0 == id).map(|index| self.0[index..].rotate_left(1)).is_some()
+    }
+
+    fn insert_module(&mut self, id: u64, memory_bytes: u64) {
+        self.0.push((id, memory_bytes));
+        while self.0.iter().map(|entry| entry.1).sum::<u64>() > MAX_RESIDENT_BYTES {
+            self.0.remove(0);
+        }
+    }
+}
+
+impl BlockContext<'_> {
+    /// Makes module `id` resident, and returns the fuel of its load, or 0 if it was resident.
+    pub fn make_module_resident(&mut self, id: u64) -> Result<u64, ExecutionError> {
+        let resident_modules = &mut self.state.counters.resident_modules;
+        if resident_modules.mark_used(id) {
+            return Ok(0);
+        }
+        let cost = self.modules.load_module(self.tree, id)?.1.get_load_cost();
+        resident_modules.insert_module(id, cost.memory_bytes);
+        Ok(cost.fuel)
+    }
+}
 
 /// The optimizing compilation of a frequently used module. It may run on any thread, at any time or never.
 pub struct CompileJob {
@@ -33,7 +68,6 @@ struct CachedModule {
     /// `None` after a rollback, which can give the ID to another module.
     id: Option<u64>,
     digest: Digest,
-    wasm_bytes: usize,
     last_use: u64,
     module: Box<Module>,
 }
@@ -43,11 +77,13 @@ pub struct ModuleCache {
     runtime: Runtime,
     modules: Vec<CachedModule>,
     use_count: u64,
+    /// A compilation cannot be cancelled, so no other one queues behind it.
+    is_compiling: bool,
 }
 
 impl ModuleCache {
     pub fn new() -> Result<Self, ExecutionError> {
-        Ok(Self { runtime: Runtime::new()?, modules: Vec::new(), use_count: 0 })
+        Ok(Self { runtime: Runtime::new()?, modules: Vec::new(), use_count: 0, is_compiling: false })
     }
 
     pub fn load_module(&mut self, state: &impl StateRead, id: u64) -> Result<(&Runtime, &mut Module), ExecutionError> {
@@ -66,12 +102,17 @@ impl ModuleCache {
     }
 
     pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
+        if self.is_compiling {
+            return None;
+        }
         self.modules
             .iter_mut()
             .find_map(|cached| Some(CompileJob { digest: cached.digest, job: cached.module.take_compile_job()? }))
+            .inspect(|_| self.is_compiling = true)
     }
 
     pub fn handle_compile_result(&mut self, result: CompileResult) {
+        self.is_compiling = false;
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == result.digest) {
             cached.module.install(result.result);
         }
@@ -85,14 +126,14 @@ impl ModuleCache {
             return Ok(index);
         }
         let wasm = read_required(state, &Table::ModuleCode.build_key(&[id]))?;
-        self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
-        while self.modules.len() >= MAX_CACHED_MODULE_COUNT
-            || self.modules.iter().map(|cached| cached.wasm_bytes).sum::<usize>() > MAX_CACHED_MODULE_BYTES
-        {
-            self.modules.pop();
-        }
         let module = Box::new(self.runtime.load_module(&wasm)?);
-        self.modules.push(CachedModule { id: Some(id), digest, wasm_bytes: wasm.len(), last_use: 0, module });
+        self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
+        let mut total_bytes = module.get_load_cost().memory_bytes;
+        self.modules.retain(|cached| {
+            total_bytes += cached.module.get_load_cost().memory_bytes;
+            total_bytes <= MAX_RESIDENT_BYTES
+        });
+        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module });
         Ok(self.modules.len() - 1)
     }
 }

@@ -3,7 +3,7 @@
 //! Reads have their own fuel budget and share the block's reply bytes. So that no service can use up either, the first
 //! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs the deferred
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
-//! no budget is answered as overloaded.
+//! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
 
 use std::collections::BTreeMap;
 
@@ -153,7 +153,9 @@ impl BlockContext<'_> {
         }
         pass.has_run_deferred_query = !pass.is_first;
         let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
-        let (outcome, guest_fuel) = self.run_query(call, &caller, fuel_limit)?;
+        let Some((outcome, guest_fuel)) = self.run_query(call, &caller, fuel_limit, !pass.is_first)? else {
+            return Ok(None);
+        };
         let outcome_bytes = measure_outcome(&outcome);
         let fuel =
             guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
@@ -173,21 +175,26 @@ impl BlockContext<'_> {
         Ok(Some((outcome, digest)))
     }
 
-    /// Returns the outcome of a query and the fuel of its guest.
+    /// Returns the outcome of a query and the fuel of its guest and module, or `None` if it needs a load.
     fn run_query(
         &mut self,
         call: &MethodCall,
         caller: &Caller,
         fuel_limit: u64,
-    ) -> Result<(CallOutcome, u64), ExecutionError> {
+        may_load: bool,
+    ) -> Result<Option<(CallOutcome, u64)>, ExecutionError> {
         let MethodCall { service: name, method, argument } = call;
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return Ok((reject_missing_service(name), 0));
+            return Ok(Some((reject_missing_service(name), 0)));
         };
+        if !may_load && !self.state.counters.resident_modules.mark_used(service.module_id) {
+            return Ok(None);
+        }
+        let load_fuel = self.make_module_resident(service.module_id)?;
         let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
         let Some(query) = module.find_method(method.as_str()).filter(|method| method.kind == MethodKind::Query) else {
             let message = format!("service {name} has no query method {method}");
-            return Ok((build_rejection(RejectionReason::NoSuchMethod, message), 0));
+            return Ok(Some((build_rejection(RejectionReason::NoSuchMethod, message), load_fuel)));
         };
         let mut transaction = TransactionState {
             name,
@@ -206,6 +213,6 @@ impl BlockContext<'_> {
             End::Failed { reason, message } => build_failure(reason, false, message),
             End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
         };
-        Ok((outcome, result.fuel_used))
+        Ok(Some((outcome, result.fuel_used + load_fuel)))
     }
 }

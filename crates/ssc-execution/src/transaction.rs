@@ -102,6 +102,7 @@ impl BlockContext<'_> {
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
             return Ok(self.send_outcome(origin, reject_missing_service(name))?);
         };
+        self.charge_module_load(service.module_id)?;
         let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
         let Some(method) = module.find_method(method.as_str()) else {
             let message = format!("service {name} has no method {method}");
@@ -152,6 +153,7 @@ impl BlockContext<'_> {
         invocation: &mut Invocation,
     ) -> Result<Option<CallOutcome>, ExecutionError> {
         let Step { name, service, mut frame, entry, argument } = step;
+        self.charge_module_load(frame.module_id)?;
         let last_old_handle = invocation.slots.last_handle;
         let mut transaction = TransactionState {
             name,
@@ -198,6 +200,11 @@ impl BlockContext<'_> {
                 Ok(None)
             }
         }
+    }
+
+    /// Charges the block and the service's share, but not the transaction, whose result must not depend on other services.
+    fn charge_module_load(&mut self, module_id: u64) -> Result<(), ExecutionError> {
+        self.make_module_resident(module_id).map(|fuel| self.charge_fuel(fuel))
     }
 
     pub fn run_guest(

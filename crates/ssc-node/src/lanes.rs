@@ -29,7 +29,7 @@ impl Lanes {
             let (result_sender, waker) = (result_sender.clone(), waker.clone());
             let name = format!("ssc-{lane:?}").to_lowercase();
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
-                if matches!(lane, Lane::Background | Lane::Sync) {
+                if matches!(lane, Lane::Background | Lane::Sync | Lane::Compile) {
                     lower_thread_priority();
                 }
                 for job in jobs {

@@ -54,15 +54,17 @@ pub enum Lane {
     Log,
     /// Flushes of the state tree, manifests and the preparation of log segments.
     Flush,
-    /// Compactions and optimizing compilation.
+    /// Compactions.
     Background,
     /// Reads and writes of state sync.
     Sync,
+    /// Optimizing compilation. It has no time bound, so no block may wait for this lane.
+    Compile,
 }
 
 impl Lane {
     /// All lanes, in the order of their discriminants.
-    pub const ALL: [Self; 4] = [Self::Log, Self::Flush, Self::Background, Self::Sync];
+    pub const ALL: [Self; 5] = [Self::Log, Self::Flush, Self::Background, Self::Sync, Self::Compile];
 }
 
 /// Blocking work.
@@ -96,7 +98,8 @@ impl Job {
             Work::LogWrite(_) => Lane::Log,
             Work::LogMaintenance(_) => Lane::Flush,
             Work::Tree(job) if job.is_urgent() => Lane::Flush,
-            Work::Tree(_) | Work::Compile(_) => Lane::Background,
+            Work::Tree(_) => Lane::Background,
+            Work::Compile(_) => Lane::Compile,
             Work::Sync(_) | Work::Serve(..) => Lane::Sync,
         }
     }

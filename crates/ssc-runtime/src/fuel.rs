@@ -38,6 +38,16 @@ pub const LOOKUP: u64 = 300;
 pub const WAIT_HANDLE: u64 = 20;
 /// Each byte that is stored or sent: keys, values, arguments, replies, log lines and continuations.
 pub const STORED_BYTE: u64 = 2;
+/// Each load of a module, besides the four costs below.
+pub const MODULE_LOAD: u64 = 1_000_000;
+/// Each unit of the compile cost of a loaded module.
+pub const COMPILE_COST_UNIT: u64 = 400;
+/// Each function of a loaded module.
+pub const COMPILED_FUNCTION: u64 = 20_000;
+/// Each table element and entry point of a loaded module.
+pub const TRAMPOLINE: u64 = 200_000;
+/// Each byte of a loaded module, and of its memory up to the end of its data.
+pub const LOADED_BYTE: u64 = 2;
 
 /// Returns the cost of copying `byte_count` bytes.
 pub fn compute_copy_cost(byte_count: usize) -> u64 {

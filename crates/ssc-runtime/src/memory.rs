@@ -26,7 +26,7 @@ pub const CONTROL_BYTES: usize = DIRTY_MAP_OFFSET + MAX_MEMORY_BYTES / LINE_BYTE
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 /// How much grown memory stays resident after a reset.
-const RETAINED_GROWN_BYTES: usize = 2 << 20;
+pub const RETAINED_GROWN_BYTES: usize = 2 << 20;
 
 /// An `i64` in the control memory. These are not Wasm globals, which cost the host about 25 ns per access.
 #[derive(Clone, Copy)]

@@ -1,7 +1,5 @@
 //! A loaded module, and its promotion from Winch to Cranelift.
 
-use std::panic::{self, AssertUnwindSafe};
-
 use foldhash::HashMap;
 use ssc_types::Bytes;
 use wasmtime::InstancePre;
@@ -9,7 +7,7 @@ use wasmtime::InstancePre;
 use crate::guest::StoreState;
 use crate::instance::{Instance, InstanceTemplate, Invocation};
 use crate::validate::{EntryPoint, ParsedModule};
-use crate::{Compiler, End, Entry, Host, Method, MethodKind, Runtime, RuntimeError, Transaction, rewrite};
+use crate::{Compiler, End, Entry, Host, LoadCost, Method, MethodKind, Runtime, RuntimeError, Transaction, rewrite};
 
 const CBOR_NULL: &[u8] = &[0xf6];
 /// A module is hot once it has used this much fuel per unit of [`estimate_optimization_cost`]. By then, running
@@ -33,6 +31,7 @@ pub struct Module {
     /// Present until it is taken, if the module is within the limits for Cranelift.
     compile_job: Option<CompileJob>,
     fuel_until_hot: u64,
+    load_cost: LoadCost,
 }
 
 /// The compilation of a hot module with Cranelift, for a background thread.
@@ -47,10 +46,7 @@ pub struct CompileResult(Result<InstancePre<StoreState>, RuntimeError>);
 impl CompileJob {
     /// Compiles the module.
     pub fn run(self) -> CompileResult {
-        let compile = AssertUnwindSafe(|| self.runtime.compile_module(&self.rewritten, Compiler::Cranelift));
-        CompileResult(
-            panic::catch_unwind(compile).unwrap_or_else(|_| Err(RuntimeError::Engine("Cranelift panicked".into()))),
-        )
+        CompileResult(self.runtime.compile_module(&self.rewritten, Compiler::Cranelift))
     }
 }
 
@@ -65,7 +61,13 @@ impl Module {
     pub(crate) fn load(runtime: &Runtime, wasm: &[u8], compiler: Compiler) -> Result<Self, RuntimeError> {
         let parsed = ParsedModule::parse(wasm)?;
         let rewritten = rewrite::rewrite_module(&parsed)?;
-        let compiled = runtime.compile_module(&rewritten, compiler)?;
+        let (compiled, compiler) = match runtime.compile_module(&rewritten, compiler) {
+            // The module is deployed, so a defect of Winch would otherwise stop every replica at every start.
+            Err(error) if compiler == Compiler::Winch => {
+                (runtime.compile_module(&rewritten, Compiler::Cranelift).map_err(|_| error)?, Compiler::Cranelift)
+            }
+            result => (result?, compiler),
+        };
         let optimization_cost = estimate_optimization_cost(&parsed);
         let can_optimize = compiler == Compiler::Winch && optimization_cost <= MAX_OPTIMIZATION_COST;
         let find_entry = |expected| parsed.entry_points.iter().position(|(entry_point, _)| *entry_point == expected);
@@ -85,6 +87,7 @@ impl Module {
             interface: parsed.interface.map(Box::from),
             compile_job: can_optimize.then(|| CompileJob { runtime: runtime.clone(), rewritten: rewritten.into() }),
             fuel_until_hot: optimization_cost.saturating_mul(HOT_FUEL_PER_COST),
+            load_cost: LoadCost::new(&parsed, wasm.len()),
         })
     }
 
@@ -106,6 +109,11 @@ impl Module {
     /// Returns the content of the custom section `ssc_interface`, which is not validated beyond being UTF-8.
     pub fn get_interface(&self) -> Option<&str> {
         self.interface.as_deref()
+    }
+
+    /// Returns the cost of loading the module and of keeping it loaded.
+    pub fn get_load_cost(&self) -> LoadCost {
+        self.load_cost
     }
 
     /// Returns the compiler of the code that runs now.

@@ -1,5 +1,6 @@
 //! The engines of both compilers.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, OnceLock};
 
 use wasmtime::{Config, Engine, InstancePre, Linker, Strategy, WasmFeatures};
@@ -31,7 +32,7 @@ impl Runtime {
         Ok(Self { winch: Arc::new(create_linker(Strategy::Winch)?), cranelift: Arc::default() })
     }
 
-    /// Validates, rewrites and compiles `wasm` with Winch.
+    /// Validates, rewrites and compiles `wasm` with Winch, or with Cranelift if Winch fails.
     pub fn load_module(&self, wasm: &[u8]) -> Result<Module, RuntimeError> {
         Module::load(self, wasm, Compiler::Winch)
     }
@@ -54,7 +55,7 @@ impl Runtime {
         module.run_entry(entry, fuel_limit, host)
     }
 
-    /// Compiles and links a rewritten module.
+    /// Compiles and links a rewritten module. A panic of the compiler is an error.
     pub(crate) fn compile_module(
         &self,
         rewritten: &[u8],
@@ -66,7 +67,10 @@ impl Runtime {
                 self.cranelift.get_or_init(|| create_linker(Strategy::Cranelift)).as_ref().map_err(Clone::clone)?
             }
         };
-        Ok(linker.instantiate_pre(&wasmtime::Module::from_binary(linker.engine(), rewritten)?)?)
+        let compile = AssertUnwindSafe(|| wasmtime::Module::from_binary(linker.engine(), rewritten));
+        let module =
+            panic::catch_unwind(compile).map_err(|_| RuntimeError::Engine(format!("{compiler:?} panicked")))?;
+        Ok(linker.instantiate_pre(&module?)?)
     }
 }
 
@@ -81,4 +85,23 @@ fn create_linker(strategy: Strategy) -> Result<Linker<StoreState>, RuntimeError>
     // Accesses above the guest's memory size must reach the inaccessible pages and trap there.
     config.signals_based_traps(true).memory_may_move(false).memory_init_cow(false);
     Ok(imports::create_linker(&Engine::new(&config)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn module_that_winch_refuses_loads_with_cranelift() {
+        let mut config = Config::new();
+        config.strategy(Strategy::Winch).wasm_features(WasmFeatures::SIGN_EXTENSION, false);
+        let winch = Arc::new(imports::create_linker(&Engine::new(&config).unwrap()).unwrap());
+        let runtime = Runtime { winch, cranelift: Arc::default() };
+        let load_body = |body: &str| {
+            let text = format!(r#"(module (memory (export "memory") 1) (func (drop {body})))"#);
+            runtime.load_module(&wat::parse_str(text).unwrap()).unwrap().get_compiler()
+        };
+        assert_eq!(load_body("(i32.const 0)"), Compiler::Winch);
+        assert_eq!(load_body("(i32.extend8_s (i32.const 0))"), Compiler::Cranelift);
+    }
 }

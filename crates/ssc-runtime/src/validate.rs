@@ -71,11 +71,12 @@ pub struct ParsedModule<'a> {
     /// The address and content of each data segment.
     pub data: Vec<(usize, &'a [u8])>,
     pub interface: Option<&'a str>,
+    /// The total of [`FunctionComplexity::compile_cost`].
+    pub compile_cost: u64,
     /// The type index of each function, imports included.
     function_types: Vec<u32>,
     exports_memory: bool,
     total_local_count: u32,
-    compile_cost: u64,
 }
 
 impl<'a> ParsedModule<'a> {

@@ -83,7 +83,12 @@ impl Scenario {
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),
             step_delay: random.draw_duration_us(10, 2000),
-            job_delays: [20_000, 100_000, 400_000, 20_000].map(|max_us| random.draw_duration_us(100, max_us)),
+            job_delays: Lane::ALL.map(|lane| match lane {
+                Lane::Log | Lane::Sync => random.draw_duration_us(100, 20_000),
+                Lane::Flush => random.draw_duration_us(100, 100_000),
+                Lane::Background => random.draw_duration_us(100, 400_000),
+                Lane::Compile => Duration::from_secs(1),
+            }),
         };
         let processes = scenario.create_processes(random, keys);
         (scenario, processes)

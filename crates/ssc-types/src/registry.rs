@@ -13,6 +13,13 @@ use crate::{
 pub const GROUP_SIZES: [usize; 5] = [1, 4, 7, 10, 13];
 /// The maximum number of groups of a cluster.
 pub const MAX_GROUP_COUNT: usize = 1024;
+/// The version of all that determines a header: the fuel table, the limits of modules, the records of the state, the
+/// file formats and the merge plan. This build supports no other.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+fn get_first_protocol_version() -> u32 {
+    1
+}
 
 /// One replica of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +65,9 @@ pub struct Registry {
     pub cluster: ClusterId,
     /// Increases with every change.
     pub version: u64,
+    /// The [`PROTOCOL_VERSION`] that the groups run.
+    #[serde(default = "get_first_protocol_version")]
+    pub protocol_version: u32,
     /// The keys that may deploy in each namespace.
     pub namespaces: BTreeMap<String, Vec<PublicKey>>,
     /// The limits that determine execution.
@@ -70,6 +80,9 @@ pub struct Registry {
 /// A registry that violates an invariant.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
+    /// This build would compute other headers than the cluster.
+    #[error("the cluster has protocol_version {0}, but this build supports only version {PROTOCOL_VERSION}")]
+    ProtocolVersion(u32),
     /// There are no groups or too many.
     #[error("the cluster has {0} groups; expected 1 to {MAX_GROUP_COUNT}")]
     GroupCount(usize),
@@ -93,6 +106,9 @@ pub enum RegistryError {
 impl Registry {
     /// Checks the invariants on which the other methods rely.
     pub fn validate(&self) -> Result<(), RegistryError> {
+        if self.protocol_version != PROTOCOL_VERSION {
+            return Err(RegistryError::ProtocolVersion(self.protocol_version));
+        }
         if !(1..=MAX_GROUP_COUNT).contains(&self.groups.len()) {
             return Err(RegistryError::GroupCount(self.groups.len()));
         }
@@ -182,6 +198,7 @@ mod tests {
         Registry {
             cluster: ClusterId([7; 16]),
             version: 1,
+            protocol_version: PROTOCOL_VERSION,
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups: groups.collect(),
@@ -214,5 +231,7 @@ mod tests {
         assert_eq!(registry.validate(), Err(RegistryError::SlotOrder(GroupId(1), 0)));
         registry.groups[0].members.clear();
         assert_eq!(registry.validate(), Err(RegistryError::GroupSize(GroupId(0), 0)));
+        registry.protocol_version = 2;
+        assert_eq!(registry.validate(), Err(RegistryError::ProtocolVersion(2)));
     }
 }

@@ -85,7 +85,17 @@ pub fn deal_cluster(
         (Group { first_slot, epoch: 0, key, members: members.collect() }, keys)
     };
     let (groups, keys) = (0..).map(GroupId).zip(group_sizes).map(deal_group).unzip();
-    (Registry { cluster, version: 1, namespaces: BTreeMap::new(), limits: Limits::default(), groups }, keys)
+    (
+        Registry {
+            cluster,
+            version: 1,
+            protocol_version: ssc_types::PROTOCOL_VERSION,
+            namespaces: BTreeMap::new(),
+            limits: Limits::default(),
+            groups,
+        },
+        keys,
+    )
 }
 
 /// Signs `statement` with the first 2f + 1 of `shares`, for tests that need a certificate without consensus.

@@ -5,6 +5,7 @@ mod credits;
 mod harness;
 mod induction;
 mod management;
+mod module_loads;
 mod random;
 mod read_errors;
 mod requests;

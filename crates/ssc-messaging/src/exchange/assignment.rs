@@ -92,6 +92,7 @@ mod tests {
             |&size: &usize| Group { first_slot: 0, epoch: 0, key: member.key, members: vec![member.clone(); size] };
         Registry {
             cluster: Default::default(),
+            protocol_version: ssc_types::PROTOCOL_VERSION,
             version: 1,
             namespaces: Default::default(),
             limits: Default::default(),

@@ -1,0 +1,49 @@
+//! Services that use more modules in turn than a replica keeps loaded.
+
+use ssc_types::*;
+
+use crate::harness::*;
+
+/// With 16 MiB of memory and as large an image each, about 15 of them are resident.
+const MODULE_COUNT: usize = 20;
+
+fn deploy_large_modules(cluster: &mut Cluster) -> Vec<String> {
+    let deploy_module = |index| {
+        let text = format!(
+            r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+                 (memory (export "memory") 256) (data (i32.const 16000000) "\f6{index}")
+                 (func (export "ssc_update_run") (export "ssc_query_read")
+                   (call $reply (i32.const 16000000) (i32.const 1) (i32.const 0))))"#
+        );
+        let name = format!("dev/large{index}");
+        cluster.deploy_services(std::slice::from_ref(&name), wat::parse_str(text).unwrap().leak(), ());
+        name
+    };
+    (0..MODULE_COUNT).map(deploy_module).collect()
+}
+
+#[test]
+fn block_loads_only_as_many_modules_as_its_fuel_covers() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = deploy_large_modules(&mut cluster);
+    let ids: Vec<_> = names.iter().map(|name| cluster.submit_update(name, "run", ())).collect();
+    cluster.run_rounds(1);
+    assert_eq!(cluster.groups[0].statistics.transaction_count, 3);
+    ids.into_iter().for_each(|id| cluster.wait_for_reply(id));
+
+    cluster.call_update::<()>(&names[MODULE_COUNT - 1], "run", ());
+    assert!(cluster.groups[0].statistics.fuel_used < 10_000, "a resident module is not charged");
+    cluster.finish_test();
+}
+
+#[test]
+fn queries_that_need_a_load_do_not_displace_others() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = deploy_large_modules(&mut cluster);
+    let ids: Vec<_> = names.iter().map(|name| cluster.submit_query(name, "read", ())).collect();
+    let is_overloaded = |id| cluster.wait_for_outcome(id) == RequestOutcome::Unknown(UnknownReason::Overloaded);
+    let overloaded: Vec<bool> = ids.into_iter().map(is_overloaded).collect();
+    assert_eq!(overloaded[..4], [false, false, false, true]);
+    assert_eq!(overloaded[6..], [false; MODULE_COUNT - 6]);
+    cluster.finish_test();
+}

@@ -1,0 +1,33 @@
+//! What loading a module costs. It is a function of the module alone, so replicated decisions may depend on it.
+
+use crate::memory::{CONTROL_BYTES, RETAINED_GROWN_BYTES};
+use crate::validate::ParsedModule;
+use crate::{PAGE_BYTES, fuel};
+
+/// The machine code and the rewritten module, per unit of compile cost.
+const CODE_BYTES_PER_COMPILE_COST: u64 = 32;
+
+/// The time and the memory that a loaded module takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoadCost {
+    /// The fuel of validation, compilation and instantiation.
+    pub fuel: u64,
+    /// An estimate of the resident memory between transactions, if the guest has touched all of its own.
+    pub memory_bytes: u64,
+}
+
+impl LoadCost {
+    pub(crate) fn new(module: &ParsedModule, wasm_bytes: usize) -> Self {
+        let element_count: usize = module.elements.iter().map(|(_, items)| items.len()).sum();
+        let image_bytes = module.data.iter().map(|(address, data)| address + data.len()).max().unwrap_or(0);
+        let instance_bytes = module.initial_pages as usize * PAGE_BYTES + RETAINED_GROWN_BYTES + CONTROL_BYTES;
+        Self {
+            fuel: fuel::MODULE_LOAD
+                + module.compile_cost * fuel::COMPILE_COST_UNIT
+                + module.functions.len() as u64 * fuel::COMPILED_FUNCTION
+                + (element_count + module.entry_points.len()) as u64 * fuel::TRAMPOLINE
+                + (wasm_bytes + image_bytes) as u64 * fuel::LOADED_BYTE,
+            memory_bytes: (instance_bytes + image_bytes) as u64 + module.compile_cost * CODE_BYTES_PER_COMPILE_COST,
+        }
+    }
+}
