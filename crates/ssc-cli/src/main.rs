@@ -3,6 +3,7 @@
 mod cluster;
 mod demo;
 mod dev;
+mod fleet;
 mod json;
 mod output;
 mod reference;
@@ -52,7 +53,10 @@ enum Command {
     Lookup(request::LookupArguments),
     /// Show the phase, role and height of every replica
     Status(status::StatusArguments),
-    /// Operate one replica
+    /// Operate a cluster on several hosts
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Operate the replicas of one host
     #[command(subcommand)]
     Node(NodeCommand),
     /// Run a workload, check its answers, and report throughput and latency
@@ -64,8 +68,16 @@ enum Command {
 }
 
 #[derive(Subcommand)]
+enum ClusterCommand {
+    /// Place the replicas on the hosts of an inventory, deal their keys, and write a directory per host
+    Init(fleet::ClusterInitArguments),
+}
+
+#[derive(Subcommand)]
 enum NodeCommand {
-    /// Run one replica until SIGINT or SIGTERM
+    /// Initialize the data directories of this host, once, before its first start
+    Init(fleet::NodeInitArguments),
+    /// Run the replicas of this host, or one of them, until SIGINT or SIGTERM
     Run(ssc_node::NodeArguments),
 }
 
@@ -96,10 +108,12 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
+        Command::Cluster(ClusterCommand::Init(arguments)) => fleet::run_cluster_init(arguments, printer),
+        Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {
-            let replica = arguments.replica;
+            let replica = arguments.replica.map(|replica| replica.to_string());
             ssc_node::run_node(arguments)?;
-            printer.print_json(&json!({ "replica": replica.to_string(), "event": "stopped" }));
+            printer.print_json(&json!({ "replica": replica, "event": "stopped" }));
             Ok(ExitStatus::Success)
         }
         Command::Bench(arguments) => ssc_bench::run_bench(arguments).map(|()| ExitStatus::Success),

@@ -100,6 +100,11 @@ pub fn save_signing_key(path: impl AsRef<Path>, key: &SigningKey) -> Result<(), 
     save_secret_file(path.as_ref(), &KeyFile { public_key: Some(key.get_public_key()), secret_key: key.to_seed() })
 }
 
+/// Reads a TOML file. An error names the line.
+pub fn load_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    parse_toml(path, &read_text(path)?)
+}
+
 /// Reads a TOML file that holds a secret, and logs a warning if other users have access to it.
 pub fn load_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;

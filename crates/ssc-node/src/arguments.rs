@@ -1,29 +1,33 @@
 //! The command line of `ssc node run`.
 
+use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use ssc_types::{GroupId, ReplicaId};
 
-/// Runs one replica until SIGINT or SIGTERM.
+/// Runs the replicas of a host, or one of them, until SIGINT or SIGTERM.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArguments {
     /// The cluster file
     #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
     pub cluster: PathBuf,
-    /// The replica to run
+    /// The replica to run [default: all that have a key in keys/ beside the cluster file]
     #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
-    pub replica: ReplicaId,
-    /// Its data directory [default: data/GROUP.MEMBER beside the cluster file]
+    pub replica: Option<ReplicaId>,
+    /// Its data directory, or without --replica their parent [default: data/GROUP.MEMBER beside the cluster file]
     #[arg(long, value_name = "DIRECTORY")]
     pub data_dir: Option<PathBuf>,
     /// Its key file [default: keys/GROUP.MEMBER.key beside the cluster file]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "replica")]
     pub key_file: Option<PathBuf>,
     /// The address to listen at [default: its address in the cluster file, which is loopback in a generated cluster]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", requires = "replica")]
     pub listen: Option<String>,
-    /// The size of the state cache
+    /// The IP address to listen at, such as 0.0.0.0, with the port from the cluster file
+    #[arg(long, value_name = "IP", conflicts_with = "listen")]
+    pub listen_ip: Option<IpAddr>,
+    /// The size of the state cache of a replica
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
     /// The highest rate at which the replica fetches state files from its peers [default: no limit]

@@ -25,8 +25,8 @@ use crate::ports::PortReservation;
 /// The namespaces in which the developer key may deploy.
 pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
 
-const CLUSTER_FILE: &str = "cluster.toml";
-const DEVELOPER_KEY_FILE: &str = "developer.key";
+pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+pub(crate) const DEVELOPER_KEY_FILE: &str = "developer.key";
 /// Creation waits for `fsync` most of the time, and concurrent calls share journal commits.
 const CREATION_THREAD_COUNT: usize = 32;
 

@@ -34,6 +34,12 @@ pub enum ClusterError {
     /// The directory holds a cluster, or the remains of an interrupted creation.
     #[error("{} already exists; choose another directory, or remove the old cluster", .0.display())]
     AlreadyExists(PathBuf),
+    /// The host has used its permit.
+    #[error(
+        "the host of {} is already initialized; start it with `ssc node run`, which also recovers a lost disk",
+        .0.display()
+    )]
+    AlreadyInitialized(PathBuf),
     /// The ports are in use or out of range.
     #[error("cannot allocate ports: {0}")]
     Ports(String),

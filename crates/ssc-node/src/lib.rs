@@ -2,12 +2,15 @@
 //!
 //! [`run_node`] drives one [`ssc_replica::Replica`] with real sockets, clocks and files. Its threads are the event loop,
 //! one per job lane, and the caller's, which waits for signals. [`ClusterDirectory`] and [`LocalCluster`] create and
-//! run whole clusters for development, benchmarks and tests.
+//! run whole clusters for development, benchmarks and tests. [`Inventory`] and [`HostDirectory`] lay out a cluster on
+//! several hosts.
 
 mod arguments;
 mod cluster_directory;
 mod error;
 mod event_loop;
+mod host_directory;
+mod inventory;
 mod lanes;
 mod local_cluster;
 mod node;
@@ -15,10 +18,13 @@ mod partition;
 mod peers;
 mod ports;
 mod process;
+mod supervisor;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES};
 pub use error::{ClusterError, NodeError};
+pub use host_directory::{HostDirectory, Initialization, create_host_directories};
+pub use inventory::{Host, Inventory, InventoryError, Placement};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node::run_node;
 pub use process::raise_descriptor_limit;

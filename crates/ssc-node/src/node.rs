@@ -14,13 +14,15 @@ use ssc_crypto::ReplicaKeys;
 use ssc_replica::{Replica, ReplicaConfig, ReplicaSettings};
 use ssc_store::OsFileSystem;
 use ssc_transport::{Endpoint, EndpointSettings};
-use ssc_types::ReplicaId;
+use ssc_types::{Registry, ReplicaId};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::event_loop::{Clock, EventLoop};
+use crate::host_directory::ensure_initialized;
+use crate::supervisor::supervise_replicas;
 use crate::lanes::Lanes;
 use crate::partition::start_partition_listener;
 use crate::peers::Peers;
@@ -31,7 +33,8 @@ use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Runs one replica until SIGINT or SIGTERM, and blocks meanwhile. The process should exit when this returns.
+/// Runs one replica, or a process for each replica of the host, until SIGINT or SIGTERM, and blocks meanwhile. The
+/// process should exit when this returns.
 ///
 /// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
 /// installed a subscriber.
@@ -39,10 +42,12 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
     if let Some(parent_pid) = arguments.parent_pid {
         exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
     }
+    initialize_logging()?;
+    ensure_initialized(&arguments.cluster)?;
+    let Some(id) = arguments.replica else { return supervise_replicas(&arguments) };
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    initialize_logging()?;
-    let config = load_config(&arguments)?;
+    let config = load_config(&arguments, id)?;
     let endpoint = create_endpoint(&config)?;
     if arguments.enable_partitions {
         start_partition_listener(endpoint.get_partition_switch())
@@ -91,20 +96,31 @@ fn get_cluster_directory(arguments: &NodeArguments) -> &Path {
     arguments.cluster.parent().unwrap_or(Path::new(""))
 }
 
-fn load_config(arguments: &NodeArguments) -> Result<ReplicaConfig, FileError> {
-    let (registry, id) = (load_registry(&arguments.cluster)?, arguments.replica);
+/// Reads the keys at `key_path`, which must be those of replica `id` in `registry`, the content of `cluster_path`.
+pub(crate) fn load_replica_keys(
+    registry: &Registry,
+    cluster_path: &Path,
+    id: ReplicaId,
+    key_path: &Path,
+) -> Result<ReplicaKeys, FileError> {
     let Some(member) = registry.get_member(id) else {
-        return Err(FileError::new(&arguments.cluster, format_args!("the cluster has no replica {id}")));
+        return Err(FileError::new(cluster_path, format_args!("the cluster has no replica {id}")));
     };
-    let key_path = arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id));
-    let keys: ReplicaKeys = load_secret_file(&key_path)?;
+    let keys: ReplicaKeys = load_secret_file(key_path)?;
     if keys.identity.get_public_key() != member.key
         || keys.group_share.get_group_key() != registry.groups[id.group.to_index()].key
         || keys.group_share.get_member() != id.member
     {
-        let cause = format_args!("these are not the keys of replica {id} in {}", arguments.cluster.display());
-        return Err(FileError::new(&key_path, cause));
+        let cause = format_args!("these are not the keys of replica {id} in {}", cluster_path.display());
+        return Err(FileError::new(key_path, cause));
     }
+    Ok(keys)
+}
+
+fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
+    let registry = load_registry(&arguments.cluster)?;
+    let key_path = arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id));
+    let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();
     if let Some(cache_bytes) = arguments.cache_bytes {
         settings.tree.cache_bytes = cache_bytes as u64;
@@ -141,7 +157,7 @@ fn create_event_loop(
     let replica = replica.map_err(|error| FileError::new(&data_path, error))?;
 
     // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
-    let address = arguments.listen.as_ref().unwrap_or(&registry.get_member(id).expect("the ID is validated").address);
+    let address = &choose_listen_address(arguments, &registry.get_member(id).expect("the ID is validated").address);
     let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
         .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
     tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
@@ -153,6 +169,12 @@ fn create_event_loop(
         peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
     }
     Ok(EventLoop::new(clock, endpoint, peers, lanes, replica))
+}
+
+fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {
+    let port = public_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    let address = arguments.listen_ip.zip(port).map(|(ip, port)| std::net::SocketAddr::new(ip, port).to_string());
+    arguments.listen.clone().or(address).unwrap_or_else(|| public_address.into())
 }
 
 /// Listens at the first address of the name that belongs to this host.

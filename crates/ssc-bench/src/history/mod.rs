@@ -33,6 +33,8 @@ pub struct HistoryHeader {
     pub run: RunDescription,
     /// The index of this generator.
     pub shard_index: u32,
+    /// The start of the first phase on the wall clock of this generator.
+    pub start_unix_ms: u64,
     /// The state of each service before the first operation of any generator.
     pub initial_state: Vec<ServiceAudit>,
     /// The state of each service after the last operation, or `None` if its group did not answer.

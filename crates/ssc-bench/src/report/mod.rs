@@ -42,6 +42,8 @@ pub struct Report {
     pub setup: SetupTimes,
     pub phases: Vec<PhaseReport>,
     pub faults: Vec<FaultReport>,
+    pub start_unix_ms: u64,
+    pub missed_windows_s: Vec<[f64; 2]>,
     pub timeline: Vec<SecondReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_rate_scale: Option<f64>,
@@ -137,6 +139,8 @@ impl Report {
             setup: header.setup,
             phases,
             faults: histories.iter().flat_map(recovery::build_fault_reports).collect(),
+            start_unix_ms: header.start_unix_ms,
+            missed_windows_s: recovery::find_missed_windows_s(histories),
             timeline: tally.seconds.iter().enumerate().map(build_second).collect(),
             capacity_rate_scale: None,
         })

@@ -143,13 +143,34 @@ fn find_first_decline_us(history: &History, is_affected: &[bool], fault: &FaultR
         .min()
 }
 
-/// Returns the time from `origin_us` until every later 5 s window before `end_us` meets the objective. If less than 5 s
-/// remain, the remainder is the one window.
+/// Returns the time from `origin_us` until every later 5 s window before `end_us` meets the objective.
 fn compute_recovery_us(history: &History, origin_us: u64, end_us: u64) -> Option<u64> {
-    let classes = &history.header.run.classes;
+    let verdicts = evaluate_windows(std::slice::from_ref(history), origin_us, end_us);
+    let first_step = verdicts.iter().rposition(|is_met| !is_met).map_or(0, |step| step + 1);
+    (end_us > origin_us && first_step < verdicts.len()).then_some(first_step as u64 * STEP_US)
+}
+
+/// Returns the half-open ranges of the times at which a 5 s window that misses the objective starts, over all
+/// generators. The recovery from a fault that was injected from outside ends where its range ends.
+pub(super) fn find_missed_windows_s(histories: &[History]) -> Vec<[f64; 2]> {
+    let verdicts = evaluate_windows(histories, 0, histories[0].header.run.phase_durations_us.iter().sum());
+    let (mut ranges, mut step) = (Vec::new(), 0);
+    for chunk in verdicts.chunk_by(|left, right| left == right) {
+        if !chunk[0] {
+            ranges.push([step, step + chunk.len()].map(|step| (step as u64 * STEP_US) as f64 / 1e6));
+        }
+        step += chunk.len();
+    }
+    ranges
+}
+
+/// Returns, for each step from `origin_us`, whether the 5 s window that starts there meets the objective. If less than
+/// 5 s remain before `end_us`, the remainder is the one window.
+fn evaluate_windows(histories: &[History], origin_us: u64, end_us: u64) -> Vec<bool> {
+    let classes = &histories[0].header.run.classes;
     let step_count = (end_us - origin_us).div_ceil(STEP_US) as usize;
     let mut counts = vec![vec![ObjectiveCounts::default(); step_count]; classes.len()];
-    for operation in history.operations.iter_operations() {
+    for operation in histories.iter().flat_map(|history| history.operations.iter_operations()) {
         if let Some(class) =
             operation.class.map(usize::from).filter(|_| (origin_us..end_us).contains(&operation.intended_us))
         {
@@ -158,12 +179,11 @@ fn compute_recovery_us(history: &History, origin_us: u64, end_us: u64) -> Option
         }
     }
     let window_size = WINDOW_STEP_COUNT.min(step_count);
-    let is_window_met = |start: &usize| {
-        let mut windows = counts.iter().map(|steps| &steps[*start..*start + window_size]);
+    let is_window_met = |start: usize| {
+        let mut windows = counts.iter().map(|steps| &steps[start..start + window_size]);
         windows.all(|steps| steps.iter().fold(ObjectiveCounts::default(), ObjectiveCounts::add_counts).is_met())
     };
-    let first_step = (0..=step_count - window_size).rev().take_while(is_window_met).last()?;
-    (step_count > 0).then_some(first_step as u64 * STEP_US)
+    (0..=step_count - window_size).map(is_window_met).collect()
 }
 
 /// Returns the sorted reply and send times of the operations that each affected group executed in the period.

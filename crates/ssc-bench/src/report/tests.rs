@@ -66,6 +66,23 @@ fn shards_merge_and_one_lagging_generator_invalidates_the_run() {
 }
 
 #[test]
+fn missed_windows_cover_the_late_operations_of_all_shards() {
+    let mut histories = [8_000_000, 9_000_000].map(|start_us| {
+        build_history(|operation| {
+            if (start_us..start_us + 1_000_000).contains(&operation.intended_us) {
+                operation.latency_us = 300_000;
+            }
+        })
+    });
+    for (index, history) in histories.iter_mut().enumerate() {
+        (history.header.run.shard_count, history.header.shard_index) = (2, index as u32);
+    }
+    // A window of 10,000 operations may contain 100 late ones, which is one step of one shard.
+    assert_eq!(Report::build(&histories).unwrap().missed_windows_s, [[3.2, 9.9]]);
+    assert!(Report::build(&[build_history(|_| {})]).unwrap().missed_windows_s.is_empty());
+}
+
+#[test]
 fn recovery_is_measured_from_the_fault_or_from_the_repair_if_quorum_was_lost() {
     // Operations wait from 4 s to 7 s. The repair is at 6 s.
     for (failed_count, origin_s) in [(1, 4.0), (2, 6.0)] {

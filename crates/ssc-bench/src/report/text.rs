@@ -37,6 +37,9 @@ impl Display for Report {
             write!(formatter, "\n{fault}")?;
         }
         writeln!(formatter)?;
+        for [start_s, end_s] in &self.missed_windows_s {
+            writeln!(formatter, "the 5 s windows that start from {start_s:.1} s to {end_s:.1} s miss the objective")?;
+        }
         for violation in &self.violations {
             writeln!(formatter, "VIOLATION {:?}: {}", violation.kind, violation.message)?;
         }

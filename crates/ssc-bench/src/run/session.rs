@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use ssc_client::{Client, ClientSettings};
@@ -178,6 +178,7 @@ impl<'a> Session<'a> {
         monitor.take_usage().await;
 
         let (start, phase_ends_us) = (Instant::now() + START_DELAY, header.run.compute_phase_ends_us());
+        header.start_unix_ms = (SystemTime::now() + START_DELAY).duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let end = start + Duration::from_micros(phase_ends_us.last().copied().unwrap_or(0));
         let ids = IdSource::new(header.run.id, shard.index, shard.count);
         let generator =

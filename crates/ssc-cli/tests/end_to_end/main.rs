@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod commands;
 mod harness;
+mod hosts;
 mod restart;
 mod storage;
 mod tutorial;

@@ -1,0 +1,137 @@
+//! A cluster from an inventory, whose hosts are directories with their own loopback ports.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use ssc_node::ClusterDirectory;
+use ssc_types::Limits;
+
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
+
+/// Two groups of four on four hosts. The cluster file and the developer key are in `.ssc`.
+struct Hosts {
+    cluster: Cluster,
+    _port_reservation: ClusterDirectory,
+}
+
+impl Hosts {
+    fn create() -> Self {
+        let cluster = Cluster::prepare();
+        let reservation = ClusterDirectory::create(cluster.get_path("ports"), &[1; 16], 0, Limits::default()).unwrap();
+        let parse_port = |address: &str| address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+        let ports = Vec::from_iter(reservation.get_registry().iter_replicas().map(|(_, member)| parse_port(&member.address)));
+        let consecutive_pairs = ports.chunks(2).filter(|pair| pair[0] + 1 == pair[1]);
+        let hosts = consecutive_pairs.take(4).enumerate().map(|(index, pair)| {
+            format!("[[host]]\nname = 'h{index}'\naddress = 'localhost'\nmax_replicas = 2\nbase_port = {}\n", pair[0])
+        });
+        let inventory = format!("groups = 2\nreplicas_per_group = 4\n{}", String::from_iter(hosts));
+        fs::write(cluster.get_path("inventory.toml"), inventory).unwrap();
+        let report = cluster.run(&["cluster", "init", "inventory.toml", "--output-dir", ".ssc", "--json"]).parse_json(0);
+        assert_eq!(report["hosts"][1], json!({ "name": "h1", "failure_domain": "h1", "replicas": ["0.1", "1.1"] }));
+        Self { cluster, _port_reservation: reservation }
+    }
+
+    fn run_on_host(&self, host: usize, arguments: &[&str]) -> Output {
+        self.cluster.run(&[arguments, &["--json", "--cluster", &format!(".ssc/hosts/h{host}/cluster.toml")]].concat())
+    }
+
+    fn start_host(&self, host: usize) -> Process {
+        let log_file = fs::File::create(self.cluster.get_path(&format!("h{host}.log"))).unwrap();
+        let arguments = ["node", "run", "--cluster", &format!(".ssc/hosts/h{host}/cluster.toml")];
+        Process::spawn(self.cluster.build_command().args(arguments).stderr(log_file))
+    }
+
+    fn initialize_and_start_host(&self, host: usize, options: &[&str], expected_result: &str) -> Process {
+        let report = self.run_on_host(host, &[&["node", "init"], options].concat()).parse_json(0);
+        let expected_results = json!({ format!("0.{host}"): expected_result, format!("1.{host}"): expected_result });
+        assert_eq!(report["replicas"], expected_results);
+        self.start_host(host)
+    }
+
+    /// Returns the process IDs that the log of `host` names for `replica`.
+    fn list_pids(&self, host: usize, replica: &str) -> Vec<Pid> {
+        let log = fs::read_to_string(self.cluster.get_path(&format!("h{host}.log"))).unwrap();
+        let prefix = format!("replica {replica} runs as process ");
+        log.lines().filter_map(|line| Pid::from_raw(line.split_once(&prefix)?.1.parse().ok()?)).collect()
+    }
+
+    fn wait_until_serving(&self, hosts: &[usize]) {
+        wait_until("the replicas serve", || {
+            let is_serving = |statuses: Vec<Value>| hosts.iter().all(|host| statuses[*host]["phase"] == "serving");
+            (0..2).all(|group| is_serving(self.cluster.fetch_statuses(group)))
+        });
+    }
+}
+
+#[test]
+fn hosts_start_in_any_order_and_a_replaced_host_is_never_initialized_again() {
+    let hosts = Hosts::create();
+    let permit_path = hosts.cluster.get_path(".ssc/hosts/h2/keys/uninitialized");
+    let permit = fs::read(&permit_path).unwrap();
+    let mut processes = [3, 1, 2].map(|host| Some(hosts.initialize_and_start_host(host, &[], "initialized")));
+    let counters = [0, 1].map(|group| hosts.cluster.deploy("counter", group, COUNTER_MODULE));
+    let increment_counters = |expected_count: u64| {
+        counters.iter().for_each(|counter| assert_eq!(counter.call("increment", json!([1])), expected_count));
+    };
+    increment_counters(1);
+    let _late_process = hosts.initialize_and_start_host(0, &[], "recovers");
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+
+    // Host 2 loses its disk, and then also gets its original directory back.
+    for restores_permit in [false, true] {
+        assert_eq!(processes[2].take().unwrap().stop(Signal::TERM).exit_code, Some(0));
+        fs::remove_dir_all(hosts.cluster.get_path(".ssc/hosts/h2/data")).unwrap();
+        processes[2] = Some(if restores_permit {
+            fs::write(&permit_path, &permit).unwrap();
+            hosts.initialize_and_start_host(2, &[], "recovers")
+        } else {
+            hosts.run_on_host(2, &["node", "init"]).assert_error(1, "is already initialized");
+            hosts.start_host(2)
+        });
+        hosts.wait_until_serving(&[0, 1, 2, 3]);
+    }
+    // Every quorum now needs the two hosts that recovered.
+    processes[0] = None;
+    increment_counters(2);
+}
+
+#[test]
+fn a_replica_that_exits_is_restarted_and_all_end_with_their_supervisor() {
+    let hosts = Hosts::create();
+    let mut processes = Vec::from_iter((0..3).map(|host| hosts.initialize_and_start_host(host, &[], "initialized")));
+    hosts.wait_until_serving(&[0, 1, 2]);
+    kill_process(hosts.list_pids(2, "1.2")[0], Signal::KILL).unwrap();
+    wait_until("the replica restarts", || hosts.list_pids(2, "1.2").len() == 2);
+    assert_eq!(hosts.cluster.deploy("counter", 1, COUNTER_MODULE).call("increment", json!([1])), 1);
+    assert_eq!(hosts.list_pids(2, "0.2").len(), 1);
+    let log = fs::read_to_string(hosts.cluster.get_path("h2.log")).unwrap();
+    assert!(log.lines().any(|line| line.starts_with("[0.2] ") && line.contains("listens at")), "{log}");
+
+    processes.pop().unwrap().stop(Signal::KILL);
+    wait_until("the replicas end", || (0..2).all(|group| hosts.cluster.fetch_statuses(group)[2].is_null()));
+}
+
+#[test]
+fn wrong_steps_are_refused_with_their_remedy() {
+    let hosts = Hosts::create();
+    let cluster = &hosts.cluster;
+    hosts.run_on_host(0, &["node", "run"]).assert_error(1, "run `ssc node init`");
+    hosts.run_on_host(0, &["node", "run", "--replica", "0.0"]).assert_error(1, "run `ssc node init`");
+    let report = hosts.run_on_host(0, &["node", "init", "--replacement"]).parse_json(0);
+    assert_eq!(report["replicas"], json!({ "0.0": "recovers", "1.0": "recovers" }));
+    assert!(!cluster.get_path(".ssc/hosts/h0/data/0.0").exists());
+    cluster.run(&["node", "init", "--cluster", ".ssc/cluster.toml"]).assert_error(1, "hosts/NAME/cluster.toml");
+    fs::copy(cluster.get_path(".ssc/hosts/h2/keys/0.2.key"), cluster.get_path(".ssc/hosts/h1/keys/0.1.key")).unwrap();
+    hosts.run_on_host(1, &["node", "init"]).assert_error(1, "not the keys of replica 0.1");
+
+    let create_cluster = |options: &[&str]| cluster.run(&[&["cluster", "init", "inventory.toml"], options].concat());
+    create_cluster(&["--output-dir", ".ssc"]).assert_error(1, "already exists");
+    assert!(create_cluster(&["--dry-run"]).stdout.contains("h3 (failure domain h3): 0.3 1.3"));
+    let inventory = fs::read_to_string(cluster.get_path("inventory.toml")).unwrap();
+    for (addition, expected_text) in [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:23")] {
+        fs::write(cluster.get_path("inventory.toml"), format!("{inventory}{addition}")).unwrap();
+        create_cluster(&[]).assert_error(1, expected_text);
+    }
+    assert!(!cluster.get_path("cluster").exists());
+}

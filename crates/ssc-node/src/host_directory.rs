@@ -1,0 +1,212 @@
+//! The files of a cluster on several hosts, and the one-time initialization of a host.
+//!
+//! ```text
+//! cluster.toml                  the registry, written last, so that it marks a complete directory
+//! developer.key                 owns the namespaces of the inventory
+//! hosts/NAME/cluster.toml       a copy of the registry
+//! hosts/NAME/keys/G.M.key       the secret keys of each replica of the host
+//! hosts/NAME/keys/uninitialized permits the initialization, which deletes it
+//! ```
+//!
+//! An initialized replica claims that it has never voted, so initializing one that has lost its disk could make it
+//! contradict its votes. The permit therefore lives with the keys, outside the data directories, and no replica starts
+//! while it exists. A copy of the directory can bring it back, so the initialization also asks the peers.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_client::{Client, ClientSettings, FileError, load_registry, save_registry, save_secret_file, save_signing_key};
+use ssc_crypto::{SigningKey, deal_cluster};
+use ssc_replica::{Replica, ReplicaConfig};
+use ssc_store::OsFileSystem;
+use ssc_types::{GroupId, Registry, ReplicaId};
+use tokio::task::JoinSet;
+
+use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, build_key_path};
+use crate::node::load_replica_keys;
+use crate::{ClusterError, Inventory, Placement, parse_replica_id};
+
+const PERMIT_FILE: &str = "keys/uninitialized";
+const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
+/// How long the initialization waits for the status of a peer.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Deals the keys of a new cluster, and writes its files under `path`, which must be missing or empty.
+pub fn create_host_directories(
+    path: &Path,
+    inventory: &Inventory,
+    placements: &BTreeMap<ReplicaId, Placement>,
+) -> Result<Registry, ClusterError> {
+    let group_sizes = vec![inventory.replicas_per_group; inventory.groups];
+    let (mut registry, keys) = deal_cluster(&group_sizes, |id| placements[&id].address.clone(), rand::random());
+    let developer_key = SigningKey::generate();
+    registry.namespaces =
+        inventory.namespaces.iter().map(|name| (name.clone(), vec![developer_key.get_public_key()])).collect();
+    registry.limits = inventory.limits.clone();
+    registry.validate()?;
+    if has_entries(path) {
+        return Err(ClusterError::AlreadyExists(path.into()));
+    }
+
+    create_directory(path, 0o777)?;
+    save_signing_key(path.join(DEVELOPER_KEY_FILE), &developer_key)?;
+    for (id, placement) in placements {
+        let host_path = path.join("hosts").join(&inventory.hosts[placement.host_index].name);
+        if !host_path.exists() {
+            create_directory(&host_path, 0o777)?;
+            create_directory(&host_path.join("keys"), 0o700)?;
+            save_registry(host_path.join(CLUSTER_FILE), &registry)?;
+            let permit_path = host_path.join(PERMIT_FILE);
+            fs::write(&permit_path, PERMIT_TEXT).map_err(|error| FileError::new(&permit_path, error))?;
+        }
+        save_secret_file(&build_key_path(&host_path, *id), &keys[id.group.to_index()][usize::from(id.member)])?;
+    }
+    save_registry(path.join(CLUSTER_FILE), &registry)?;
+    Ok(registry)
+}
+
+/// What [`HostDirectory::initialize_replicas`] did with a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Initialization {
+    /// It has a new safety record, and votes at once.
+    Initialized,
+    /// Its data directory was not empty, and is unchanged.
+    Kept,
+    /// Its data directory stays empty, so it recovers from its peers before it votes.
+    Recovers,
+}
+
+/// The directory of one host: a cluster file, and beside it the keys of the replicas of that host.
+pub struct HostDirectory {
+    path: PathBuf,
+    data_path: PathBuf,
+    cluster_path: PathBuf,
+    registry: Arc<Registry>,
+    replicas: Vec<ReplicaId>,
+}
+
+impl HostDirectory {
+    /// Opens the directory of `cluster_path`. `data_path` holds the data directories, and defaults to `data` in it.
+    pub fn open(cluster_path: &Path, data_path: Option<&Path>) -> Result<Self, FileError> {
+        let registry = Arc::new(load_registry(cluster_path)?);
+        let path = cluster_path.parent().unwrap_or(Path::new("")).to_owned();
+        let replicas = list_key_owners(&path.join("keys"))?;
+        let data_path = data_path.map_or_else(|| path.join("data"), Path::to_owned);
+        let directory = Self { path, data_path, cluster_path: cluster_path.into(), registry, replicas };
+        directory.replicas.iter().try_for_each(|id| directory.load_config(*id).map(drop))?;
+        Ok(directory)
+    }
+
+    /// Returns the registry.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    /// Returns the replicas whose keys the host has, in order.
+    pub fn get_replicas(&self) -> &[ReplicaId] {
+        &self.replicas
+    }
+
+    /// Returns the data directory of `replica`.
+    pub fn get_data_path(&self, replica: ReplicaId) -> PathBuf {
+        self.data_path.join(replica.to_string())
+    }
+
+    /// Creates the safety records of the replicas, once. It leaves out all replicas if `is_replacement`, and otherwise
+    /// those whose group has already certified a block.
+    pub async fn initialize_replicas(
+        &self,
+        is_replacement: bool,
+    ) -> Result<BTreeMap<ReplicaId, Initialization>, ClusterError> {
+        let permit_path = self.path.join(PERMIT_FILE);
+        if !permit_path.exists() {
+            return Err(ClusterError::AlreadyInitialized(self.cluster_path.clone()));
+        }
+        let active_groups = if is_replacement { Vec::new() } else { self.find_active_groups().await? };
+        create_directory(&self.data_path, 0o700)?;
+        let mut results = BTreeMap::new();
+        for &id in &self.replicas {
+            let result = if has_entries(&self.get_data_path(id)) {
+                Initialization::Kept
+            } else if is_replacement || active_groups.contains(&id.group) {
+                Initialization::Recovers
+            } else {
+                self.initialize_replica(id)?;
+                Initialization::Initialized
+            };
+            results.insert(id, result);
+        }
+        fs::remove_file(&permit_path)
+            .and_then(|()| File::open(self.path.join("keys"))?.sync_all())
+            .map_err(|error| FileError::new(&permit_path, format_args!("cannot delete the file: {error}")))?;
+        Ok(results)
+    }
+
+    /// Returns the groups of this host in which a reachable member reports a certified block.
+    async fn find_active_groups(&self) -> Result<Vec<GroupId>, ClusterError> {
+        let client = Client::new(self.registry.clone(), ClientSettings { max_thread_count: 1, ..Default::default() })?;
+        let mut requests = JoinSet::new();
+        for (peer, _) in self.registry.iter_replicas() {
+            if self.replicas.iter().any(|id| id.group == peer.group) {
+                let client = client.clone();
+                requests.spawn(async move {
+                    let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status(peer)).await.ok()?.ok()?;
+                    (status.height > 0).then_some(peer.group)
+                });
+            }
+        }
+        Ok(requests.join_all().await.into_iter().flatten().collect())
+    }
+
+    fn initialize_replica(&self, id: ReplicaId) -> Result<(), FileError> {
+        let path = self.get_data_path(id);
+        let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
+        Replica::initialize(Arc::new(file_system), &self.load_config(id)?).map_err(|error| FileError::new(&path, error))
+    }
+
+    fn load_config(&self, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
+        let keys = load_replica_keys(&self.registry, &self.cluster_path, id, &build_key_path(&self.path, id))?;
+        Ok(ReplicaConfig { registry: self.registry.clone(), id, keys, settings: Default::default() })
+    }
+}
+
+/// Fails while the host of `cluster_path` can still be initialized.
+pub(crate) fn ensure_initialized(cluster_path: &Path) -> Result<(), FileError> {
+    let cause = "this host is not initialized; run `ssc node init` if its replicas have never run, or \
+                 `ssc node init --replacement` if it replaces a lost host";
+    if cluster_path.with_file_name(PERMIT_FILE).exists() { Err(FileError::new(cluster_path, cause)) } else { Ok(()) }
+}
+
+fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
+    let hint = "pass the cluster file in the directory of this host, hosts/NAME/cluster.toml";
+    let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
+    let parse_name = |entry: fs::DirEntry| parse_replica_id(entry.file_name().to_str()?.strip_suffix(".key")?).ok();
+    let mut replicas = Vec::from_iter(entries.into_iter().filter_map(parse_name));
+    replicas.sort_unstable();
+    replicas.dedup();
+    if replicas.is_empty() {
+        return Err(FileError::new(path, format_args!("the directory has no GROUP.MEMBER.key; {hint}")));
+    }
+    Ok(replicas)
+}
+
+fn has_entries(path: &Path) -> bool {
+    fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+/// Durably creates `path` and its missing ancestors.
+fn create_directory(path: &Path, mode: u32) -> Result<(), FileError> {
+    let create = || {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+        path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create().map_err(|error| FileError::new(path, format_args!("cannot create the directory: {error}")))
+}

@@ -1,0 +1,248 @@
+//! The inventory of hosts, and the placement of replicas on them.
+//!
+//! A placement is valid if no failure domain holds more than f members of a group. With G groups, a domain can
+//! therefore hold f * G replicas. [`Inventory::place_replicas`] fills the hosts evenly under that limit, lists their
+//! slots domain by domain, and gives slot k to group k mod G. Any f * G consecutive slots hold at most f members of a
+//! group, so it finds a valid placement whenever one exists.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::path::Path;
+
+use serde::Deserialize;
+use ssc_client::{FileError, load_toml_file};
+use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, MemberIndex, ReplicaId};
+
+use crate::DEVELOPER_NAMESPACES;
+
+/// The description of a cluster on several hosts.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Inventory {
+    /// The number of groups.
+    pub groups: usize,
+    /// The size of each group.
+    #[serde(default = "get_default_group_size")]
+    pub replicas_per_group: usize,
+    /// The port of the first replica of each host. Further replicas get the following ports.
+    #[serde(default = "get_default_base_port")]
+    pub base_port: u16,
+    /// The namespaces that the developer key owns.
+    #[serde(default = "list_default_namespaces")]
+    pub namespaces: Vec<String>,
+    /// The limits that determine execution.
+    #[serde(default)]
+    pub limits: Limits,
+    /// The hosts.
+    #[serde(default, rename = "host")]
+    pub hosts: Vec<Host>,
+}
+
+/// One machine of an [`Inventory`].
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Host {
+    /// The name of its directory, and its default address and failure domain.
+    pub name: String,
+    /// The host name or IP address at which replicas and clients reach it.
+    pub address: Option<String>,
+    /// Hosts with the same failure domain can fail together.
+    pub failure_domain: Option<String>,
+    /// The maximum number of its replicas.
+    #[serde(default = "get_default_max_replicas")]
+    pub max_replicas: usize,
+    /// Overrides the `base_port` of the inventory.
+    pub base_port: Option<u16>,
+}
+
+fn get_default_group_size() -> usize {
+    7
+}
+
+fn get_default_base_port() -> u16 {
+    7400
+}
+
+fn get_default_max_replicas() -> usize {
+    1
+}
+
+fn list_default_namespaces() -> Vec<String> {
+    DEVELOPER_NAMESPACES.map(String::from).into()
+}
+
+impl Host {
+    /// Returns the failure domain, which is the name of the host by default.
+    pub fn get_failure_domain(&self) -> &str {
+        self.failure_domain.as_deref().unwrap_or(&self.name)
+    }
+
+    fn get_address(&self) -> &str {
+        self.address.as_deref().unwrap_or(&self.name)
+    }
+
+    fn validate(&self) -> Result<(), InventoryError> {
+        let is_name = |text: &str| {
+            text.starts_with(|character: char| character.is_ascii_alphanumeric())
+                && text.len() <= 253
+                && text.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character))
+        };
+        if !is_name(&self.name) {
+            return Err(InventoryError::HostName(self.name.clone()));
+        }
+        let address = self.get_address();
+        if !is_name(address) && address.parse::<std::net::Ipv6Addr>().is_err() {
+            return Err(InventoryError::Address { host: self.name.clone(), address: address.into() });
+        }
+        Ok(())
+    }
+}
+
+/// Where one replica runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// An index into [`Inventory::hosts`].
+    pub host_index: usize,
+    /// Its `HOST:PORT`.
+    pub address: String,
+}
+
+/// An inventory for which no valid placement exists.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum InventoryError {
+    #[error("groups is {0}; expected 1 to {MAX_GROUP_COUNT}")]
+    GroupCount(usize),
+    #[error("replicas_per_group is {0}; expected one of {GROUP_SIZES:?}")]
+    GroupSize(usize),
+    #[error("invalid host name {0:?}: expected a letter or digit, followed by letters, digits, '-', '_' and '.'")]
+    HostName(String),
+    #[error("host {host} has address {address:?}; expected a host name or an IP address, without a port")]
+    Address { host: String, address: String },
+    #[error("two hosts have the name {0}")]
+    DuplicateHost(String),
+    #[error("hosts {first_host} and {second_host} both use {address}; change the address or base_port of one")]
+    DuplicateAddress { first_host: String, second_host: String, address: String },
+    #[error("host {host} needs {count} ports from base_port {base_port}; expected ports from 1 to 65535")]
+    Ports { host: String, base_port: u16, count: usize },
+    #[error("the hosts have room for {capacity} of the {replica_count} replicas; add hosts or raise max_replicas")]
+    Capacity { capacity: usize, replica_count: usize },
+    #[error(
+        "only {placed_count} of the {replica_count} replicas fit into the {domain_count} failure domains, because a \
+         domain may hold at most {member_limit} of the {group_size} members of a group and {full_domain} is at that \
+         limit for every group; add hosts in other failure domains"
+    )]
+    FailureDomains {
+        placed_count: usize,
+        replica_count: usize,
+        domain_count: usize,
+        member_limit: usize,
+        group_size: usize,
+        full_domain: String,
+    },
+}
+
+impl Inventory {
+    /// Reads an inventory file.
+    pub fn load_file(path: &Path) -> Result<Self, FileError> {
+        load_toml_file(path)
+    }
+
+    /// Assigns a host and a port to every replica. The result depends only on the inventory.
+    pub fn place_replicas(&self) -> Result<BTreeMap<ReplicaId, Placement>, InventoryError> {
+        self.validate()?;
+        let replica_counts = self.count_replicas_per_host()?;
+        let mut first_indices = BTreeMap::new();
+        for (index, host) in self.hosts.iter().enumerate() {
+            first_indices.entry(host.get_failure_domain()).or_insert(index);
+        }
+        let mut host_indices = Vec::from_iter(0..self.hosts.len());
+        host_indices.sort_by_key(|index| first_indices[self.hosts[*index].get_failure_domain()]);
+
+        let (mut placements, mut address_owners) = (BTreeMap::new(), BTreeMap::new());
+        for host_index in host_indices {
+            let host = &self.hosts[host_index];
+            for address in self.list_addresses(host, replica_counts[host_index])? {
+                if let Some(first_host) = address_owners.insert(address.to_ascii_lowercase(), &host.name) {
+                    let (first_host, second_host) = (first_host.clone(), host.name.clone());
+                    return Err(InventoryError::DuplicateAddress { first_host, second_host, address });
+                }
+                let (group, member) = (placements.len() % self.groups, placements.len() / self.groups);
+                let replica = ReplicaId { group: GroupId(group as u16), member: member as MemberIndex };
+                placements.insert(replica, Placement { host_index, address });
+            }
+        }
+        Ok(placements)
+    }
+
+    fn validate(&self) -> Result<(), InventoryError> {
+        if !(1..=MAX_GROUP_COUNT).contains(&self.groups) {
+            return Err(InventoryError::GroupCount(self.groups));
+        }
+        if !GROUP_SIZES.contains(&self.replicas_per_group) {
+            return Err(InventoryError::GroupSize(self.replicas_per_group));
+        }
+        self.hosts.iter().try_for_each(Host::validate)?;
+        // Host names are directory names, and some file systems ignore case.
+        let mut names = BTreeSet::new();
+        if let Some(host) = self.hosts.iter().find(|host| !names.insert(host.name.to_ascii_lowercase())) {
+            return Err(InventoryError::DuplicateHost(host.name.clone()));
+        }
+        let capacity = self.hosts.iter().fold(0usize, |sum, host| sum.saturating_add(host.max_replicas));
+        let replica_count = self.groups * self.replicas_per_group;
+        if capacity < replica_count {
+            return Err(InventoryError::Capacity { capacity, replica_count });
+        }
+        Ok(())
+    }
+
+    /// Gives each replica to the host that is then least full, among those whose failure domain has room.
+    fn count_replicas_per_host(&self) -> Result<Vec<usize>, InventoryError> {
+        // A group of one tolerates no failure, and still needs a host.
+        let member_limit = ((self.replicas_per_group - 1) / 3).max(1);
+        let (domain_limit, replica_count) = (member_limit * self.groups, self.groups * self.replicas_per_group);
+        let build_candidate = |index: usize, count: usize| {
+            let max_count = self.hosts[index].max_replicas;
+            (count < max_count).then(|| Reverse((((count as u64 + 1) << 32) / max_count as u64, index)))
+        };
+        let mut candidates = BinaryHeap::from_iter((0..self.hosts.len()).filter_map(|index| build_candidate(index, 0)));
+        let (mut host_counts, mut domain_counts) = (vec![0; self.hosts.len()], BTreeMap::<&str, usize>::new());
+        let (mut placed_count, mut full_domain) = (0, "");
+        while let Some(Reverse((_, index))) = candidates.pop().filter(|_| placed_count < replica_count) {
+            let domain = self.hosts[index].get_failure_domain();
+            let domain_count = domain_counts.entry(domain).or_default();
+            if *domain_count == domain_limit {
+                full_domain = domain;
+                continue;
+            }
+            *domain_count += 1;
+            host_counts[index] += 1;
+            placed_count += 1;
+            candidates.extend(build_candidate(index, host_counts[index]));
+        }
+        if placed_count < replica_count {
+            return Err(InventoryError::FailureDomains {
+                placed_count,
+                replica_count,
+                domain_count: domain_counts.len(),
+                member_limit,
+                group_size: self.replicas_per_group,
+                full_domain: format!("{full_domain:?}"),
+            });
+        }
+        Ok(host_counts)
+    }
+
+    fn list_addresses(&self, host: &Host, count: usize) -> Result<Vec<String>, InventoryError> {
+        let (base_port, address) = (host.base_port.unwrap_or(self.base_port), host.get_address());
+        let ports = usize::from(base_port)..usize::from(base_port) + count;
+        if ports.start == 0 || ports.end > 1 << 16 {
+            return Err(InventoryError::Ports { host: host.name.clone(), base_port, count });
+        }
+        let address = if address.contains(':') { format!("[{address}]") } else { address.into() };
+        Ok(ports.map(|port| format!("{address}:{port}")).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests;
