@@ -185,7 +185,8 @@ pub(crate) fn ensure_initialized(cluster_path: &Path) -> Result<(), FileError> {
 fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
     let hint = "pass the cluster file in the directory of this host, hosts/NAME/cluster.toml";
     let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries = entries.map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
+    let entries =
+        entries.map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
     let parse_name = |entry: fs::DirEntry| parse_replica_id(entry.file_name().to_str()?.strip_suffix(".key")?).ok();
     let mut replicas = Vec::from_iter(entries.into_iter().filter_map(parse_name));
     replicas.sort_unstable();

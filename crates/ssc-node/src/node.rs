@@ -22,11 +22,11 @@ use tracing_subscriber::prelude::*;
 use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::event_loop::{Clock, EventLoop};
 use crate::host_directory::ensure_initialized;
-use crate::supervisor::supervise_replicas;
 use crate::lanes::Lanes;
 use crate::partition::start_partition_listener;
 use crate::peers::Peers;
 use crate::process::{STACK_BYTES, exit_with_parent};
+use crate::supervisor::supervise_replicas;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
 /// How long a node waits for its port and its data directory, which its killed predecessor may still hold.

@@ -20,14 +20,16 @@ impl Hosts {
         let cluster = Cluster::prepare();
         let reservation = ClusterDirectory::create(cluster.get_path("ports"), &[1; 16], 0, Limits::default()).unwrap();
         let parse_port = |address: &str| address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
-        let ports = Vec::from_iter(reservation.get_registry().iter_replicas().map(|(_, member)| parse_port(&member.address)));
+        let ports =
+            Vec::from_iter(reservation.get_registry().iter_replicas().map(|(_, member)| parse_port(&member.address)));
         let consecutive_pairs = ports.chunks(2).filter(|pair| pair[0] + 1 == pair[1]);
         let hosts = consecutive_pairs.take(4).enumerate().map(|(index, pair)| {
             format!("[[host]]\nname = 'h{index}'\naddress = 'localhost'\nmax_replicas = 2\nbase_port = {}\n", pair[0])
         });
         let inventory = format!("groups = 2\nreplicas_per_group = 4\n{}", String::from_iter(hosts));
         fs::write(cluster.get_path("inventory.toml"), inventory).unwrap();
-        let report = cluster.run(&["cluster", "init", "inventory.toml", "--output-dir", ".ssc", "--json"]).parse_json(0);
+        let report =
+            cluster.run(&["cluster", "init", "inventory.toml", "--output-dir", ".ssc", "--json"]).parse_json(0);
         assert_eq!(report["hosts"][1], json!({ "name": "h1", "failure_domain": "h1", "replicas": ["0.1", "1.1"] }));
         Self { cluster, _port_reservation: reservation }
     }
@@ -71,10 +73,10 @@ fn hosts_start_in_any_order_and_a_replaced_host_is_never_initialized_again() {
     let permit = fs::read(&permit_path).unwrap();
     let mut processes = [3, 1, 2].map(|host| Some(hosts.initialize_and_start_host(host, &[], "initialized")));
     let counters = [0, 1].map(|group| hosts.cluster.deploy("counter", group, COUNTER_MODULE));
-    let increment_counters = |expected_count: u64| {
-        counters.iter().for_each(|counter| assert_eq!(counter.call("increment", json!([1])), expected_count));
+    let add_to_counters = |expected_count: u64| {
+        counters.iter().for_each(|counter| assert_eq!(counter.call("add", json!([1])), expected_count));
     };
-    increment_counters(1);
+    add_to_counters(1);
     let _late_process = hosts.initialize_and_start_host(0, &[], "recovers");
     hosts.wait_until_serving(&[0, 1, 2, 3]);
 
@@ -93,7 +95,7 @@ fn hosts_start_in_any_order_and_a_replaced_host_is_never_initialized_again() {
     }
     // Every quorum now needs the two hosts that recovered.
     processes[0] = None;
-    increment_counters(2);
+    add_to_counters(2);
 }
 
 #[test]
@@ -103,7 +105,7 @@ fn a_replica_that_exits_is_restarted_and_all_end_with_their_supervisor() {
     hosts.wait_until_serving(&[0, 1, 2]);
     kill_process(hosts.list_pids(2, "1.2")[0], Signal::KILL).unwrap();
     wait_until("the replica restarts", || hosts.list_pids(2, "1.2").len() == 2);
-    assert_eq!(hosts.cluster.deploy("counter", 1, COUNTER_MODULE).call("increment", json!([1])), 1);
+    assert_eq!(hosts.cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([1])), 1);
     assert_eq!(hosts.list_pids(2, "0.2").len(), 1);
     let log = fs::read_to_string(hosts.cluster.get_path("h2.log")).unwrap();
     assert!(log.lines().any(|line| line.starts_with("[0.2] ") && line.contains("listens at")), "{log}");
@@ -129,7 +131,9 @@ fn wrong_steps_are_refused_with_their_remedy() {
     create_cluster(&["--output-dir", ".ssc"]).assert_error(1, "already exists");
     assert!(create_cluster(&["--dry-run"]).stdout.contains("h3 (failure domain h3): 0.3 1.3"));
     let inventory = fs::read_to_string(cluster.get_path("inventory.toml")).unwrap();
-    for (addition, expected_text) in [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:23")] {
+    for (addition, expected_text) in
+        [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:23")]
+    {
         fs::write(cluster.get_path("inventory.toml"), format!("{inventory}{addition}")).unwrap();
         create_cluster(&[]).assert_error(1, expected_text);
     }

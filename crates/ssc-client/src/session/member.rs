@@ -114,9 +114,21 @@ impl Member {
         if self.connection.is_none() {
             self.start_dial(now, endpoint);
         }
-        let connection = self.connection.expect("a dial was just started");
-        endpoint.send(connection, codec::encode(&ClientMessage::GetStatus), Priority::High);
         self.status_waiters.push_back((responder, now));
+        self.send_status_requests(endpoint, 1);
+    }
+
+    pub(super) fn handle_connected(&mut self, endpoint: &mut Endpoint) {
+        (self.is_connected, self.has_mismatch) = (true, false);
+        self.send_status_requests(endpoint, self.status_waiters.len());
+    }
+
+    /// Sends nothing before the connection is established: a dial that waits for its host name has no queue.
+    fn send_status_requests(&self, endpoint: &mut Endpoint, count: usize) {
+        if let Some(connection) = self.connection.filter(|_| self.is_connected) {
+            (0..count)
+                .for_each(|_| endpoint.send(connection, codec::encode(&ClientMessage::GetStatus), Priority::High));
+        }
     }
 
     /// Records a verified message whose fastest reply took `latency`. Only a message that is not slow ends a suspicion.

@@ -22,9 +22,7 @@ const MAX_CAUSE_LENGTH: usize = 300;
 impl Session {
     pub(crate) fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, event: EventKind) {
         match event {
-            EventKind::Connected => {
-                (self.members[member].is_connected, self.members[member].has_mismatch) = (true, false)
-            }
+            EventKind::Connected => self.members[member].handle_connected(endpoint),
             EventKind::Closed(error) => {
                 self.members[member].has_mismatch = error.is_mismatch();
                 self.disconnect_member(now, endpoint, member, &error.to_string());
