@@ -12,7 +12,7 @@ use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
 use ssc_types::{Bytes, ClientMessage, Now, ReplicaId, ReplicaStatus, ServerMessage, codec};
 
 use crate::NodeError;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::peers::{PeerChange, Peers};
 use crate::process::{measure_cpu_time, measure_max_rss_bytes};
 
@@ -69,6 +69,7 @@ impl EventLoop {
             .wait(self.compute_timeout())
             .map_err(|cause| NodeError::from_system("poll the sockets", cause))?;
         let now = self.clock.read_time();
+        let start_time = self.clock.convert_to_instant(now);
         while let Some(result) = self.lanes.poll_result() {
             self.replica.handle_job_result(now, result?);
             self.has_input = true;
@@ -86,6 +87,9 @@ impl EventLoop {
         self.perform_actions(now);
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.endpoint.flush();
+        if let duration @ SLOW_STEP_MS.. = start_time.elapsed().as_millis() {
+            tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms");
+        }
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use ssc_replica::{Job, JobResult, Lane};
 use ssc_transport::Waker;
@@ -12,6 +13,8 @@ use crate::process::{STACK_BYTES, lower_thread_priority};
 
 /// The replica bounds its jobs far below this. The limit turns a leak into an error.
 const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
+/// A job or a round of the event loop that takes this long is logged under `ssc_node::slow=debug`.
+pub(crate) const SLOW_STEP_MS: u128 = 30;
 
 pub(crate) struct Lanes {
     /// Indexed by lane.
@@ -33,7 +36,11 @@ impl Lanes {
                     lower_thread_priority();
                 }
                 for job in jobs {
+                    let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| job.run()));
+                    if let duration @ SLOW_STEP_MS.. = start_time.elapsed().as_millis() {
+                        tracing::debug!(target: "ssc_node::slow", "a job of lane {lane:?} took {duration} ms");
+                    }
                     let result = result.map_err(|payload| NodeError::from_panic(&name, &*payload));
                     let has_panicked = result.is_err();
                     let is_stopping = result_sender.send(result).is_err();
