@@ -50,7 +50,7 @@ pub(super) struct Puller {
     pub inbox: Inbox,
     upstream: Option<Upstream>,
     subscription: SubscriptionId,
-    /// At most one per link.
+    /// At most one per link, oldest first.
     announcements: Vec<Announcement>,
     /// The origin and time of the last slice of this stream in a peer's batch.
     last_observation: Option<(MemberIndex, MonotonicTime)>,
@@ -59,6 +59,10 @@ pub(super) struct Puller {
     has_used_preferred_server: bool,
     preferred_server_penalty_end: MonotonicTime,
     next_yield_time: MonotonicTime,
+    /// Until this time the server of the last takeover may deliver before another announcer replaces it.
+    next_takeover_time: MonotonicTime,
+    /// The member that appeared to pull at the last takeover. While a backlog remains, this replica does not yield to it.
+    displaced_puller: Option<MemberIndex>,
 }
 
 impl Puller {
@@ -107,6 +111,13 @@ impl Puller {
 
     fn stop_pulling(&mut self, context: &mut Context) {
         self.unsubscribe(context);
+        self.reset_inbox();
+    }
+
+    /// Drops the received slices, and the announcements that they have satisfied.
+    fn reset_inbox(&mut self) {
+        let received = self.inbox.get_received_progress();
+        self.announcements.retain(|announcement| !received.covers(announcement.progress));
         self.inbox.reset();
     }
 
@@ -174,7 +185,10 @@ impl Puller {
     }
 
     pub fn handle_other_puller(&mut self, context: &mut Context, origin: MemberIndex) {
-        if context.assignment.own_order.get_rank(origin) < context.assignment.own_rank && !self.is_responsible(context)
+        let has_backlog = self.inbox.held_bytes > context.settings.window_bytes / 2;
+        if context.assignment.own_order.get_rank(origin) < context.assignment.own_rank
+            && !self.is_responsible(context)
+            && !(has_backlog && self.displaced_puller == Some(origin))
         {
             self.next_yield_time = context.now + YIELD_INTERVAL;
             self.stop_pulling(context);
@@ -213,28 +227,41 @@ impl Puller {
         self.maintain_subscription(context);
     }
 
+    /// Subscribes to the link with the oldest overdue announcement. The other announcements stay, so that a faulty link
+    /// cannot displace an honest one by announcing again.
     fn check_announcements(&mut self, context: &mut Context) {
-        // A received slice only counts once it is verified, so an announcement stays until its deadline.
-        let certified = self.inbox.get_certified_progress();
+        // A received slice may be forged, so an announcement stays until it is certified.
+        let (certified, received) = (self.inbox.get_certified_progress(), self.inbox.get_received_progress());
         self.announcements.retain(|announcement| !certified.covers(announcement.progress));
+
         let is_being_pulled = self.upstream.is_some_and(|upstream| upstream.is_subscribed)
             || self.last_observation.is_some_and(|(_, time)| context.now < time + OBSERVATION_LIFETIME);
         let timeout = context.settings.takeover_timeout.max(2 * context.induction_latency) * u32::from(is_being_pulled);
         let stagger = context.settings.takeover_stagger;
         while let Some(index) = self.announcements.iter().position(|announcement| {
-            context.poll_deadline(announcement.time + timeout + stagger * (announcement.link_rank as u32 + 1))
+            let deadline = announcement.time + timeout + stagger * (announcement.link_rank as u32 + 1);
+            !received.covers(announcement.progress) && context.poll_deadline(deadline.max(self.next_takeover_time))
         }) {
             let announcement = self.announcements.remove(index);
-            let inducted_bytes = self.inbox.get_inducted_bytes().saturating_sub(announcement.inducted_bytes);
-            let is_draining_backlog = inducted_bytes > context.settings.max_slice_bytes as u64 / 4
-                || self.inbox.held_bytes > context.settings.window_bytes / 2;
-            if !is_draining_backlog && !self.inbox.get_received_progress().covers(announcement.progress) {
+            if !self.is_draining_backlog(context, &announcement) {
                 tracing::debug!(source = %context.peer, server = announcement.server, "taking over a stalled stream");
                 self.penalize_server(context);
                 self.select_server(context, announcement.server, Duration::ZERO);
-                self.announcements.clear();
+                self.displaced_puller = self.last_observation.map(|(origin, _)| origin);
+                self.next_takeover_time = context.now + context.settings.takeover_timeout / 2;
             }
         }
+    }
+
+    /// Returns whether the stream has moved as fast since `announcement` as honest replicas would move it.
+    ///
+    /// They induct a window per induction latency. In an overloaded group, streams also wait for room in batches.
+    fn is_draining_backlog(&self, context: &Context, announcement: &Announcement) -> bool {
+        let settings = context.settings;
+        let is_overloaded = 2 * context.induction_latency > settings.takeover_timeout;
+        let min_bytes = if is_overloaded { settings.max_slice_bytes / 4 } else { settings.window_bytes };
+        self.inbox.get_inducted_bytes().saturating_sub(announcement.inducted_bytes) > min_bytes as u64
+            || self.inbox.held_bytes > settings.window_bytes / 2
     }
 
     /// Pulls again from the certified index if an own batch was lost or its slices were no-ops.
@@ -244,7 +271,7 @@ impl Puller {
         let timeout = context.settings.induction_timeout.max(3 * context.induction_latency) * backoff;
         if context.poll_deadline(batch_time + timeout) {
             self.induction_timeout_count = self.induction_timeout_count.saturating_add(1);
-            self.inbox.reset();
+            self.reset_inbox();
             self.select_server(context, server, Duration::ZERO);
         }
     }

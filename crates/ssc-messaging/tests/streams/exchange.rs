@@ -45,8 +45,8 @@ fn steady_state_uses_one_connection_per_pair_and_one_packet_per_slice() {
 #[test]
 fn faulty_replicas_on_both_sides_stall_an_idle_stream_for_less_than_2_s() {
     use Fault::*;
-    let faults = [Killed, Silent, Delaying, ForgingMessages, ForgingSignatures, LosingBatches];
-    for sizes in [[4, 4], [7, 7], [1, 7], [7, 1], [13, 13]] {
+    let faults = [Killed, Silent, Delaying, ForgingMessages, ForgingSignatures, LosingBatches, Announcing];
+    for sizes in [[4, 4], [7, 7], [4, 1], [13, 4], [1, 7], [7, 1], [13, 13]] {
         for (fault, first_side) in faults.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
             let mut network = Network::new(&sizes, ExchangeSettings::default());
             // Each faulty replica is on another link, and all links of low rank are faulty.
@@ -63,6 +63,15 @@ fn faulty_replicas_on_both_sides_stall_an_idle_stream_for_less_than_2_s() {
             assert!(network.is_drained(), "{sizes:?} {fault:?} first on side {first_side}");
         }
     }
+}
+
+#[test]
+fn puller_that_throttles_a_backlog_is_replaced() {
+    let mut network = Network::new(&[4, 4], ExchangeSettings::default());
+    network.set_fault(get_ranked_member(1, 4, 0), Fault::Throttling);
+    (0..8000).for_each(|_| network.push_message(0, 1, &[0; 1000]));
+    network.run_for(2000);
+    assert_eq!(network.count_inducted(0, 1), 8000);
 }
 
 #[test]

@@ -26,6 +26,10 @@ pub enum Fault {
     ForgingSignatures,
     /// Its peers see its batches, which are never ordered.
     LosingBatches,
+    /// Announces the newest head all the time, and serves no slices.
+    Announcing,
+    /// Batches one slice per 400 ms.
+    Throttling,
 }
 
 pub struct Network {
@@ -116,6 +120,9 @@ impl Network {
             for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
                 self.run_exchange(id);
                 self.create_batch(id);
+                if self.faults.get(&id) == Some(&Fault::Announcing) {
+                    self.announce_heads(id);
+                }
             }
         }
     }
@@ -179,6 +186,7 @@ impl Network {
                 ExchangeAction::Connect(peer) => assert!(self.dials.insert((id, peer))),
                 ExchangeAction::Disconnect(peer) => assert!(self.dials.remove(&(id, peer))),
                 ExchangeAction::Send(..) if fault == Some(Fault::Silent) => {}
+                ExchangeAction::Send(_, StreamMessage::Slice { .. }) if fault == Some(Fault::Announcing) => {}
                 ExchangeAction::Send(peer, mut message) => {
                     if let StreamMessage::Slice { slice, .. } = &mut message {
                         forge_slice(fault, slice);
@@ -190,13 +198,26 @@ impl Network {
         }
     }
 
+    fn announce_heads(&mut self, id: ReplicaId) {
+        let group = &self.groups[id.group.to_index()];
+        let snapshot = group.streams.get_snapshot();
+        for &peer in self.exchanges.keys().filter(|peer| peer.group != id.group && group.certificate.header.height > 0)
+        {
+            let head = group.build_slice(peer.group, snapshot.get_head(peer.group).end_index, 0);
+            self.packets.push_back((self.time_ms, id, peer, StreamMessage::ProbeReply(head)));
+        }
+    }
+
     fn create_batch(&mut self, id: ReplicaId) {
         let (now, fault) = (self.get_now(), self.faults.get(&id).copied());
         let exchange = self.exchanges.get_mut(&id).unwrap();
         if self.time_ms < self.stall_end_ms || !exchange.has_slices() {
             return;
         }
-        for mut slice in exchange.take_slices(1 << 20) {
+        if fault == Some(Fault::Throttling) && !self.time_ms.is_multiple_of(400) {
+            return;
+        }
+        for mut slice in exchange.take_slices(if fault == Some(Fault::Throttling) { 0 } else { 1 << 20 }) {
             if !self.groups[id.group.to_index()].has_valid_signature(&slice) {
                 self.exchanges.get_mut(&id).unwrap().handle_invalid_slice(now, &slice);
             } else if !matches!(fault, Some(Fault::Silent | Fault::ForgingSignatures)) {
