@@ -5,6 +5,9 @@
 //! unknown field, and is copied to the same position in `new`. An entry that is in `known` and not in `new` was
 //! removed on purpose. The merge runs only if a scan without allocation finds a stored map key that `new` lacks.
 
+mod pairing;
+
+use self::pairing::{Index, pair_items};
 use super::Value;
 use crate::cbor::{self, Error, Head, Reader};
 
@@ -116,8 +119,8 @@ fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
     Ok(if is_map { Item::Map(children) } else { Item::Array(children) })
 }
 
-fn find_value<'a>(entries: &[[&'a [u8]; 2]], key: &[u8]) -> Option<&'a [u8]> {
-    entries.iter().find(|[other_key, _]| *other_key == key).map(|[_, value]| *value)
+fn list_keys<'a>(entries: &[[&'a [u8]; 2]]) -> Vec<&'a [u8]> {
+    entries.iter().map(|[key, _]| *key).collect()
 }
 
 struct Merger<'a, 'f> {
@@ -135,7 +138,7 @@ impl<'a> Merger<'a, '_> {
                 (Item::Map(stored), Item::Map(known), Item::Map(new)) => {
                     return self.merge_maps(stored.as_chunks().0, known.as_chunks().0, new.as_chunks().0);
                 }
-                (Item::Array(stored), Item::Array(known), Item::Array(new)) if stored.len() == known.len() => {
+                (Item::Array(stored), Item::Array(known), Item::Array(new)) => {
                     return self.merge_arrays(&stored, &known, &new);
                 }
                 _ => {}
@@ -166,17 +169,26 @@ impl<'a> Merger<'a, '_> {
         known: &[[&'a [u8]; 2]],
         new: &[[&'a [u8]; 2]],
     ) -> Result<(), Error> {
+        let (known_keys, new_keys) = (list_keys(known), Index::new(list_keys(new)));
+        let sources = pair_items(&list_keys(stored), &known_keys)?;
+        let known_keys = Index::new(known_keys);
+        let mut is_known = vec![false; stored.len()];
+        sources.iter().flatten().for_each(|index| is_known[*index] = true);
         self.write_container(MAP_START, |this| {
             for [key, new_value] in new {
-                this.output.extend_from_slice(key);
-                match find_value(stored, key).zip(find_value(known, key)) {
-                    Some((stored_value, known_value)) => this.merge_items(stored_value, known_value, new_value)?,
-                    None => this.output.extend_from_slice(new_value),
+                match known_keys.find_item(key).and_then(|index| Some((stored[sources[index]?], known[index][1]))) {
+                    Some(([stored_key, stored_value], known_value)) => {
+                        this.merge_items(stored_key, key, key)?;
+                        this.merge_items(stored_value, known_value, new_value)?;
+                    }
+                    None => this.output.extend_from_slice(&[*key, *new_value].concat()),
                 }
             }
             let mut entry_count = new.len();
-            for [key, value] in stored {
-                if find_value(known, key).is_none() && find_value(new, key).is_none() && (this.is_selected)(key) {
+            for ([key, value], is_known) in stored.iter().zip(is_known) {
+                // Only a scalar key names a field.
+                let is_field = matches!(split_item(key)?, Item::Other);
+                if !is_known && is_field && new_keys.find_item(key).is_none() && (this.is_selected)(key) {
                     this.output.extend_from_slice(key);
                     this.output.extend_from_slice(value);
                     entry_count += 1;
@@ -190,7 +202,9 @@ impl<'a> Merger<'a, '_> {
     }
 
     fn merge_arrays(&mut self, stored: &[&'a [u8]], known: &[&'a [u8]], new: &[&'a [u8]]) -> Result<(), Error> {
-        let origins = find_origins(stored, known, new)?;
+        let sources = pair_items(stored, known)?.into_iter().zip(known);
+        let stored: Vec<_> = sources.map(|(source, known)| source.map_or(*known, |index| stored[index])).collect();
+        let origins = find_origins(&stored, known, new)?;
         self.write_container(ARRAY_START, |this| {
             for (element, origin) in new.iter().zip(origins) {
                 match origin {
@@ -209,23 +223,15 @@ impl<'a> Merger<'a, '_> {
 /// in place. Otherwise a changed element cannot be told from a removal and an insertion, which is an error if it has
 /// unknown fields.
 fn find_origins(stored: &[&[u8]], known: &[&[u8]], new: &[&[u8]]) -> Result<Vec<Option<usize>>, Error> {
-    let mut origins: Vec<_> =
-        new.iter().enumerate().map(|(index, element)| (known.get(index) == Some(element)).then_some(index)).collect();
-    let mut unmatched: Vec<usize> =
-        (0..known.len()).filter(|index| origins.get(*index) != Some(&Some(*index))).collect();
-    let mut is_in_place = new.len() == known.len();
-    for (element, origin) in new.iter().zip(&mut origins).filter(|(_, origin)| origin.is_none()) {
-        *origin =
-            unmatched.iter().position(|index| known[*index] == *element).map(|position| unmatched.remove(position));
-        is_in_place &= origin.is_none();
-    }
-    if is_in_place {
+    let (origins, unmatched) = pairing::match_equal_items(known, new);
+    if new.len() == known.len() && !pairing::has_moved_item(&origins) {
         return Ok((0..new.len()).map(Some).collect());
     }
-    for index in unmatched {
+    let has_added_element = origins.contains(&None);
+    for index in unmatched.into_iter().filter(|_| has_added_element) {
         let mut merger = Merger { output: Vec::new(), unknown_keys: Vec::new(), is_selected: &|_| true };
         merger.merge_items(stored[index], known[index], known[index])?;
-        if origins.contains(&None) && !merger.unknown_keys.is_empty() {
+        if !merger.unknown_keys.is_empty() {
             return Err(Error::new(format_args!(
                 "array element {index} has unknown fields and was changed or removed in a write that also adds or \
                  moves elements; use two writes"
@@ -237,18 +243,18 @@ fn find_origins(stored: &[&[u8]], known: &[&[u8]], new: &[&[u8]]) -> Result<Vec<
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use serde::{Deserialize, Serialize};
 
     use super::*;
 
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     struct Old {
         id: u8,
     }
 
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     struct New {
         #[serde(default)]
         extra: u8,
@@ -295,6 +301,32 @@ mod tests {
         assert_eq!(rewrite_array(|old| old.insert(0, Old { id: 0 })), Ok(vec![build_new(0, 0), a, b, c]));
         let error = rewrite_array(|old| *old = vec![Old { id: 2 }, Old { id: 3 }, Old { id: 4 }]).unwrap_err();
         assert!(error.to_string().contains("array element 0 has unknown fields"), "{error}");
+    }
+
+    #[test]
+    fn unknown_fields_stay_with_their_element_of_a_set() {
+        let stored = BTreeSet::from([build_new(1, 30), build_new(2, 20), build_new(3, 10)]);
+        let rewritten = rewrite(&stored, |old: &mut BTreeSet<Old>| _ = old.remove(&Old { id: 1 }));
+        assert_eq!(rewritten, Ok(BTreeSet::from([build_new(2, 20), build_new(3, 10)])));
+        let indistinguishable = BTreeSet::from([build_new(1, 1), build_new(1, 2)]);
+        let error = rewrite(&indistinguishable, |old: &mut BTreeSet<Old>| _ = old.insert(Old { id: 2 })).unwrap_err();
+        assert!(error.to_string().contains("has unknown fields"), "{error}");
+    }
+
+    #[test]
+    fn unknown_fields_of_a_map_key_are_kept() {
+        let stored = BTreeMap::from([(build_new(1, 9), 5), (build_new(2, 8), 6)]);
+        let rewritten = rewrite(&stored, |old: &mut BTreeMap<Old, u8>| *old = BTreeMap::from([(Old { id: 1 }, 7)]));
+        assert_eq!(rewritten, Ok(BTreeMap::from([(build_new(1, 9), 7)])));
+    }
+
+    #[test]
+    fn large_collections_merge_in_less_than_quadratic_time() {
+        let stored: Vec<_> = (0..100_000u32).map(|index| (index, build_new(1, index as u8))).collect();
+        let rewritten = rewrite(&stored, |old: &mut Vec<(u32, Old)>| old.reverse()).unwrap();
+        assert!(rewritten.iter().rev().eq(&stored));
+        let stored = BTreeMap::from_iter(stored);
+        assert!(rewrite(&stored, |_: &mut BTreeMap<u32, Old>| {}) == Ok(stored));
     }
 
     #[test]
