@@ -88,7 +88,7 @@ impl BlockContext<'_> {
                 (&SlotState::Reservation { callee, bytes }, _, true) => {
                     self.state.credits.release_credit(callee, key.service_id, bytes);
                 }
-                (SlotState::StoredOutcome, _, true) => self.tree.delete(&build_blob_key(key, handle)),
+                (SlotState::StoredOutcome { .. }, _, true) => self.tree.delete(&build_blob_key(key, handle)),
                 _ => {}
             }
             !slot.is_dropped

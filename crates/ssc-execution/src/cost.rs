@@ -8,6 +8,8 @@ pub const TASK_FUEL: u64 = 1_500;
 pub const CALL_FUEL: u64 = 300;
 /// Rewriting one slot of a suspended invocation.
 pub const SLOT_FUEL: u64 = 40;
+/// Examining one wait for credit, or one callee that has waiters.
+pub const WAITER_FUEL: u64 = 40;
 /// Copying and hashing one byte of an argument or a module.
 pub const DATA_BYTE_FUEL: u64 = 1;
 /// Hashing, recording and sending one byte of an outcome.
@@ -22,5 +24,7 @@ pub const MIN_DEBT_DIVISOR: u64 = 16;
 
 /// What a queued call, request or timer counts beside its argument, against credits and quotas.
 pub const TASK_OVERHEAD_BYTES: usize = 256;
+/// What a suspended invocation and each of its slots count beside their data, against `max_suspended_bytes`.
+pub const SLOT_OVERHEAD_BYTES: u64 = 256;
 /// What a storage entry counts beside its key and value, against quotas.
 pub const ENTRY_OVERHEAD_BYTES: usize = 16;

@@ -80,7 +80,7 @@ impl GroupState {
         let counters =
             tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
         let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
-        InvocationTable::scan_invocations(tree, |key, invocation| {
+        let invocations = InvocationTable::load(tree, |key, invocation| {
             let InvocationKey { service_id: caller, invocation_id } = key;
             for slot in &invocation.slots.entries {
                 match slot.state {
@@ -103,7 +103,7 @@ impl GroupState {
             counters,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,
-            invocations: InvocationTable::default(),
+            invocations,
             credits,
             waiters,
             streams: Streams::load(registry, group, tree)?,

@@ -71,6 +71,13 @@ impl Effects {
     }
 }
 
+/// What the waits for credit of an invocation reserved for one callee. Calls within it are accepted in any case.
+#[derive(Debug, Default)]
+pub struct Reservation {
+    pub call_count: u64,
+    pub bytes: u64,
+}
+
 /// The inputs and the effects of one transaction.
 pub struct TransactionState<'a> {
     pub name: &'a ServiceName,
@@ -81,8 +88,7 @@ pub struct TransactionState<'a> {
     pub depth: u32,
     pub argument: &'a [u8],
     pub slots: &'a mut Slots,
-    /// The reservations from waits for credit: that many calls to each callee are accepted in any case.
-    pub reservations: BTreeMap<Callee, u64>,
+    pub reservations: BTreeMap<Callee, Reservation>,
     pub effects: Effects,
 }
 
@@ -126,13 +132,17 @@ impl TransactionHost<'_, '_> {
         }
         self.check_handle_limit(if is_one_way { &transaction.effects.one_way_slots } else { transaction.slots })?;
         let callee = Callee::resolve(self.registry, &service);
-        if let Some(count) = self.transaction.reservations.get_mut(&callee).filter(|count| **count > 0) {
-            *count -= 1;
+        let bytes = compute_task_bytes(argument.len());
+        if let Some(reservation) = self.transaction.reservations.get_mut(&callee)
+            && reservation.call_count > 0
+            && reservation.bytes >= u64::from(bytes)
+        {
+            reservation.call_count -= 1;
+            reservation.bytes -= u64::from(bytes);
         } else if self.count_credits(callee)? == 0 {
             return Err(Refusal::NoCredit);
         }
         let TransactionState { slots, effects, key, .. } = &mut *self.transaction;
-        let bytes = compute_task_bytes(argument.len());
         self.state.credits.acquire_credit(callee, key.service_id, bytes);
         let slots = if is_one_way { &mut effects.one_way_slots } else { &mut **slots };
         let handle = slots.push_slot(SlotState::Call { callee, bytes }, is_one_way);
@@ -240,7 +250,7 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         let callee = Callee::resolve(self.registry, service);
-        let reserved_count = self.transaction.reservations.get(&callee).copied().unwrap_or(0);
+        let reserved_count = self.transaction.reservations.get(&callee).map_or(0, |reservation| reservation.call_count);
         Ok(self.count_credits(callee).unwrap_or(0).max(reserved_count).min(MAX_HANDLE.into()) as u32)
     }
 
@@ -280,9 +290,9 @@ impl Host for TransactionHost<'_, '_> {
         slot.is_dropped = true;
         let result = match std::mem::replace(&mut slot.state, SlotState::Released) {
             SlotState::Outcome(outcome) => HandleResult::Outcome(outcome),
-            SlotState::StoredOutcome => {
+            state @ SlotState::StoredOutcome { .. } => {
                 // The state remains, so that the end of the transaction deletes the blob.
-                slot.state = SlotState::StoredOutcome;
+                slot.state = state;
                 let key = build_blob_key(self.transaction.key, handle);
                 HandleResult::Outcome(decode_record(&key, &read_required(self.tree, &key)?)?)
             }

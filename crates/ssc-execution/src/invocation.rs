@@ -8,6 +8,8 @@ use ssc_messaging::{Callee, CreditWait};
 use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName};
 
+use crate::cost::SLOT_OVERHEAD_BYTES;
+use crate::requests::measure_outcome;
 use crate::task::Origin;
 use crate::waits::TimerKey;
 
@@ -31,7 +33,9 @@ pub enum SlotState {
     },
     Outcome(CallOutcome),
     /// An outcome in a blob.
-    StoredOutcome,
+    StoredOutcome {
+        bytes: u64,
+    },
     Refused(Refusal),
     Ready,
     /// Nothing. The next transaction removes the slot.
@@ -41,6 +45,15 @@ pub enum SlotState {
 impl SlotState {
     pub fn is_ready(&self) -> bool {
         !matches!(self, Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_))
+    }
+
+    /// Returns the size of the outcome in this slot, wherever it is stored.
+    pub fn get_outcome_bytes(&self) -> u64 {
+        match self {
+            Self::Outcome(outcome) => measure_outcome(outcome),
+            Self::StoredOutcome { bytes } => *bytes,
+            _ => 0,
+        }
     }
 }
 
@@ -73,6 +86,8 @@ pub struct Suspension {
     pub continuation: Option<Bytes>,
     /// How many more awaited slots must become ready. At 0, a resume task is queued.
     pub missing_count: u32,
+    /// What the invocation counts against `max_suspended_bytes`. It grows with each outcome that arrives.
+    pub bytes: u64,
 }
 
 /// The slots of an invocation, sorted by handle.
@@ -99,6 +114,13 @@ impl Slots {
             _ => self.entries.binary_search_by_key(&handle, |slot| slot.handle).ok()?,
         };
         Some(&mut self.entries[index])
+    }
+
+    /// Returns what these slots count against `max_suspended_bytes` together with `continuation`.
+    pub fn compute_suspended_bytes(&self, continuation: &[u8]) -> u64 {
+        let open_slots = self.entries.iter().filter(|slot| !slot.is_dropped);
+        let outcome_bytes: u64 = open_slots.map(|slot| slot.state.get_outcome_bytes()).sum();
+        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES + outcome_bytes
     }
 
     /// Marks `handles` as awaited and returns how many must become ready, or the first handle that is not open.
@@ -133,14 +155,25 @@ impl Invocation {
         let Some(slot) = self.slots.find_slot(handle) else { return false };
         let is_awaited = std::mem::take(&mut slot.is_awaited);
         slot.state = if slot.is_dropped { SlotState::Released } else { state };
+        let outcome_bytes = slot.state.get_outcome_bytes();
         self.slots.live_count -= u32::from(slot.is_dropped);
-        match &mut self.suspension {
-            Some(suspension) if is_awaited && suspension.missing_count > 0 => {
-                suspension.missing_count -= 1;
-                suspension.missing_count == 0
-            }
-            _ => false,
+        let Some(suspension) = &mut self.suspension else { return false };
+        suspension.bytes += outcome_bytes;
+        if !is_awaited || suspension.missing_count == 0 {
+            return false;
         }
+        suspension.missing_count -= 1;
+        suspension.missing_count == 0
+    }
+
+    /// Returns what the invocation counts against `max_suspended_bytes`.
+    pub fn get_suspended_bytes(&self) -> u64 {
+        self.suspension.as_ref().map_or(0, |suspension| suspension.bytes)
+    }
+
+    /// Returns whether the invocation has ended and most slots are released. No quota covers those slots.
+    pub fn needs_compaction(&self) -> bool {
+        self.suspension.is_none() && self.slots.entries.len() > 4 * self.slots.live_count as usize
     }
 
     /// Returns whether nothing refers to the record any more.

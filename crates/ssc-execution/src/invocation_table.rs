@@ -88,14 +88,20 @@ impl InvocationEntry {
 
     fn write(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
         let mut delta = Vec::new();
-        let writes_base = self.is_base_changed || self.deltas.end - self.deltas.start >= MAX_DELTA_COUNT;
+        let needs_compaction = self.invocation.needs_compaction();
+        if needs_compaction {
+            self.invocation.slots.entries.retain(|slot| slot.state != SlotState::Released);
+            self.invocation.slots.entries.shrink_to_fit();
+        }
+        let writes_base =
+            self.is_base_changed || needs_compaction || self.deltas.end - self.deltas.start >= MAX_DELTA_COUNT;
         for handle in std::mem::take(&mut self.changed_handles) {
             let Some(slot) = self.invocation.slots.find_slot(handle) else { continue };
             if let SlotState::Outcome(outcome) = &slot.state
                 && codec::compute_encoded_size(outcome) > MAX_INLINE_OUTCOME_BYTES
             {
                 state.put_new(&build_blob_key(key, handle), codec::encode(outcome));
-                slot.state = SlotState::StoredOutcome;
+                slot.state = SlotState::StoredOutcome { bytes: slot.state.get_outcome_bytes() };
             }
             if !writes_base {
                 delta.push((handle, slot.state.clone()));
@@ -128,25 +134,57 @@ impl InvocationEntry {
     }
 }
 
+/// The size of the suspended invocations. It is not stored: [`InvocationTable::load`] rebuilds it.
+#[derive(Debug, Default)]
+struct SuspendedBytes {
+    total: u64,
+    by_service: HashMap<u64, u64>,
+}
+
+impl SuspendedBytes {
+    fn add_bytes(&mut self, service_id: u64, bytes: u64) {
+        if bytes > 0 {
+            self.total += bytes;
+            *self.by_service.entry(service_id).or_default() += bytes;
+        }
+    }
+
+    fn subtract_bytes(&mut self, service_id: u64, bytes: u64) {
+        let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
+        *service_bytes -= bytes;
+        self.total -= bytes;
+        if *service_bytes == 0 {
+            self.by_service.remove(&service_id);
+        }
+    }
+}
+
 /// The invocations of a group.
 #[derive(Debug, Default)]
 pub struct InvocationTable {
+    suspended_bytes: SuspendedBytes,
     cache: HashMap<InvocationKey, Box<InvocationEntry>>,
     cache_bytes: usize,
     changed_keys: Vec<InvocationKey>,
 }
 
 impl InvocationTable {
-    /// Visits every stored invocation.
-    pub fn scan_invocations(
-        state: &impl StateRead,
-        mut visit: impl FnMut(InvocationKey, &Invocation),
-    ) -> Result<(), StateError> {
+    /// Opens the table, and visits every stored invocation.
+    pub fn load(state: &impl StateRead, mut visit: impl FnMut(InvocationKey, &Invocation)) -> Result<Self, StateError> {
+        let mut table = Self::default();
         scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
             let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
-            visit(key, &InvocationEntry::read(state, key, base)?.invocation);
+            let invocation = InvocationEntry::read(state, key, base)?.invocation;
+            table.suspended_bytes.add_bytes(key.service_id, invocation.get_suspended_bytes());
+            visit(key, &invocation);
             Ok(true)
-        })
+        })?;
+        Ok(table)
+    }
+
+    /// Returns the size of all suspended invocations, and of those of the service `service_id`.
+    pub fn get_suspended_bytes(&self, service_id: u64) -> (u64, u64) {
+        (self.suspended_bytes.total, self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0))
     }
 
     /// Returns an invocation for inspection. Changes must go through the other methods.
@@ -179,7 +217,9 @@ impl InvocationTable {
         slot_state: SlotState,
     ) -> Option<ssc_types::ServiceName> {
         let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
+        let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
+        self.suspended_bytes.add_bytes(key.service_id, entry.invocation.get_suspended_bytes() - previous_bytes);
         if entry.invocation.is_finished() {
             let entry = self.cache.remove(&key).expect("the invocation is cached");
             self.put_entry(state, key, entry);
@@ -198,8 +238,12 @@ impl InvocationTable {
         state: &impl StateRead,
         key: InvocationKey,
     ) -> Result<Option<Box<InvocationEntry>>, StateError> {
-        let is_suspended = self.find_invocation(state, key)?.is_some_and(|invocation| invocation.suspension.is_some());
-        Ok(if is_suspended { self.cache.remove(&key) } else { None })
+        let Some(Invocation { suspension: Some(suspension), .. }) = self.find_invocation(state, key)? else {
+            return Ok(None);
+        };
+        let bytes = suspension.bytes;
+        self.suspended_bytes.subtract_bytes(key.service_id, bytes);
+        Ok(self.cache.remove(&key))
     }
 
     /// Inserts a new or changed invocation, or deletes its records if it is finished.
@@ -216,6 +260,7 @@ impl InvocationTable {
             self.changed_keys.push(key);
         }
         entry.is_base_changed = true;
+        self.suspended_bytes.add_bytes(key.service_id, entry.invocation.get_suspended_bytes());
         self.cache.insert(key, entry);
     }
 

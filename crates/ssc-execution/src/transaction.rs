@@ -18,7 +18,7 @@ use ssc_types::{
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL};
-use crate::host::{Effects, TransactionHost, TransactionState};
+use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::read_required;
@@ -40,7 +40,7 @@ pub struct Step<'a> {
 enum Verdict {
     Commit(CallOutcome),
     Discard(CallOutcome),
-    Suspend { continuation: Bytes, missing_count: u32 },
+    Suspend { continuation: Bytes, missing_count: u32, bytes: u64 },
 }
 
 pub fn build_failure(reason: FailureReason, has_committed: bool, message: String) -> CallOutcome {
@@ -191,9 +191,10 @@ impl BlockContext<'_> {
         }
         match verdict {
             Verdict::Commit(outcome) | Verdict::Discard(outcome) => Ok(Some(outcome)),
-            Verdict::Suspend { continuation, missing_count } => {
+            Verdict::Suspend { continuation, missing_count, bytes } => {
                 frame.await_count += 1;
-                invocation.suspension = Some(Suspension { frame, continuation: Some(continuation), missing_count });
+                invocation.suspension =
+                    Some(Suspension { frame, continuation: Some(continuation), missing_count, bytes });
                 if missing_count == 0 {
                     self.state.scheduler.push_task(name, Task::Resume(*key));
                 }
@@ -221,14 +222,20 @@ impl BlockContext<'_> {
         Ok(runtime.run(module, entry, fuel_limit, &mut host)?)
     }
 
-    /// Prepares `slots` for a transaction, and returns how many credits were reserved for each callee.
-    fn release_reservations(&mut self, service_id: u64, slots: &mut Slots) -> BTreeMap<ssc_messaging::Callee, u64> {
-        let mut reservations = BTreeMap::new();
+    /// Prepares `slots` for a transaction, and returns the credits that were reserved for each callee.
+    fn release_reservations(
+        &mut self,
+        service_id: u64,
+        slots: &mut Slots,
+    ) -> BTreeMap<ssc_messaging::Callee, Reservation> {
+        let mut reservations = BTreeMap::<_, Reservation>::new();
         for slot in &mut slots.entries {
             slot.is_awaited = false;
             if let SlotState::Reservation { callee, bytes } = slot.state {
                 self.state.credits.release_credit(callee, service_id, bytes);
-                *reservations.entry(callee).or_default() += 1;
+                let reservation = reservations.entry(callee).or_default();
+                reservation.call_count += 1;
+                reservation.bytes += u64::from(bytes);
                 slot.state = SlotState::Ready;
             }
         }
@@ -262,7 +269,13 @@ impl BlockContext<'_> {
                 return discard(FailureReason::LimitExceeded, format!("the invocation exceeds {await_count} awaits"));
             }
             End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
-                Ok(missing_count) => Verdict::Suspend { continuation, missing_count },
+                Ok(missing_count) => {
+                    let bytes = transaction.slots.compute_suspended_bytes(&continuation);
+                    if let Err(message) = self.check_suspension(transaction.service.id, bytes, has_committed) {
+                        return discard(FailureReason::LimitExceeded, message);
+                    }
+                    Verdict::Suspend { continuation, missing_count, bytes }
+                }
                 Err(handle) => return discard(FailureReason::Trapped, format!("handle {handle} is not open")),
             },
         };
@@ -270,6 +283,20 @@ impl BlockContext<'_> {
             Ok(()) => verdict,
             Err(message) => discard(FailureReason::StorageFull, message),
         }
+    }
+
+    /// Checks that, with `bytes` more, the suspended invocations of a service are not larger than the unused part of
+    /// `max_suspended_bytes`. For an invocation that has committed, that limit is an eighth higher.
+    fn check_suspension(&self, service_id: u64, bytes: u64, has_committed: bool) -> Result<(), String> {
+        let (total_bytes, service_bytes) = self.state.invocations.get_suspended_bytes(service_id);
+        let max_bytes = self.limits.max_suspended_bytes;
+        if total_bytes + service_bytes + 2 * bytes <= max_bytes + if has_committed { max_bytes / 8 } else { 0 } {
+            return Ok(());
+        }
+        Err(format!(
+            "a suspension of {bytes} bytes exceeds the service's share of max_suspended_bytes = {max_bytes}: the \
+             service uses {service_bytes} bytes and the group {total_bytes}"
+        ))
     }
 
     /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new

@@ -6,6 +6,7 @@ use ssc_runtime::Handle;
 use ssc_types::{Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use crate::context::BlockContext;
+use crate::cost::WAITER_FUEL;
 use crate::invocation::SlotState;
 use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
 use crate::task::{InvocationKey, MethodTimer, Task};
@@ -81,7 +82,8 @@ impl BlockContext<'_> {
         if self.state.counters.unavailable_groups.contains(&callee.group) {
             return Ok(false);
         }
-        let granted = self.state.waiters.grant_credits(callee, &mut self.state.credits);
+        let (granted, examined_count) = self.state.waiters.grant_credits(callee, &mut self.state.credits);
+        self.charge_fuel(examined_count * WAITER_FUEL);
         for waiter in &granted {
             self.complete_credit_wait(waiter, SlotState::Reservation { callee, bytes: waiter.wait.bytes })?;
         }
@@ -92,6 +94,7 @@ impl BlockContext<'_> {
     pub fn grant_all_credits(&mut self) -> Result<bool, StateError> {
         let mut has_granted = false;
         for callee in self.state.waiters.list_callees() {
+            self.charge_fuel(WAITER_FUEL);
             has_granted |= self.grant_credits(callee)?;
         }
         Ok(has_granted)

@@ -86,10 +86,12 @@ impl CreditWaiters {
     }
 
     /// Acquires a credit for each waiter for `callee` that can get one, and removes and returns those waiters.
-    pub fn grant_credits(&mut self, callee: Callee, credits: &mut Credits) -> Vec<CreditWaiter> {
-        let mut granted = Vec::new();
+    /// Also returns the number of waiters that it examined.
+    pub fn grant_credits(&mut self, callee: Callee, credits: &mut Credits) -> (Vec<CreditWaiter>, u64) {
+        let (mut granted, mut examined_count) = (Vec::new(), 0);
         let mut exhausted_caller = None;
         for waiter in self.queues.get(&callee).into_iter().flat_map(BTreeMap::values) {
+            examined_count += 1;
             if exhausted_caller == Some(waiter.caller) {
                 continue;
             }
@@ -105,6 +107,6 @@ impl CreditWaiters {
         for waiter in &granted {
             self.remove_waiter(callee, waiter.wait.sequence);
         }
-        granted
+        (granted, examined_count)
     }
 }

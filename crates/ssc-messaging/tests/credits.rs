@@ -148,7 +148,7 @@ fn waiters_get_credit_in_order_unless_their_caller_has_its_share() {
         let wait = CreditWait { callee, bytes: 1, sequence, deadline: Timestamp(100 - sequence) };
         waiters.insert_waiter(CreditWaiter { wait, caller, invocation: 0, handle: 0 });
     }
-    let granted = waiters.grant_credits(callee, &mut credits);
+    let granted = waiters.grant_credits(callee, &mut credits).0;
     assert!(granted.iter().map(|waiter| waiter.wait.sequence).eq([0, 1, 2, 3, 4, 5, 6, 7, 9, 10]));
     assert_eq!(waiters.get_next_deadline(), Some(Timestamp(89)));
     assert_eq!(waiters.pop_expired(Timestamp(90)).map(|waiter| waiter.caller), Some(4));

@@ -184,6 +184,10 @@ impl Instance {
                 return Interruption::Failed(FailureReason::LimitExceeded, message);
             }
             Some(Trap::UnreachableCodeReached) => "the guest executed unreachable",
+            Some(Trap::MemoryOutOfBounds) if self.has_shadow_stack_overflowed() => {
+                let message = format!("the stack in linear memory exceeded its {} bytes", self.shadow_stack_bytes);
+                return Interruption::Failed(FailureReason::LimitExceeded, message);
+            }
             Some(Trap::MemoryOutOfBounds) => "out-of-bounds memory access",
             Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature) => "invalid indirect call",
             Some(Trap::IntegerDivisionByZero | Trap::IntegerOverflow | Trap::BadConversionToInteger) => {
@@ -191,6 +195,11 @@ impl Instance {
             }
             _ => return Interruption::Local(error.into()),
         })
+    }
+
+    /// Returns whether the stack pointer of a module with the stack-first layout has passed address 0.
+    fn has_shadow_stack_overflowed(&mut self) -> bool {
+        self.shadow_stack_bytes > 0 && self.globals[0].0.get(&mut self.store).i32().is_some_and(i32::is_negative)
     }
 
     fn build_end(&mut self, requested_end: RequestedEnd, fuel: &mut Fuel) -> Result<End, Interruption> {

@@ -43,6 +43,8 @@ pub struct Limits {
     pub max_await_count: u64,
     /// The open calls, waits and untaken results of one invocation, and the one-way calls of one transaction.
     pub max_handle_count: u64,
+    /// The size of the suspended invocations of a group and their untaken results. One service may use half of it.
+    pub max_suspended_bytes: u64,
     /// The maximum duration of `sleep` and of `wait_for_credit`.
     pub max_wait_ms: u64,
     /// The maximum delay of a timer.
@@ -89,6 +91,7 @@ impl Default for Limits {
             max_call_depth: 32,
             max_await_count: 65_536,
             max_handle_count: 16_384,
+            max_suspended_bytes: 2 << 30,
             max_wait_ms: 3_600_000,
             max_timer_delay_ms: 366 * 86_400_000,
             max_service_timer_count: 65_536,
@@ -146,6 +149,7 @@ impl Limits {
             max_call_depth: 1, 1 << 16;
             max_await_count: 1, 1 << 24;
             max_handle_count: 1, 1 << 16;
+            max_suspended_bytes: 1, 1 << 56;
             max_wait_ms: 1, 1 << 40;
             max_timer_delay_ms: 1, 1 << 40;
             max_service_timer_count: 1, 1 << 32;

@@ -310,6 +310,20 @@ impl TestService {
         Ok(wait_count)
     }
 
+    /// Reserves credit for `argument_bytes`, then sends `text`.
+    #[update]
+    async fn send_reserved(&self, peer: ServiceName, argument_bytes: usize, text_bytes: usize) -> Result<(), Refusal> {
+        ssc_sdk::wait_for_credit(&peer, argument_bytes, 60_000).await?;
+        PeerClient::new(&peer).into_one_way().append("x".repeat(text_bytes))
+    }
+
+    /// Sleeps while the result of a call to `method` remains untaken.
+    #[update]
+    async fn sleep_with_result(&self, peer: ServiceName, method: String, duration_ms: u64) -> Result<(), Refusal> {
+        let _call = ssc_sdk::call::<()>(peer, &method, ());
+        sleep(duration_ms).await
+    }
+
     #[query]
     fn get_line_count(&self) -> u64 {
         self.lines.get_length()

@@ -100,9 +100,8 @@ fn runaway_services_fail_alike_on_all_replicas() {
     let cluster = Cluster::start(1, 4);
     let service = cluster.deploy("a", 0, TEST_MODULE);
     let mut height = 0;
-    // The recursion overflows the guest's own stack in linear memory, which is an out-of-bounds access.
     for (method, reason) in
-        [("loop_forever", "OutOfFuel"), ("recurse_forever", "Trapped"), ("allocate_forever", "LimitExceeded")]
+        [("loop_forever", "OutOfFuel"), ("recurse_forever", "LimitExceeded"), ("allocate_forever", "LimitExceeded")]
     {
         let report = service.run("call", method, json!([])).parse_json(5);
         assert_eq!(report["reason"], reason, "{method}: {report}");

@@ -114,7 +114,9 @@ fn every_invocation_ends() {
     let limits = Limits { max_await_count: 2, max_handle_count: 4, max_transaction_fuel: 20_000_000, ..build_limits() };
     let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
     assert_eq!(expect_failure(&cluster.run_update(&service, "loop_forever", ())), (FailureReason::OutOfFuel, false));
-    for method in ["recurse_forever", "allocate_forever", "await_nothing"] {
+    let outcome = cluster.run_update(&service, "recurse_forever", ());
+    assert_eq!(expect_failure(&outcome), (FailureReason::LimitExceeded, false));
+    for method in ["allocate_forever", "await_nothing"] {
         expect_failure(&cluster.run_update(&service, method, ()));
     }
     let outcome = cluster.run_update(&service, "collect_unordered", (&service, [100, 200, 300]));

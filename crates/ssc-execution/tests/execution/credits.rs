@@ -134,3 +134,66 @@ fn unacknowledged_responses_stop_only_the_calls_of_that_group() {
     assert_eq!(count_accepted(&cluster.wait_for_reply(id)), 40);
     cluster.finish_test();
 }
+
+#[test]
+fn reservation_does_not_admit_a_larger_call() {
+    let limits = Limits { callee_credit_bytes: 400_000, ..build_limits() };
+    let (mut cluster, [caller, callee]) = Cluster::with_services(limits, [0, 1]);
+    cluster.groups[1].is_down = true;
+    let ids = [(); 20].map(|()| cluster.submit_update(&caller, "send_reserved", (&callee, 0, 50_000)));
+    let results = ids.map(|id| cluster.wait_for_reply::<Result<(), Refusal>>(id));
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 2, "the window has 100,000 bytes");
+    cluster.groups[1].is_down = false;
+    cluster.finish_test();
+}
+
+#[test]
+fn examining_waiters_costs_fuel() {
+    let limits = Limits { callee_credit_count: 20, ..build_limits() };
+    let (mut cluster, [caller, callee]) = Cluster::with_services(limits, [0, 1]);
+    cluster.groups[1].is_down = true;
+    (0..1000).for_each(|_| _ = cluster.submit_update(&caller, "send_with_credit", (&callee, 1)));
+    cluster.run_rounds(5);
+    cluster.call_query::<u64>(&caller, "get_line_count", ());
+    assert!(cluster.groups[0].statistics.fuel_used > 1000, "{:?}", cluster.groups[0].statistics);
+}
+
+#[test]
+fn suspended_invocations_and_their_untaken_results_are_bounded_per_service() {
+    let limits = Limits { max_suspended_bytes: 200_000, ..build_limits() };
+    let (mut cluster, [sleeper, other, callee]) = Cluster::with_services(limits, [0, 0, 1]);
+    let ids = [(); 500].map(|()| cluster.submit_update(&sleeper, "append_after_sleep", ("", 1000)));
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(ids[499])), (FailureReason::LimitExceeded, false));
+    assert_eq!(cluster.call_update::<u64>(&other, "append_after_sleep", ("", 0)), 1);
+    assert_eq!(cluster.wait_for_reply::<u64>(ids[0]), 1);
+    cluster.drain_work();
+
+    cluster.call_update::<u64>(&callee, "append", ("x".repeat(100_000),));
+    let id = cluster.submit_update(&sleeper, "sleep_with_result", (&callee, "list_lines", 1000));
+    cluster.run_rounds(10);
+    let outcome = cluster.run_update(&sleeper, "append_after_sleep", ("", 0));
+    assert_eq!(expect_failure(&outcome), (FailureReason::LimitExceeded, false));
+    assert_eq!(cluster.wait_for_reply::<Result<(), Refusal>>(id), Ok(()));
+    cluster.call_update::<u64>(&sleeper, "append_after_sleep", ("", 0));
+    cluster.finish_test();
+}
+
+#[test]
+fn ended_invocation_keeps_no_slots_for_answered_calls() {
+    let (mut cluster, [caller, live, dead]) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    cluster.groups[2].is_down = true;
+    let peers = [vec![&live; 2000], vec![&dead]].concat();
+    cluster.submit_update(&caller, "append_to_all", (peers, 1));
+    let id = cluster.submit_delete(&caller);
+    cluster.wait_for_reply::<()>(id);
+    cluster.run_rounds(20);
+    let mut record_bytes = 0;
+    let mut add_record = |_: &[u8], value: &[u8]| {
+        record_bytes += value.len();
+        std::ops::ControlFlow::Continue(())
+    };
+    cluster.groups[0].replica.executor.get_tree().scan(&[0x33], &[0x35], Direction::Forward, &mut add_record).unwrap();
+    assert!((1..200).contains(&record_bytes), "{record_bytes} bytes for one open call");
+    cluster.groups[2].is_down = false;
+    cluster.finish_test();
+}
