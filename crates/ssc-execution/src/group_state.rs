@@ -12,6 +12,8 @@ use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, decode_record};
 use crate::modules::ResidentModules;
+use crate::query_cache::QueryCache;
+use crate::row_cache::RowCache;
 use crate::scheduler::Scheduler;
 use crate::services::ServiceTable;
 use crate::storage::SpareWrites;
@@ -21,6 +23,9 @@ use crate::wire::Outbox;
 
 /// The version of the keys, records, stream messages and costs of this crate.
 pub const FORMAT_VERSION: u32 = ssc_types::PROTOCOL_VERSION;
+
+/// The query cache gets this fraction of the capacity that the state tree reserves, and the row cache the rest.
+const QUERY_CACHE_DIVISOR: u64 = 4;
 
 /// The one record that every block rewrites.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -71,6 +76,8 @@ pub struct GroupState {
     pub streams: Streams,
     pub outbox: Outbox,
     pub spare_writes: SpareWrites,
+    pub rows: RowCache,
+    pub queries: QueryCache,
 }
 
 impl GroupState {
@@ -99,6 +106,7 @@ impl GroupState {
                 }
             }
         })?;
+        let cache_bytes = tree.get_reserved_cache_bytes();
         Ok(Self {
             counters,
             services: ServiceTable::default(),
@@ -108,6 +116,8 @@ impl GroupState {
             waiters,
             streams: Streams::load(registry, group, tree)?,
             spare_writes: SpareWrites::default(),
+            rows: RowCache::new((cache_bytes - cache_bytes / QUERY_CACHE_DIVISOR) as usize),
+            queries: QueryCache::new(cache_bytes / QUERY_CACHE_DIVISOR),
             outbox: Outbox::new(registry.groups.len()),
         })
     }

@@ -3,6 +3,7 @@
 //! Calls acquire their credits at once, and a discarded transaction returns them. Results are taken from the slots
 //! directly, because a discarded transaction also ends its invocation.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use ssc_messaging::{Callee, CreditWait};
@@ -19,6 +20,7 @@ use crate::group_state::GroupState;
 use crate::invocation::{Slot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
+use crate::row_cache::{KeyRange, KeySpace};
 use crate::services::Service;
 use crate::storage::{SpareWrites, StorageBuffer};
 use crate::task::{CallPayload, InvocationKey, MethodTimer, compute_task_bytes};
@@ -41,6 +43,8 @@ pub struct NewCall {
 #[derive(Debug)]
 pub struct Effects {
     pub storage: StorageBuffer,
+    /// Whether the guest has read the time or a credit, or has logged. A query must then run again in later blocks.
+    pub depends_on_block: Cell<bool>,
     pub calls: Vec<NewCall>,
     /// One-way calls get a record of their own, so that they neither enlarge nor outlast that of the invocation.
     pub one_way_slots: Slots,
@@ -53,9 +57,10 @@ pub struct Effects {
 }
 
 impl Effects {
-    pub fn new(service_id: u64, spare: SpareWrites) -> Self {
+    pub fn new(service: &Service, spare: SpareWrites) -> Self {
         Self {
-            storage: StorageBuffer::new(service_id, spare),
+            storage: StorageBuffer::new(KeySpace::new(service.id, service.storage_bytes), spare),
+            depends_on_block: Cell::new(false),
             calls: Vec::new(),
             one_way_slots: Slots::default(),
             timers: Vec::new(),
@@ -218,19 +223,25 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_time(&self) -> Timestamp {
+        self.transaction.effects.depends_on_block.set(true);
         self.time
     }
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        Ok(self.transaction.effects.storage.get_value(self.tree, key)?)
+        Ok(self.transaction.effects.storage.get_value(self.tree, &mut self.state.rows, key)?)
     }
 
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
-        Ok(self.transaction.effects.storage.set_value(self.tree, key, Some(Bytes::copy_from_slice(value)))?)
+        Ok(self.transaction.effects.storage.set_value(
+            self.tree,
+            &mut self.state.rows,
+            key,
+            Some(Bytes::copy_from_slice(value)),
+        )?)
     }
 
     fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
-        Ok(self.transaction.effects.storage.set_value(self.tree, key, None)?)
+        Ok(self.transaction.effects.storage.set_value(self.tree, &mut self.state.rows, key, None)?)
     }
 
     fn scan_values(
@@ -240,7 +251,8 @@ impl Host for TransactionHost<'_, '_> {
         direction: Direction,
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
-        self.transaction.effects.storage.scan_values(self.tree, start, end, direction, visit)
+        let range = KeyRange { start, end, direction };
+        self.transaction.effects.storage.scan_values(self.tree, &mut self.state.rows, range, visit)
     }
 
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {
@@ -249,6 +261,7 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
+        self.transaction.effects.depends_on_block.set(true);
         let callee = Callee::resolve(self.registry, service);
         let reserved_count = self.transaction.reservations.get(&callee).map_or(0, |reservation| reservation.call_count);
         Ok(self.count_credits(callee).unwrap_or(0).max(reserved_count).min(MAX_HANDLE.into()) as u32)
@@ -313,6 +326,7 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn write_log(&mut self, message: &str) {
+        self.transaction.effects.depends_on_block.set(true);
         if self.output.logs.len() < MAX_LOG_LINE_COUNT {
             self.output.logs.push(LogLine { service: self.transaction.name.clone(), message: message.to_owned() });
         }

@@ -20,7 +20,9 @@ use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::host::{Effects, TransactionState};
 use crate::invocation::Slots;
 use crate::keys::Table;
+use crate::query_cache::QueryResult;
 use crate::requests::{build_rejection, measure_outcome};
+use crate::services::Service;
 use crate::task::{InvocationKey, RequestOrigin};
 use crate::transaction::{build_failure, reject_missing_service};
 
@@ -153,7 +155,9 @@ impl BlockContext<'_> {
         }
         pass.has_run_deferred_query = !pass.is_first;
         let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
-        let Some((outcome, guest_fuel)) = self.run_query(call, &caller, fuel_limit, !pass.is_first)? else {
+        let Some(QueryResult { outcome, digest, fuel: guest_fuel }) =
+            self.run_query(call, &caller, fuel_limit, !pass.is_first)?
+        else {
             return Ok(None);
         };
         let outcome_bytes = measure_outcome(&outcome);
@@ -168,7 +172,6 @@ impl BlockContext<'_> {
         {
             return Ok(None);
         }
-        let digest = RequestOutcome::Completed(outcome.clone()).compute_digest();
         if caller == Caller::Anonymous {
             pass.outcomes.insert(call, (outcome.clone(), digest));
         }
@@ -182,19 +185,36 @@ impl BlockContext<'_> {
         caller: &Caller,
         fuel_limit: u64,
         may_load: bool,
-    ) -> Result<Option<(CallOutcome, u64)>, ExecutionError> {
-        let MethodCall { service: name, method, argument } = call;
+    ) -> Result<Option<QueryResult>, ExecutionError> {
+        let name = &call.service;
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return Ok(Some((reject_missing_service(name), 0)));
+            return Ok(Some(QueryResult::new(reject_missing_service(name), 0)));
         };
         if !may_load && !self.state.counters.resident_modules.mark_used(service.module_id) {
             return Ok(None);
         }
         let load_fuel = self.make_module_resident(service.module_id)?;
+        let result = self.run_resident_query(call, caller, service, fuel_limit)?;
+        Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+    }
+
+    /// Runs a query of `service`, unless the query cache has its result.
+    fn run_resident_query(
+        &mut self,
+        call: &MethodCall,
+        caller: &Caller,
+        service: Service,
+        fuel_limit: u64,
+    ) -> Result<QueryResult, ExecutionError> {
+        let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
+        if is_public && let Some(result) = self.state.queries.find_result(call, &service, fuel_limit) {
+            self.output.statistics.transaction_count += 1;
+            return Ok(result);
+        }
         let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
         let Some(query) = module.find_method(method.as_str()).filter(|method| method.kind == MethodKind::Query) else {
             let message = format!("service {name} has no query method {method}");
-            return Ok(Some((build_rejection(RejectionReason::NoSuchMethod, message), load_fuel)));
+            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), 0));
         };
         let mut transaction = TransactionState {
             name,
@@ -205,7 +225,7 @@ impl BlockContext<'_> {
             argument,
             slots: &mut Slots::default(),
             reservations: BTreeMap::new(),
-            effects: Effects::new(service.id, Default::default()),
+            effects: Effects::new(&service, Default::default()),
         };
         let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
         let outcome = match result.end {
@@ -213,6 +233,10 @@ impl BlockContext<'_> {
             End::Failed { reason, message } => build_failure(reason, false, message),
             End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
         };
-        Ok(Some((outcome, result.fuel_used + load_fuel)))
+        let result = QueryResult::new(outcome, result.fuel_used);
+        if is_public && !transaction.effects.depends_on_block.get() {
+            self.state.queries.insert_result(call, &service, &result);
+        }
+        Ok(result)
     }
 }

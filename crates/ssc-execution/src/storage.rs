@@ -1,4 +1,4 @@
-//! The view that one transaction has of its service's storage: buffered writes over the state tree.
+//! The view that one transaction has of its service's storage: buffered writes over the row cache and the state tree.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
@@ -7,7 +7,8 @@ use ssc_runtime::HostError;
 use ssc_types::{Bytes, Direction, FailureReason, ScanVisitor, StateError, StateRead, StateWrite};
 
 use crate::cost::ENTRY_OVERHEAD_BYTES;
-use crate::keys::{Key, build_storage_end, build_storage_prefix, join_key};
+use crate::keys::Key;
+use crate::row_cache::{KeyRange, KeySpace, RowCache};
 
 /// How many of its own deletions the scans of one transaction may skip. Fuel covers only the entries they return.
 const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
@@ -31,19 +32,18 @@ pub struct SpareWrites(BTreeMap<Key, Write>);
 
 #[derive(Debug)]
 pub struct StorageBuffer {
-    service_id: u64,
-    prefix: Key,
+    space: KeySpace,
+    /// By the service's key.
     writes: BTreeMap<Key, Write>,
-    /// The last key that was read from the tree and the size of its entry, which saves a read before a write.
-    last_read: (Key, u64),
+    /// The last key that was read and the length of its stored value, which saves a read before a write.
+    last_read: Option<(Key, Option<usize>)>,
     growth_bytes: i64,
     skipped_count: u64,
 }
 
 impl StorageBuffer {
-    pub fn new(service_id: u64, spare: SpareWrites) -> Self {
-        let (prefix, last_read) = (build_storage_prefix(service_id), Default::default());
-        Self { service_id, prefix, writes: spare.0, last_read, growth_bytes: 0, skipped_count: 0 }
+    pub fn new(space: KeySpace, spare: SpareWrites) -> Self {
+        Self { space, writes: spare.0, last_read: None, growth_bytes: 0, skipped_count: 0 }
     }
 
     /// Returns by how much the writes change the size of the storage.
@@ -51,48 +51,66 @@ impl StorageBuffer {
         self.growth_bytes
     }
 
-    pub fn get_value(&mut self, state: &impl StateRead, key: &[u8]) -> Result<Option<Bytes>, StateError> {
-        let key = join_key(&self.prefix, key);
-        if let Some(write) = self.writes.get(&key) {
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    pub fn get_value(
+        &mut self,
+        state: &impl StateRead,
+        rows: &mut RowCache,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, StateError> {
+        if let Some(write) = self.writes.get(key) {
             return Ok(write.value.clone());
         }
-        let value = state.get(&key)?;
-        self.last_read.1 = value.as_ref().map_or(0, |value| compute_entry_bytes(&key, value));
-        self.last_read.0 = key;
+        let value = rows.get_value(state, &self.space, key)?;
+        self.last_read = Some((Key::from_slice(key), value.as_ref().map(Bytes::len)));
         Ok(value)
     }
 
     /// Sets the value of `key`, or deletes it if `value` is `None`.
-    pub fn set_value(&mut self, state: &impl StateRead, key: &[u8], value: Option<Bytes>) -> Result<(), StateError> {
-        let key = join_key(&self.prefix, key);
-        let measure = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| compute_entry_bytes(&key, value)) as i64;
-        self.growth_bytes += measure(&value);
-        if let Some(write) = self.writes.get_mut(&key) {
-            self.growth_bytes -= measure(&write.value);
+    pub fn set_value(
+        &mut self,
+        state: &impl StateRead,
+        rows: &mut RowCache,
+        key: &[u8],
+        value: Option<Bytes>,
+    ) -> Result<(), StateError> {
+        let fixed_bytes = self.space.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
+        let measure = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
+        self.growth_bytes += measure(value.as_ref().map(Bytes::len));
+        if let Some(write) = self.writes.get_mut(key) {
+            self.growth_bytes -= measure(write.value.as_ref().map(Bytes::len));
             write.value = value;
             return Ok(());
         }
-        let stored_bytes = if self.last_read.0 == key { self.last_read.1 as i64 } else { measure(&state.get(&key)?) };
-        self.growth_bytes -= stored_bytes;
-        self.writes.insert(key, Write { value, was_stored: stored_bytes > 0 });
+        let stored_length = match &self.last_read {
+            Some((read_key, length)) if &read_key[..] == key => *length,
+            _ => rows.get_value_length(state, &self.space, key)?,
+        };
+        self.growth_bytes -= measure(stored_length);
+        self.writes.insert(Key::from_slice(key), Write { value, was_stored: stored_length.is_some() });
         Ok(())
     }
 
     pub fn scan_values(
         &mut self,
         state: &impl StateRead,
-        start: &[u8],
-        end: Option<&[u8]>,
-        direction: Direction,
+        rows: &mut RowCache,
+        key_range: KeyRange,
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
-        let start = join_key(&self.prefix, start);
-        let end = end.map_or_else(|| build_storage_end(self.service_id), |end| join_key(&self.prefix, end));
-        let mut range = self.writes.range::<Key, _>((Bound::Included(&start), Bound::Excluded((&end).max(&start))));
+        if self.writes.is_empty() {
+            return Ok(rows.scan_values(state, &self.space, key_range, visit)?);
+        }
+        let KeyRange { start, end, direction } = key_range;
+        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
+        let mut range = self.writes.range::<[u8], _>((Bound::Included(start), end));
         let is_forward = direction == Direction::Forward;
         let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
         let mut emit_entry = |key: &[u8], value: Option<&[u8]>| match value {
-            Some(value) => visit(&key[self.prefix.len()..], value),
+            Some(value) => visit(key, value),
             None => {
                 self.skipped_count += 1;
                 ControlFlow::Continue(())
@@ -110,7 +128,7 @@ impl StorageBuffer {
             stored.map_or(ControlFlow::Continue(()), |(key, value)| emit_entry(key, Some(value)))
         };
         let mut flow = ControlFlow::Continue(());
-        state.scan(&start, &end, direction, &mut |key, value| {
+        rows.scan_values(state, &self.space, key_range, &mut |key, value| {
             flow = merge_entry(Some((key, value)));
             flow
         })?;
@@ -125,8 +143,10 @@ impl StorageBuffer {
         Ok(())
     }
 
-    pub fn commit_writes(mut self, state: &mut impl StateWrite) -> SpareWrites {
+    pub fn commit_writes(mut self, state: &mut impl StateWrite, rows: &mut RowCache) -> SpareWrites {
         while let Some((key, write)) = self.writes.pop_first() {
+            rows.set_value(&self.space, &key, write.value.as_deref());
+            let key = self.space.build_key(&key);
             match (write.value, write.was_stored) {
                 (Some(value), true) => state.put(&key, value),
                 (Some(value), false) => state.put_new(&key, value),
@@ -144,6 +164,7 @@ mod tests {
     use ssc_types::MemoryState;
 
     use super::*;
+    use crate::keys::build_storage_prefix;
 
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
@@ -160,14 +181,15 @@ mod tests {
             for other_service_id in [126, 128, 255, 127 + (1 << 14)] {
                 state.put(&build_storage_prefix(other_service_id), Bytes::new());
             }
+            let rows = &mut RowCache::new(2000);
             for writes in transactions {
-                let mut buffer = StorageBuffer::new(127, SpareWrites::default());
+                let mut buffer = StorageBuffer::new(KeySpace::new(127, 0), SpareWrites::default());
                 for (key, length) in writes {
                     if length.is_some_and(|length| length % 2 == 0) {
-                        prop_assert_eq!(buffer.get_value(&state, &key)?, model.get(&key).cloned());
+                        prop_assert_eq!(buffer.get_value(&state, rows, &key)?, model.get(&key).cloned());
                     }
                     let value = length.map(|length| Bytes::from(vec![length; length.into()]));
-                    buffer.set_value(&state, &key, value.clone())?;
+                    buffer.set_value(&state, rows, &key, value.clone())?;
                     match value {
                         Some(value) => model.insert(key, value),
                         None => model.remove(&key),
@@ -181,7 +203,7 @@ mod tests {
                 }
                 expected.truncate(max_count);
                 let mut entries = Vec::new();
-                buffer.scan_values(&state, &start, end.as_deref(), direction, &mut |key, value| {
+                buffer.scan_values(&state, rows, KeyRange { start: &start, end: end.as_deref(), direction }, &mut |key, value| {
                     entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
                     if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
                 })?;
@@ -189,7 +211,7 @@ mod tests {
                 size_bytes += buffer.get_growth_bytes();
                 let expected_bytes: u64 = model.iter().map(|(key, value)| compute_entry_bytes(key, value) + 2).sum();
                 prop_assert_eq!(size_bytes, expected_bytes as i64);
-                buffer.commit_writes(&mut state);
+                buffer.commit_writes(&mut state, rows);
             }
         }
     }

@@ -164,7 +164,7 @@ impl BlockContext<'_> {
             argument,
             reservations: self.release_reservations(service.id, &mut invocation.slots),
             slots: &mut invocation.slots,
-            effects: Effects::new(service.id, std::mem::take(&mut self.state.spare_writes)),
+            effects: Effects::new(&service, std::mem::take(&mut self.state.spare_writes)),
         };
         let Transaction { fuel_used, end } =
             self.run_guest(frame.module_id, entry, self.limits.max_transaction_fuel, &mut transaction)?;

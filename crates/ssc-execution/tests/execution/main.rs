@@ -6,6 +6,7 @@ mod harness;
 mod induction;
 mod management;
 mod module_loads;
+mod query_cache;
 mod random;
 mod read_errors;
 mod requests;

@@ -47,10 +47,13 @@ use crate::job_scope::JobScope;
 use crate::table::{Geometry, TableReader};
 use crate::{FileSystem, ServeJob, StoreError, SyncRequest};
 
+const RESERVED_CACHE_DIVISOR: u64 = 4;
+
 /// The local settings of a state tree. They affect no summary and no file.
 #[derive(Clone, Debug)]
 pub struct TreeSettings {
-    /// The capacity of the cache of data blocks, index blocks and filter pages.
+    /// The capacity of the cache of data blocks, index blocks and filter pages, plus
+    /// [`StateTree::get_reserved_cache_bytes`].
     pub cache_bytes: u64,
     /// The number of tables that are kept open.
     pub max_open_files: usize,
@@ -128,6 +131,7 @@ pub struct StateTree {
     directory: Directory,
     limits: Limits,
     reader: TableReader,
+    reserved_cache_bytes: u64,
     checkpointer: Checkpointer,
     job_scope: JobScope,
     open_error: Option<StoreError>,
@@ -161,10 +165,13 @@ impl StateTree {
             Err(error) => return Err(error),
         };
         let has_checkpoint = checkpoint.id.height > 0;
-        let mut reader = TableReader::new(directory.clone(), settings.cache_bytes, settings.max_open_files);
+        let reserved_cache_bytes = settings.cache_bytes / RESERVED_CACHE_DIVISOR;
+        let block_cache_bytes = settings.cache_bytes - reserved_cache_bytes;
+        let mut reader = TableReader::new(directory.clone(), block_cache_bytes, settings.max_open_files);
         reader.pin_tables(checkpoint.manifest.iter_tables().rev());
         Ok(Self {
             reader,
+            reserved_cache_bytes,
             directory,
             limits: limits.clone(),
             job_scope: JobScope::default(),
@@ -192,6 +199,11 @@ impl StateTree {
     /// Returns the annotation of the checkpoint at which the tree opened, or `None` if it opened empty.
     pub fn get_checkpoint_annotation(&self) -> Option<Bytes> {
         self.open_annotation.clone()
+    }
+
+    /// Returns the quarter of [`TreeSettings::cache_bytes`] that the tree leaves to the caches of execution.
+    pub fn get_reserved_cache_bytes(&self) -> u64 {
+        self.reserved_cache_bytes
     }
 
     /// Returns the height of the newest block that has begun.

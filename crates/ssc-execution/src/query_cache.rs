@@ -1,0 +1,92 @@
+//! The replies of public queries, kept across blocks until their service writes its storage or changes its module.
+//!
+//! A query that reads only its argument, its name and its storage is a function of those. A hit returns the fuel of the
+//! run too, so the cache changes neither results nor the budget of a block.
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use quick_cache::Weighter;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use ssc_types::{Bytes, CallOutcome, Digest, MethodCall, RequestOutcome};
+
+use crate::requests::measure_outcome;
+use crate::services::Service;
+
+/// The memory that an entry takes beyond its argument and its reply.
+const ENTRY_OVERHEAD_BYTES: u64 = 512;
+/// Above this number of services, all entries become stale.
+const MAX_SERVICE_COUNT: usize = 100_000;
+
+/// The result of running a query.
+#[derive(Clone, Debug)]
+pub struct QueryResult {
+    pub outcome: CallOutcome,
+    /// The digest of the request outcome.
+    pub digest: Digest,
+    pub fuel: u64,
+}
+
+impl QueryResult {
+    pub fn new(outcome: CallOutcome, fuel: u64) -> Self {
+        Self { digest: RequestOutcome::Completed(outcome.clone()).compute_digest(), outcome, fuel }
+    }
+}
+
+struct CachedQuery {
+    storage_version: u64,
+    module_id: u64,
+    result: QueryResult,
+}
+
+#[derive(Clone)]
+struct QueryWeighter;
+
+impl Weighter<MethodCall, CachedQuery> for QueryWeighter {
+    fn weight(&self, call: &MethodCall, cached: &CachedQuery) -> u64 {
+        call.argument.len() as u64 + measure_outcome(&cached.result.outcome) + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+pub struct QueryCache {
+    queries: Cache<MethodCall, CachedQuery, QueryWeighter, RandomState>,
+    /// By service ID. A version is never reused, also not by another service.
+    storage_versions: HashMap<u64, u64>,
+    last_version: u64,
+}
+
+impl QueryCache {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let (count, lifecycle) = ((capacity_bytes / (4 * ENTRY_OVERHEAD_BYTES)) as usize, DefaultLifecycle::default());
+        let queries = Cache::with(count, capacity_bytes, QueryWeighter, RandomState::default(), lifecycle);
+        Self { queries, storage_versions: HashMap::default(), last_version: 0 }
+    }
+
+    /// Returns the result that running `call` on `service` with `fuel_limit` would have.
+    pub fn find_result(&self, call: &MethodCall, service: &Service, fuel_limit: u64) -> Option<QueryResult> {
+        let storage_version = *self.storage_versions.get(&service.id)?;
+        let cached = self.queries.get(call)?;
+        let is_current = cached.storage_version == storage_version && cached.module_id == service.module_id;
+        (is_current && cached.result.fuel <= fuel_limit).then(|| cached.result.clone())
+    }
+
+    /// Caches `result`, unless it is a failure, which may depend on the fuel limit.
+    pub fn insert_result(&mut self, call: &MethodCall, service: &Service, result: &QueryResult) {
+        if !matches!(result.outcome, CallOutcome::Replied(_)) {
+            return;
+        }
+        if self.storage_versions.len() >= MAX_SERVICE_COUNT {
+            self.storage_versions.clear();
+        }
+        self.last_version += 1;
+        let storage_version = *self.storage_versions.entry(service.id).or_insert(self.last_version);
+        // The argument may be a slice of a batch, which must not stay in memory.
+        let call = MethodCall { argument: Bytes::copy_from_slice(&call.argument), ..call.clone() };
+        self.queries
+            .insert(call, CachedQuery { storage_version, module_id: service.module_id, result: result.clone() });
+    }
+
+    /// Makes the entries of a service stale, because it has written its storage.
+    pub fn invalidate_service(&mut self, service_id: u64) {
+        self.storage_versions.remove(&service_id);
+    }
+}
