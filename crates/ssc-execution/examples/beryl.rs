@@ -14,6 +14,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ssc_types::{Action, Bytes, Limits, RequestId};
 
+/// The allocator of the `ssc` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROFILE: &[u8] = include_bytes!("../../../examples/beryl/modules/profile.wasm");
 const FEED: &[u8] = include_bytes!("../../../examples/beryl/modules/feed.wasm");
 const ROOM: &[u8] = include_bytes!("../../../examples/beryl/modules/room.wasm");

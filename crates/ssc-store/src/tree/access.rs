@@ -145,8 +145,8 @@ impl StateTree {
 
 impl StateRead for StateTree {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
-        match self.iter_memtables().find_map(|memtable| memtable.get(key)) {
-            Some(write) => Ok(write.value.as_ref().filter(|_| self.chain.time <= write.expiry).cloned()),
+        match self.iter_memtables().find_map(|memtable| memtable.find_value(key, self.chain.time)) {
+            Some(value) => Ok(value),
             None => Ok(self.find_in_tables(key)?),
         }
     }

@@ -9,13 +9,13 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
 use ssc_types::{Direction, Timestamp};
 
+use super::value_arena::{StoredValue, ValueArena};
 use crate::table::{Entry, InlineKey, compare_keys};
 
 /// What an entry counts towards a flush beyond its key and value. It is part of the flush plan.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 
 /// One write operation.
-#[derive(Default)]
 pub(super) struct Write {
     /// `None` deletes the key.
     pub value: Option<Bytes>,
@@ -34,16 +34,30 @@ impl Write {
     }
 }
 
-/// Restores what a key had before one write.
+/// The result of the writes to one key.
+#[derive(Default)]
+struct Version {
+    value: Option<StoredValue>,
+    expiry: Timestamp,
+    is_new: bool,
+}
+
+impl Version {
+    fn compute_size(&self, key: &[u8]) -> u64 {
+        (key.len() + self.value.as_ref().map_or(0, StoredValue::get_length) + ENTRY_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// Restores what a key had before one write. It must return to the memtable that created it, if to any.
 pub(super) struct Undo {
     key: InlineKey,
-    previous: Option<Write>,
+    previous: Option<Version>,
 }
 
 #[derive(Default)]
 struct Slot {
     key: InlineKey,
-    write: Write,
+    version: Version,
 }
 
 /// Gets and overwrites touch only a hash table. An ordered map of the keys serves scans and flushes.
@@ -51,6 +65,7 @@ struct Slot {
 pub(super) struct Memtable {
     slots: Vec<Slot>,
     free_slots: Vec<u32>,
+    values: ValueArena,
     /// Randomly seeded because services choose the keys. `hashed_slots` is never iterated.
     hasher: RandomState,
     /// The hash of each key, and the index of its slot.
@@ -65,43 +80,64 @@ fn widen_hash(hash: u32) -> u64 {
 }
 
 impl Memtable {
+    /// Returns an empty memtable with room for as many keys as this one has.
+    pub fn create_successor(&self) -> Self {
+        let key_count = self.hashed_slots.len();
+        let slots = Vec::with_capacity(key_count + key_count / 4);
+        Self { slots, hashed_slots: HashTable::with_capacity(key_count), ..Self::default() }
+    }
+
     /// Returns a size that depends only on the contents.
     pub fn get_size(&self) -> u64 {
         self.size_bytes
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&Write> {
-        let hash = widen_hash(self.hasher.hash_one(key) as u32);
-        let (_, index) =
-            self.hashed_slots.find(hash, |(_, index)| compare_keys(&self.slots[*index as usize].key, key).is_eq())?;
-        Some(&self.slots[*index as usize].write)
+    /// Returns the value of `key` at block time `time`, or `None` if the memtable has no entry for it.
+    pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
+        let hash = self.hasher.hash_one(key) as u32;
+        let (_, index) = self.hashed_slots.find(widen_hash(hash), |entry| is_match(&self.slots, *entry, hash, key))?;
+        let version = &self.slots[*index as usize].version;
+        Some(version.value.as_ref().filter(|_| time <= version.expiry).map(|value| self.values.get_bytes(value)))
     }
 
-    pub fn apply_write(&mut self, key: &[u8], mut write: Write) -> Undo {
+    pub fn apply_write(&mut self, key: &[u8], write: Write) -> Undo {
+        let value = write.value.map(|value| self.values.insert_value(value));
         let previous = self.replace_entry(key, |previous| {
-            write.is_new = previous.map_or(write.is_new, |previous| previous.is_new);
-            (write.value.is_some() || !write.is_new).then_some(write)
+            let is_new = previous.map_or(write.is_new, |previous| previous.is_new);
+            (value.is_some() || !is_new).then_some(Version { value, expiry: write.expiry, is_new })
         });
         Undo { key: InlineKey::new(key), previous }
     }
 
     pub fn apply_undo(&mut self, undo: Undo) {
-        self.replace_entry(&undo.key, |_| undo.previous);
+        let undone = self.replace_entry(&undo.key, |_| undo.previous);
+        self.release_version(undone);
+    }
+
+    /// Makes the write of `undo` final.
+    pub fn discard_undo(&mut self, undo: Undo) {
+        self.release_version(undo.previous);
+    }
+
+    fn release_version(&mut self, version: Option<Version>) {
+        if let Some(value) = version.and_then(|version| version.value) {
+            self.values.release_value(value);
+        }
     }
 
     /// Replaces the entry of `key` by the result of `replace`, or removes it if that is `None`. Returns the old entry.
-    fn replace_entry(&mut self, key: &[u8], replace: impl FnOnce(Option<&Write>) -> Option<Write>) -> Option<Write> {
+    fn replace_entry(&mut self, key: &[u8], replace: impl FnOnce(Option<&Version>) -> Option<Version>) -> Option<Version> {
         let hash = self.hasher.hash_one(key) as u32;
-        let is_match = |(_, index): &(u32, u32)| compare_keys(&self.slots[*index as usize].key, key).is_eq();
-        match self.hashed_slots.entry(widen_hash(hash), is_match, |(hash, _)| widen_hash(*hash)) {
+        let is_entry_of_key = |entry: &(u32, u32)| is_match(&self.slots, *entry, hash, key);
+        match self.hashed_slots.entry(widen_hash(hash), is_entry_of_key, |(hash, _)| widen_hash(*hash)) {
             TableEntry::Vacant(vacant) => {
-                let write = replace(None)?;
-                self.size_bytes += write.compute_size(key);
+                let version = replace(None)?;
+                self.size_bytes += version.compute_size(key);
                 let index = self.free_slots.pop().unwrap_or_else(|| {
                     self.slots.push(Slot::default());
                     self.slots.len() as u32 - 1
                 });
-                self.slots[index as usize] = Slot { key: InlineKey::new(key), write };
+                self.slots[index as usize] = Slot { key: InlineKey::new(key), version };
                 self.ordered_slots.insert(InlineKey::new(key), index);
                 vacant.insert((hash, index));
                 None
@@ -109,34 +145,44 @@ impl Memtable {
             TableEntry::Occupied(occupied) => {
                 let (_, index) = *occupied.get();
                 let slot = &mut self.slots[index as usize];
-                self.size_bytes -= slot.write.compute_size(key);
-                if let Some(write) = replace(Some(&slot.write)) {
-                    self.size_bytes += write.compute_size(key);
-                    return Some(std::mem::replace(&mut slot.write, write));
+                self.size_bytes -= slot.version.compute_size(key);
+                if let Some(version) = replace(Some(&slot.version)) {
+                    self.size_bytes += version.compute_size(key);
+                    return Some(std::mem::replace(&mut slot.version, version));
                 }
                 occupied.remove();
                 self.ordered_slots.remove(&slot.key);
                 self.free_slots.push(index);
-                Some(std::mem::take(slot).write)
+                Some(std::mem::take(slot).version)
             }
         }
     }
 
+    fn get_entry(&self, slot_index: u32) -> Entry<'_> {
+        let version = &self.slots[slot_index as usize].version;
+        Entry { value: version.value.as_ref().map(|value| self.values.get_slice(value)), expiry: version.expiry }
+    }
+
     /// Yields all entries in increasing key order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
-        self.ordered_slots.iter().map(|(key, index)| (&key[..], self.slots[*index as usize].write.to_entry()))
+        self.ordered_slots.iter().map(|(key, index)| (&key[..], self.get_entry(*index)))
     }
 
     /// Returns a cursor over the keys with `start <= key < end`, if there are any.
     pub fn seek(&self, start: &[u8], end: &[u8], direction: Direction) -> Option<MemtableCursor<'_>> {
         let range = self.ordered_slots.range(InlineKey::new(start)..InlineKey::new(end));
-        let mut cursor = MemtableCursor { slots: &self.slots, direction, range, key: &[], slot_index: 0 };
+        let mut cursor = MemtableCursor { memtable: self, direction, range, key: &[], slot_index: 0 };
         cursor.advance().then_some(cursor)
     }
 }
 
+#[inline]
+fn is_match(slots: &[Slot], (entry_hash, index): (u32, u32), hash: u32, key: &[u8]) -> bool {
+    entry_hash == hash && compare_keys(&slots[index as usize].key, key).is_eq()
+}
+
 pub(super) struct MemtableCursor<'a> {
-    slots: &'a [Slot],
+    memtable: &'a Memtable,
     direction: Direction,
     range: btree_map::Range<'a, InlineKey, u32>,
     key: &'a [u8],
@@ -149,7 +195,7 @@ impl MemtableCursor<'_> {
     }
 
     pub fn get_entry(&self) -> Entry<'_> {
-        self.slots[self.slot_index as usize].write.to_entry()
+        self.memtable.get_entry(self.slot_index)
     }
 
     /// Moves to the next entry. Returns false at the end of the range.

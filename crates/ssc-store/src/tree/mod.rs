@@ -22,6 +22,7 @@ mod merging_cursor;
 mod plan;
 mod retention;
 mod schedule;
+mod value_arena;
 mod write_digest;
 
 use std::cell::{Cell, RefCell};
@@ -254,7 +255,8 @@ impl StateTree {
         self.schedule.add_block(block.log_bytes, self.memtable.get_size());
         self.schedule.executing_block_count += u64::from(!block.executes_nothing);
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
-            self.checkpointer.freeze(std::mem::take(&mut self.memtable), self.chain);
+            let next_memtable = self.memtable.create_successor();
+self.checkpointer.freeze(std::mem::replace(&mut self.memtable, next_memtable), self.chain);
             self.schedule = Schedule::after_checkpoint();
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }
@@ -270,11 +272,14 @@ impl StateTree {
             height <= finished_height,
             "block {height} is committed, but only block {finished_height} has finished"
         );
+        let is_in_frozen_memtable = self.uncommitted_blocks.iter().any(|block| block.has_frozen_memtable);
         self.uncommitted_blocks.pop_front();
         let next_block = self.uncommitted_blocks.front();
         let write_count =
             next_block.map_or(self.undo_log.len(), |next| next.first_write_index - self.committed_write_count);
-        self.undo_log.drain(..write_count);
+        for undo in self.undo_log.drain(..write_count).filter(|_| !is_in_frozen_memtable) {
+            self.memtable.discard_undo(undo);
+        }
         self.committed_write_count += write_count;
         self.checkpointer.handle_commit(next_block.map_or(&self.chain, |next| &next.previous_chain), annotation);
     }
