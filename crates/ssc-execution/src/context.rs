@@ -29,8 +29,8 @@ pub struct BlockOutput {
 }
 
 impl BlockContext<'_> {
-    /// Without `needs_replies`, reads are skipped unless one is signed. An answer to a signed read is recorded in the
-    /// state, and whether it is answered depends on the budget that the other reads leave.
+    /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
+    /// depends on the budget that the other reads leave.
     pub fn execute_payloads(&mut self, payloads: &[&Payload], needs_replies: bool) -> Result<(), ExecutionError> {
         for slice in payloads.iter().flat_map(|payload| &payload.slices) {
             self.induct_slice(slice)?;
@@ -43,7 +43,7 @@ impl BlockContext<'_> {
         let admission = self.admit_requests(payloads)?;
         self.run_tasks()?;
         self.record_pending_requests(&admission.accepted);
-        if needs_replies || admission.reads.iter().any(|(_, request)| request.authentication.is_some()) {
+        if self.prepare_reads(&admission.reads)? || needs_replies {
             self.answer_reads(admission.reads)?;
         }
         self.state.write_changes(self.tree, self.limits);

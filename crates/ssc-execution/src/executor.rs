@@ -111,7 +111,7 @@ impl Executor {
 
     /// As [`Self::execute_block`], for a block whose certified header has `reply_root` and whose replies nobody needs.
     ///
-    /// The result has no replies. Public queries change no state, so they are skipped where possible.
+    /// The result has no replies. Public queries are skipped where that changes no state.
     pub fn replay_block(&mut self, input: &BlockInput, reply_root: Digest) -> Result<ExecutedBlock, ExecutionError> {
         self.run_block(input, Some(reply_root))
     }

@@ -24,6 +24,10 @@ impl ResidentModules {
         self.0.iter().rposition(|entry| entry.0 == id).map(|index| self.0[index..].rotate_left(1)).is_some()
     }
 
+    pub fn is_resident(&self, id: u64) -> bool {
+        self.0.iter().rev().any(|entry| entry.0 == id)
+    }
+
     fn insert_module(&mut self, id: u64, memory_bytes: u64) {
         self.0.push((id, memory_bytes));
         while self.0.iter().map(|entry| entry.1).sum::<u64>() > MAX_RESIDENT_BYTES {

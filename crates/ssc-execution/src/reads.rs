@@ -50,6 +50,21 @@ struct QueryPass<'a> {
 }
 
 impl BlockContext<'_> {
+    /// Marks the resident modules of the queries as used, and returns whether answering `reads` can change the state:
+    /// a signed read is recorded, and a load makes its module resident.
+    pub fn prepare_reads(&mut self, reads: &[(RequestOrigin, &Request)]) -> Result<bool, StateError> {
+        let mut can_change_state = false;
+        for (_, request) in reads {
+            can_change_state |= request.authentication.is_some();
+            if let Action::Query(call) = &request.action
+                && let Some(service) = self.state.services.find_service(self.tree, &call.service)?
+            {
+                can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
+            }
+        }
+        Ok(can_change_state)
+    }
+
     pub fn answer_reads(&mut self, reads: Vec<(RequestOrigin, &Request)>) -> Result<(), ExecutionError> {
         // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
         let half_bytes = self.limits.max_block_reply_bytes.div_ceil(2);
@@ -190,12 +205,22 @@ impl BlockContext<'_> {
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
             return Ok(Some(QueryResult::new(reject_missing_service(name), 0)));
         };
+<<<<<<< Updated upstream
         if !may_load && !self.state.counters.resident_modules.mark_used(service.module_id) {
             return Ok(None);
         }
         let load_fuel = self.make_module_resident(service.module_id)?;
         let result = self.run_resident_query(call, caller, service, fuel_limit)?;
         Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+=======
+        let load_fuel = match self.state.counters.resident_modules.is_resident(service.module_id) {
+            true => 0,
+            false if may_load => self.make_module_resident(service.module_id)?,
+            false => return Ok(None),
+        };
+let result = self.run_resident_query(call, caller, service, fuel_limit)?;
+Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+>>>>>>> Stashed changes
     }
 
     /// Runs a query of `service`, unless the query cache has its result.

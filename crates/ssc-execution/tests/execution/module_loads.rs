@@ -47,3 +47,12 @@ fn queries_that_need_a_load_do_not_displace_others() {
     assert_eq!(overloaded[6..], [false; MODULE_COUNT - 6]);
     cluster.finish_test();
 }
+
+#[test]
+fn replay_that_skips_public_queries_keeps_the_order_of_resident_modules() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let counter = include_bytes!("../../../../examples/modules/counter.wasm");
+    cluster.deploy_services(&["dev/counter".to_owned()], counter, ());
+    assert_eq!(cluster.call_query::<u64>(&service, "get_line_count", ()), 1);
+    cluster.finish_test();
+}

@@ -126,7 +126,11 @@ impl Memtable {
     }
 
     /// Replaces the entry of `key` by the result of `replace`, or removes it if that is `None`. Returns the old entry.
-    fn replace_entry(&mut self, key: &[u8], replace: impl FnOnce(Option<&Version>) -> Option<Version>) -> Option<Version> {
+    fn replace_entry(
+        &mut self,
+        key: &[u8],
+        replace: impl FnOnce(Option<&Version>) -> Option<Version>,
+    ) -> Option<Version> {
         let hash = self.hasher.hash_one(key) as u32;
         let is_entry_of_key = |entry: &(u32, u32)| is_match(&self.slots, *entry, hash, key);
         match self.hashed_slots.entry(widen_hash(hash), is_entry_of_key, |(hash, _)| widen_hash(*hash)) {

@@ -256,7 +256,7 @@ impl StateTree {
         self.schedule.executing_block_count += u64::from(!block.executes_nothing);
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
             let next_memtable = self.memtable.create_successor();
-self.checkpointer.freeze(std::mem::replace(&mut self.memtable, next_memtable), self.chain);
+            self.checkpointer.freeze(std::mem::replace(&mut self.memtable, next_memtable), self.chain);
             self.schedule = Schedule::after_checkpoint();
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }

@@ -48,7 +48,8 @@ impl ValueArena {
         }
         let address = match self.free_cells.get_mut(compute_size_class(value.len())).and_then(Vec::pop) {
             Some(address) => {
-                self.chunks[address.chunk_index as usize][address.offset.into()..][..value.len()].copy_from_slice(&value);
+                self.chunks[address.chunk_index as usize][address.offset.into()..][..value.len()]
+                    .copy_from_slice(&value);
                 address
             }
             None => self.append_cell(&value),
