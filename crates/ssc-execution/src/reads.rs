@@ -205,22 +205,13 @@ impl BlockContext<'_> {
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
             return Ok(Some(QueryResult::new(reject_missing_service(name), 0)));
         };
-<<<<<<< Updated upstream
-        if !may_load && !self.state.counters.resident_modules.mark_used(service.module_id) {
-            return Ok(None);
-        }
-        let load_fuel = self.make_module_resident(service.module_id)?;
-        let result = self.run_resident_query(call, caller, service, fuel_limit)?;
-        Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
-=======
         let load_fuel = match self.state.counters.resident_modules.is_resident(service.module_id) {
             true => 0,
             false if may_load => self.make_module_resident(service.module_id)?,
             false => return Ok(None),
         };
-let result = self.run_resident_query(call, caller, service, fuel_limit)?;
-Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
->>>>>>> Stashed changes
+        let result = self.run_resident_query(call, caller, service, fuel_limit)?;
+        Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
     }
 
     /// Runs a query of `service`, unless the query cache has its result.
