@@ -42,8 +42,8 @@ pub enum PeerMessage {
     Blocks {
         /// The blocks.
         blocks: Vec<Arc<Block>>,
-        /// The certificate of the last one.
-        certificate: Certificate,
+        /// The certificates of those that have one, which include the last, by increasing height.
+        certificates: Vec<Certificate>,
     },
     /// The sender's log no longer holds the requested block.
     Trimmed {

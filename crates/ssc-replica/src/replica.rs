@@ -231,7 +231,7 @@ impl Replica {
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
             PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
             PeerMessage::GetBlocks { start_height } => self.serve_blocks(now, member, start_height),
-            PeerMessage::Blocks { blocks, certificate } => self.handle_blocks(now, member, blocks, certificate)?,
+            PeerMessage::Blocks { blocks, certificates } => self.handle_blocks(now, member, blocks, certificates)?,
             PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),

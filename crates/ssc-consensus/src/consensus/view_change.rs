@@ -11,7 +11,7 @@ use crate::{Lock, Message, MessageError, Recipient, SignedTimeout, TimeoutCertif
 
 /// A suspicion expires after this many resend intervals.
 const SUSPICION_LIFETIME_MULTIPLE: u32 = 3;
-/// A leader that would have to apply more certified blocks than this before its own resigns.
+/// A leader that would have to apply more certified blocks than this before its own resigns, unless it is alone.
 const MAX_LEADER_LAG_BLOCKS: Height = 32;
 
 impl Consensus {
@@ -191,7 +191,8 @@ impl Consensus {
             Phase::Active => {
                 has_led_before
                     || (lock.view < view && self.safety.timeout_certificate.is_none())
-                    || self.get_certified_height() > self.applied_height + MAX_LEADER_LAG_BLOCKS
+                    || (self.peers.len() > 1
+                        && self.get_certified_height() > self.applied_height + MAX_LEADER_LAG_BLOCKS)
             }
         }
     }

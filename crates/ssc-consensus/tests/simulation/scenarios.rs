@@ -178,6 +178,17 @@ fn silent_signers_that_reconnect_in_turn_do_not_stall_the_leader() {
 }
 
 #[test]
+fn a_group_of_one_keeps_its_view_during_a_replay() {
+    let mut cluster = start_honest_cluster(1);
+    commit_blocks(&mut cluster, 40, SECOND);
+    cluster.run_for(SECOND);
+    let now = cluster.get_now(0);
+    let consensus = &mut cluster.nodes[0].process.as_mut().unwrap().consensus;
+    consensus.set_applied_height(now, 0);
+    assert!(!consensus.get_safety_record().has_timed_out);
+}
+
+#[test]
 fn backoff_outlasts_a_sudden_slowdown() {
     let mut cluster = start_honest_cluster(4);
     cluster.delays = Delays { network: SECOND, disk: 2 * SECOND, execution: 3 * SECOND };

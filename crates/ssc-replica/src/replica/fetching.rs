@@ -69,7 +69,7 @@ impl Replica {
         now: Now,
         peer: MemberIndex,
         mut blocks: Vec<Arc<Block>>,
-        certificate: Certificate,
+        certificates: Vec<Certificate>,
     ) -> Result<(), PeerError> {
         // Commits that consensus has queued move its root, so the log must have them before the comparison.
         let result = self.run_consensus(now);
@@ -77,8 +77,12 @@ impl Replica {
         blocks.retain(|block| block.height > self.log.get_certified_height());
         if !blocks.is_empty() {
             let is_answer_short = (blocks.len() as Height) < BLOCKS_PER_ANSWER;
-            self.consensus.handle_certified_blocks(now, blocks, certificate)?;
-            self.catch_up.finish_request(now.monotonic, peer, is_answer_short);
+            let mut blocks = blocks.into_iter().peekable();
+            for certificate in certificates {
+                let covered = std::iter::from_fn(|| blocks.next_if(|block| block.height <= certificate.header.height));
+                self.consensus.handle_certified_blocks(now, covered.collect(), certificate)?;
+            }
+            self.catch_up.finish_request(now.monotonic, peer, is_answer_short || blocks.peek().is_some());
         }
         Ok(())
     }
@@ -107,16 +111,16 @@ impl Replica {
         peer: MemberIndex,
         start_height: Height,
     ) -> Result<Option<PeerMessage>, ReplicaError> {
-        let mut blocks = Vec::new();
+        let (mut blocks, mut certificates) = (Vec::new(), Vec::new());
         for height in start_height..=self.log.get_certified_height() {
             let Some(key) = self.log.find_certified_key(height) else { break };
             let block = self.log.read_block(key)?;
             self.serve_budgets[usize::from(peer)].charge_item(now.monotonic, block.payload.len());
             blocks.push(block);
-            if (blocks.len() as Height >= BLOCKS_PER_ANSWER || height == self.log.get_certified_height())
-                && let Some(certificate) = self.log.read_certificate(key)?
-            {
-                return Ok(Some(PeerMessage::Blocks { blocks, certificate }));
+            let Some(certificate) = self.log.read_certificate(key)? else { continue };
+            certificates.push(certificate);
+            if blocks.len() as Height >= BLOCKS_PER_ANSWER || height == self.log.get_certified_height() {
+                return Ok(Some(PeerMessage::Blocks { blocks, certificates }));
             }
         }
         Ok(None)

@@ -201,6 +201,20 @@ fn a_silent_peer_delays_a_catch_up_only_once() {
 }
 
 #[test]
+fn a_catch_up_fetches_the_certificate_of_every_block() {
+    let mut group = Group::start();
+    group.is_dropped = |from, to, _| from == 3 || to == 3;
+    group.commit_blocks(100, 0);
+    group.is_dropped = |_, _, _| false;
+    group.commit_blocks(1, 0);
+    assert!(group.run_until(SECOND, |group| group.get_height(3) > 100), "height {}", group.get_height(3));
+    let log = &group.replicas[3].log;
+    for height in 1..=100 {
+        assert!(log.read_certificate(log.find_certified_key(height).unwrap()).unwrap().is_some(), "height {height}");
+    }
+}
+
+#[test]
 fn a_stalled_disk_bounds_the_log_buffer_and_the_replica_continues_after_it() {
     let mut group = Group::start();
     group.stalled_disk = Some((3, Vec::new()));
