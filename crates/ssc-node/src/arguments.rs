@@ -30,6 +30,9 @@ pub struct NodeArguments {
     /// The size of the state cache of a replica
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
+    /// Send votes to all members, which saves half a round trip per block and costs more messages
+    #[arg(long, env = "SSC_BROADCAST_VOTES")]
+    pub broadcast_votes: bool,
     /// The highest rate at which the replica fetches state files from its peers [default: no limit]
     #[arg(long, value_name = "BYTES")]
     pub sync_bytes_per_s: Option<NonZeroU64>,

@@ -73,7 +73,12 @@ pub fn supervise_cluster() -> ExitCode {
     let directory = ClusterDirectory::open(std::env::args().nth(2).unwrap()).unwrap();
     let cluster =
         LocalCluster::start(std::env::current_exe().unwrap(), directory, LocalClusterOptions::default()).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(cluster.wait_until_ready(TIMEOUT)).unwrap();
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap()
+        .block_on(cluster.wait_until_ready(TIMEOUT))
+        .unwrap();
     if cfg!(target_os = "linux") {
         cluster.pause(build_member_id(0)).unwrap();
     }
