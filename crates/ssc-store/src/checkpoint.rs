@@ -136,7 +136,8 @@ fn strip_version<'a>(name: &str, content: &'a [u8]) -> Result<&'a [u8], StoreErr
 /// Returns the checkpoint that a restart opens.
 pub(crate) fn read_pointer(directory: &Directory) -> Result<CheckpointId, StoreError> {
     let Some(file) = directory.open_file(POINTER_NAME)? else { return Ok(CheckpointId::default()) };
-    match file.read_all()?.split_last_chunk() {
+    let data = file.read_range(0, file.get_length()? as usize)?.unwrap_or_default();
+    match data.split_last_chunk() {
         Some((content, checksum)) if xxh3_64(content).to_le_bytes() == *checksum => {
             codec::decode(strip_version(POINTER_NAME, content)?).map_err(|_| StoreError::CorruptPointer)
         }

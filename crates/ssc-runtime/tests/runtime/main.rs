@@ -4,6 +4,7 @@ mod abi;
 mod continuations;
 mod differential;
 mod metering;
+mod oracle;
 mod reset;
 mod support;
 mod validation;

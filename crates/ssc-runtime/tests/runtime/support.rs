@@ -179,6 +179,7 @@ impl TestGuest {
         let runtime = Runtime::new().unwrap();
         let modules =
             [Compiler::Winch, Compiler::Cranelift].map(|compiler| runtime.load_module_with(wasm, compiler).unwrap());
+        assert_eq!(modules[0].get_compiler(), Compiler::Winch, "Winch failed on a valid module");
         Self { runtime, modules, host: TestHost::default(), fuel_limit: FUEL_LIMIT }
     }
 

@@ -1,0 +1,6 @@
+//! The libFuzzer entry point of [`ssc_fuzz::decoders`].
+#![no_main]
+
+use ssc_fuzz::decoders::{build_seeds, check_input};
+
+libfuzzer_sys::fuzz_target!(init: ssc_fuzz::write_seeds(build_seeds), |input: &[u8]| check_input(input));

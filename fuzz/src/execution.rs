@@ -1,0 +1,215 @@
+//! Blocks of arbitrary requests, slices, stream messages and sequences of imports.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use ssc_execution::{BlockInput, Executor, Payload};
+use ssc_messaging::{CertifiedStreams, Slice, Streams};
+use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
+use ssc_types::*;
+
+use crate::record::{encode_record, split_records};
+
+/// The content is the index of a service, then the program of `program_guest.wat`. So are the next three.
+const UPDATE: u8 = 0;
+const QUERY: u8 = 1;
+const DEPLOY: u8 = 2;
+const DELETE: u8 = 3;
+/// An encoded request.
+const REQUEST: u8 = 4;
+/// The next message of the stream from the other group.
+const STREAM_MESSAGE: u8 = 5;
+/// An encoded slice.
+const SLICE: u8 = 6;
+/// Starts a block, whose delay is the square of the first byte in milliseconds.
+const BLOCK: u8 = 7;
+const KIND_COUNT: u8 = 8;
+
+/// The blocks stay uncommitted, and more of them could wait for a checkpoint.
+const MAX_BLOCK_COUNT: usize = 8;
+const GROUP: GroupId = GroupId(0);
+const SOURCE_GROUP: GroupId = GroupId(1);
+const OWNER: PublicKey = PublicKey([1; 32]);
+const START_TIME: Timestamp = Timestamp(1_000_000);
+
+thread_local! {
+    /// Each input starts from this state and is rolled back, which saves the compilation of the guest.
+    static FIXTURE: Cell<Option<Fixture>> = const { Cell::new(None) };
+}
+
+struct Fixture {
+    registry: Arc<Registry>,
+    executor: Executor,
+    /// Two deployed services, one that is not deployed, and one of the other group.
+    names: Vec<ServiceName>,
+    module: Digest,
+}
+
+fn build_limits() -> Limits {
+    Limits {
+        max_block_fuel: 200_000,
+        max_transaction_fuel: 150_000,
+        max_query_fuel: 50_000,
+        max_block_reply_bytes: 30_000,
+        max_queued_request_bytes: 4000,
+        outcome_retention_ms: 10_000,
+        max_call_depth: 3,
+        max_await_count: 4,
+        max_handle_count: 6,
+        max_service_timer_count: 4,
+        max_credit_waiter_count: 6,
+        callee_credit_count: 4,
+        group_credit_count: 8,
+        max_unacknowledged_response_bytes: 10_000,
+        service_storage_bytes: 6000,
+        ..Limits::default()
+    }
+}
+
+/// Returns a slice of the stream of `messages` from group 1 to group 0. Its signature is not valid.
+pub(crate) fn build_slice(registry: &Registry, messages: &[&[u8]], start_index: u64) -> Slice {
+    let mut state = MemoryState::default();
+    let mut streams = Streams::load(registry, SOURCE_GROUP, &state).unwrap();
+    messages.iter().for_each(|message| streams.push_message(GROUP, message, false));
+    let snapshot = streams.finish_block(&mut state, START_TIME).unwrap();
+    let header = Header { stream_root: snapshot.get_root(), ..Header::default() };
+    let certificate = Certificate { header, signature: Signature::default() };
+    let streams = CertifiedStreams::new(registry, SOURCE_GROUP, &certificate, snapshot);
+    streams.build_slice(&state, GROUP, start_index, usize::MAX).unwrap().unwrap().0
+}
+
+fn build_request(index: usize, action: Action) -> Request {
+    let authentication = Some(Authentication { sender: OWNER, signature: Signature::default() });
+    Request { nonce: Nonce([index as u8; 16]), expiry: START_TIME.add_ms(20_000), action, authentication }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (mut registry, _) = ssc_crypto::deal_cluster(&[1, 1], |id| id.to_string(), [3; 32]);
+        registry.namespaces.insert("dev".into(), vec![OWNER]);
+        registry.limits = build_limits();
+        let registry = Arc::new(registry);
+        let candidates = ('a'..='z').map(|letter| format!("dev/{letter}").parse().unwrap());
+        let (mut names, remote_names): (Vec<ServiceName>, Vec<_>) =
+            candidates.partition(|name| registry.route_service(name) == GROUP);
+        names.splice(3.., remote_names.into_iter().take(1));
+        let joined_names: String = names.iter().map(ServiceName::as_str).collect();
+        let wasm = wat::parse_str(include_str!("program_guest.wat").replace("SERVICE_NAMES", &joined_names)).unwrap();
+        let module = Digest::hash_parts(Domain::Module, &[&wasm]);
+        let tree = StateTree::open(Arc::new(MemoryFileSystem::new()), TreeSettings::default(), &registry.limits);
+        let executor = Executor::open(registry.clone(), GROUP, tree.unwrap()).unwrap();
+        let mut fixture = Self { registry, executor, names, module };
+        let actions =
+            [Action::UploadModule(wasm.into()), fixture.build_action(DEPLOY, &[0]), fixture.build_action(DEPLOY, &[1])];
+        for action in actions {
+            let requests = vec![fixture.identify_request(build_request(usize::MAX, action))];
+            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, slices: Vec::new() });
+            assert!(matches!(outcomes[..], [RequestOutcome::Completed(CallOutcome::Replied(_))]), "{outcomes:?}");
+            fixture.executor.commit_block(&header);
+        }
+        fixture
+    }
+
+    fn identify_request(&self, request: Request) -> (RequestId, Request) {
+        (request.compute_id(self.registry.cluster, GROUP), request)
+    }
+
+    fn build_action(&self, kind: u8, content: &[u8]) -> Action {
+        let (index, program) = content.split_first().unwrap_or((&0, &[]));
+        let (service, argument) = (self.names[usize::from(*index) % 4].clone(), Bytes::copy_from_slice(program));
+        match kind {
+            UPDATE => Action::Update(MethodCall { service, method: "run".parse().unwrap(), argument }),
+            QUERY => Action::Query(MethodCall { service, method: "read".parse().unwrap(), argument }),
+            DEPLOY => Action::Deploy { service, module: self.module, argument },
+            _ => Action::Delete(service),
+        }
+    }
+
+    fn decode_blocks(&self, input: &[u8]) -> Vec<(Timestamp, Payload)> {
+        let (mut blocks, mut messages) = (vec![(START_TIME, Payload::default())], Vec::new());
+        for (index, (kind, content)) in split_records(input).take(100).enumerate() {
+            let (time, Payload { requests, slices }) = blocks.last_mut().unwrap();
+            match kind % KIND_COUNT {
+                REQUEST => requests.extend(codec::decode(content).map(|request| self.identify_request(request))),
+                STREAM_MESSAGE => {
+                    messages.push(content);
+                    slices.push(build_slice(&self.registry, &messages, messages.len() as u64 - 1));
+                }
+                SLICE => slices.extend(codec::decode(content)),
+                BLOCK => {
+                    let time = time.add_ms(content.first().map_or(0, |delay| u64::from(*delay).pow(2)));
+                    blocks.push((time, Payload::default()));
+                }
+                kind => requests.push(self.identify_request(build_request(index, self.build_action(kind, content)))),
+            }
+        }
+        let last_time = blocks.last().unwrap().0;
+        blocks.resize(MAX_BLOCK_COUNT, (last_time.add_ms(300), Payload::default()));
+        blocks
+    }
+
+    fn execute_block(&mut self, time: Timestamp, payload: &Payload) -> (Header, Vec<RequestOutcome>) {
+        let input = BlockInput {
+            epoch: 0,
+            view: 0,
+            height: self.executor.get_header().height + 1,
+            time,
+            block_digest: Digest::default(),
+            log_bytes: 0,
+            executes_nothing: false,
+            payloads: &[payload],
+        };
+        let block = self.executor.execute_block(&input).expect("no content of a block causes an error");
+        (block.header, block.replies.into_iter().map(|(_, outcome)| outcome).collect())
+    }
+}
+
+/// Checks that every block executes, and that a replica which reloads its state before each block agrees.
+pub fn check_input(input: &[u8]) {
+    let mut fixture = FIXTURE.take().unwrap_or_else(Fixture::new);
+    let blocks = fixture.decode_blocks(input);
+    let start_header = fixture.executor.get_header().clone();
+    let [uninterrupted, reloaded] = [false, true].map(|should_reload| {
+        let mut results = Vec::new();
+        for (time, payload) in &blocks {
+            let (header, outcomes) = fixture.execute_block(*time, payload);
+            if should_reload {
+                fixture.executor.roll_back(&header).unwrap();
+            }
+            results.push((header, outcomes, fixture.executor.get_next_work_time()));
+        }
+        fixture.executor.roll_back(&start_header).unwrap();
+        results
+    });
+    assert_eq!(uninterrupted, reloaded);
+    FIXTURE.set(Some(fixture));
+}
+
+/// Returns blocks that use every import, every action and every kind of stream item.
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    const STORAGE: &[u8] = &[0, 1, 9, 1, 0, 2, 200, 1, 2, 1, 9, 0, 3, 0, 9, 4, 1, 1, 0, 1];
+    const CALLS: &[u8] =
+        &[4, 1, 4, 2, 12, 99, 0, 0, 4, 3, 0, 0, 4, 1, 8, 1, 13, 99, 1, 0, 11, 1, 2, 1, 9, 1, 9, 0, 11, 2, 0, 0];
+    const WAITS: &[u8] = &[6, 1, 9, 200, 7, 50, 0, 0, 8, 20, 4, 0, 5, 1, 0, 0, 11, 1, 2, 0, 10, 2, 0, 0, 4, 1, 0, 0];
+    let fixture = Fixture::new();
+    let encode_program = |kind, program: &[u8]| encode_record(kind, &[&[0], program].concat());
+    let (callee, caller) = (fixture.names[0].as_str(), fixture.names[3].as_str());
+    let caller_item = (0u8, (1u64, 1u64), (0u8, caller), 0u32, false);
+    let call = codec::encode(&(caller_item, (1u8, "run", WAITS, None::<u64>), (2u8, 1u32, (0u8, callee))));
+    let response = codec::encode(&((3u8, (1u64, 1u64)), (4u8, 2u32, CallOutcome::Replied(Bytes::new()))));
+    let request = build_request(0, fixture.build_action(UPDATE, &[0]));
+    let lookup = build_request(1, Action::Lookup(request.compute_reference()));
+    let upload = build_request(2, Action::UploadModule(crate::support::build_wasm(1, "").into()));
+    let encoded_requests = [&request, &lookup, &request].map(|request| encode_record(REQUEST, &codec::encode(request)));
+    let block = || encode_record(BLOCK, &[10]);
+    let seeds = [
+        vec![encode_program(UPDATE, STORAGE), encode_program(QUERY, &STORAGE[8..16]), encode_program(DEPLOY, STORAGE)],
+        vec![encode_program(UPDATE, CALLS), block(), encode_record(STREAM_MESSAGE, &response)],
+        vec![encode_program(UPDATE, WAITS), encode_program(UPDATE, CALLS), block(), encode_program(DELETE, &[])],
+        vec![encode_record(STREAM_MESSAGE, &call), block(), encode_program(DELETE, &[]), encode_program(DEPLOY, &[])],
+        vec![encode_record(SLICE, &codec::encode(&build_slice(&fixture.registry, &[&call, &call], 0)))],
+        vec![encoded_requests.join(&block()[..])],
+        vec![encode_record(REQUEST, &codec::encode(&upload))],
+    ];
+    seeds.map(|records| records.concat()).into()
+}
