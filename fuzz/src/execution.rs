@@ -103,7 +103,7 @@ impl Fixture {
             [Action::UploadModule(wasm.into()), fixture.build_action(DEPLOY, &[0]), fixture.build_action(DEPLOY, &[1])];
         for action in actions {
             let requests = vec![fixture.identify_request(build_request(usize::MAX, action))];
-            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, slices: Vec::new() });
+            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, slices: Vec::new() }, None);
             assert!(matches!(outcomes[..], [RequestOutcome::Completed(CallOutcome::Replied(_))]), "{outcomes:?}");
             fixture.executor.commit_block(&header);
         }
@@ -148,7 +148,12 @@ impl Fixture {
         blocks
     }
 
-    fn execute_block(&mut self, time: Timestamp, payload: &Payload) -> (Header, Vec<RequestOutcome>) {
+    fn execute_block(
+        &mut self,
+        time: Timestamp,
+        payload: &Payload,
+        reply_root: Option<Digest>,
+    ) -> (Header, Vec<RequestOutcome>) {
         let input = BlockInput {
             epoch: 0,
             view: 0,
@@ -159,29 +164,32 @@ impl Fixture {
             executes_nothing: false,
             payloads: &[payload],
         };
-        let block = self.executor.execute_block(&input).expect("no content of a block causes an error");
+        let result = match reply_root {
+            Some(root) => self.executor.replay_block(&input, root),
+            None => self.executor.execute_block(&input),
+        };
+        let block = result.expect("no content of a block causes an error");
         (block.header, block.replies.into_iter().map(|(_, outcome)| outcome).collect())
     }
 }
 
-/// Checks that every block executes, and that a replica which reloads its state before each block agrees.
+/// Checks that every block executes, and that a replay and a reload of the state before each block change nothing.
 pub fn check_input(input: &[u8]) {
     let mut fixture = FIXTURE.take().unwrap_or_else(Fixture::new);
     let blocks = fixture.decode_blocks(input);
     let start_header = fixture.executor.get_header().clone();
-    let [uninterrupted, reloaded] = [false, true].map(|should_reload| {
-        let mut results = Vec::new();
-        for (time, payload) in &blocks {
-            let (header, outcomes) = fixture.execute_block(*time, payload);
-            if should_reload {
-                fixture.executor.roll_back(&header).unwrap();
-            }
-            results.push((header, outcomes, fixture.executor.get_next_work_time()));
-        }
-        fixture.executor.roll_back(&start_header).unwrap();
-        results
-    });
-    assert_eq!(uninterrupted, reloaded);
+    let execute_block = |(time, payload): &(Timestamp, Payload)| {
+        (fixture.execute_block(*time, payload, None).0, fixture.executor.get_next_work_time())
+    };
+    let results: Vec<_> = blocks.iter().map(execute_block).collect();
+    fixture.executor.roll_back(&start_header).unwrap();
+    for ((time, payload), expected) in blocks.iter().zip(results) {
+        let reply_root = Some(expected.0.reply_root).filter(|_| input.len().is_multiple_of(2));
+        let (header, _) = fixture.execute_block(*time, payload, reply_root);
+        fixture.executor.roll_back(&header).unwrap();
+        assert_eq!((header, fixture.executor.get_next_work_time()), expected);
+    }
+    fixture.executor.roll_back(&start_header).unwrap();
     FIXTURE.set(Some(fixture));
 }
 

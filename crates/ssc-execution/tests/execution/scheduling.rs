@@ -68,3 +68,13 @@ fn expensive_queries_do_not_displace_cheap_ones() {
     assert_eq!(cluster.wait_for_outcome(ids[49]), RequestOutcome::Unknown(UnknownReason::Overloaded));
     assert_eq!(cluster.call_query::<Vec<u32>>(&expensive, "scan_numbers", scan_from(1900)).len(), 100);
 }
+
+#[test]
+fn small_blocks_that_burn_fuel_cause_checkpoints() {
+    let limits = Limits { flush_bytes: 16 << 20, flush_log_bytes: 64 << 10, ..build_small_limits() };
+    let (mut cluster, [burner]) = Cluster::with_services(limits, [0]);
+    (0..60).for_each(|_| _ = cluster.run_update(&burner, "loop_forever", ()));
+    let header = cluster.groups[0].replica.executor.get_header();
+    assert!(header.height - header.checkpoint.height < 20, "{header:?}");
+    cluster.finish_test();
+}

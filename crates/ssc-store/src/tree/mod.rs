@@ -248,6 +248,12 @@ impl StateTree {
         self.open_block = Some(block);
     }
 
+    /// Adds to the fuel that a replay of the open block uses, which brings the next checkpoint forward.
+    pub fn add_replay_fuel(&mut self, fuel: u64) {
+        assert!(self.open_block.is_some(), "{fuel} fuel is added outside a block");
+        self.schedule.replay_fuel = self.schedule.replay_fuel.saturating_add(fuel);
+    }
+
     /// Finishes the block that has begun.
     pub fn finish_block(&mut self) -> BlockSummary {
         let block = self.open_block.take().expect("a block has begun");

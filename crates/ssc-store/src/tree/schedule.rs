@@ -9,6 +9,9 @@ const MIN_NAMING_DELAY_BLOCKS: u64 = 8;
 /// Overwrites do not grow the memtable, but take time to replay. They count at this fraction of their size.
 const WRITTEN_BYTES_DIVISOR: u64 = 8;
 
+/// A block can be small and still slow to replay. This much fuel counts like one byte of the log.
+const FUEL_PER_LOG_BYTE: u64 = 128;
+
 /// The progress since the last checkpoint was taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {
@@ -16,6 +19,7 @@ pub(super) struct Schedule {
     pub has_unnamed_checkpoint: bool,
     pub executing_block_count: u64,
     pub log_bytes: u64,
+    pub replay_fuel: u64,
     pub written_bytes: u64,
     pub memtable_bytes: u64,
 }
@@ -28,7 +32,7 @@ impl Schedule {
 
     fn has_reached_fraction(&self, limits: &Limits, divisor: u64) -> bool {
         self.memtable_bytes.max(self.written_bytes / WRITTEN_BYTES_DIVISOR) >= limits.flush_bytes / divisor
-            || self.log_bytes >= limits.flush_log_bytes / divisor
+            || self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE) >= limits.flush_log_bytes / divisor
     }
 
     /// Returns whether the next executing block names the last checkpoint: halfway to the next one.
