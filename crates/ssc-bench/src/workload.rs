@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest payload of an operation.
 pub const MAX_OPERATION_PAYLOAD_BYTES: u32 = 512 << 10;
+/// The largest payload of a generated call, which leaves room for its CBOR framing in an argument of 1 MiB.
+const MAX_CALL_PAYLOAD_BYTES: u32 = (1 << 20) - 64;
 const MAX_SERVICE_COUNT: u32 = 1_000_000;
 const MAX_USER_COUNT: u32 = 200_000_000;
 const MAX_CLASS_COUNT: usize = 4096;
@@ -65,6 +67,38 @@ pub struct Phase {
     /// The mix.
     #[serde(default, rename = "operation")]
     pub classes: Vec<OperationClass>,
+    /// The calls that services generate meanwhile.
+    #[serde(default)]
+    pub calls: Vec<CallClass>,
+}
+
+/// Calls from one service in each other group to one service in the group of the top-ranked room.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CallClass {
+    /// What the callee does.
+    pub kind: CallKind,
+    /// The calls per second of all sources together.
+    pub rate: f64,
+    /// The size of the message or of the echoed payload.
+    #[serde(default)]
+    pub payload_bytes: u32,
+    /// Names the class in the report.
+    pub name: Option<String>,
+}
+
+/// The callees of generated calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallKind {
+    /// A Beryl room appends a message.
+    Room,
+    /// The callee runs out of fuel.
+    Burn,
+    /// The callee replies with its argument.
+    Echo,
+    /// The callee and the source call each other back, and wait for credit to do so.
+    Cycle,
 }
 
 /// One entry of a mix. Its latency is reported separately.
@@ -247,7 +281,7 @@ macro_rules! display_as_in_workload {
         }
     )*};
 }
-display_as_in_workload!(OperationKind, FaultKind, FaultScope);
+display_as_in_workload!(OperationKind, CallKind, FaultKind, FaultScope);
 
 impl Workload {
     /// Reads and validates the workload file at `path`.
@@ -262,7 +296,7 @@ impl Workload {
         let workload: Self = toml::from_str(text)?;
         workload.population.validate().context("in [population]")?;
         ensure!(!workload.phases.is_empty(), "the workload has no [[phase]]");
-        let class_count: usize = workload.phases.iter().map(|phase| phase.classes.len()).sum();
+        let class_count: usize = workload.phases.iter().map(|phase| phase.classes.len() + phase.calls.len()).sum();
         ensure!(
             class_count <= MAX_CLASS_COUNT,
             "found {class_count} operation entries; expected at most {MAX_CLASS_COUNT}"
@@ -315,6 +349,11 @@ impl Phase {
         for (index, class) in self.classes.iter().enumerate() {
             class.validate().with_context(|| format!("in [[phase.operation]] {} ({})", index + 1, class.kind))?;
         }
+        for (index, class) in self.calls.iter().enumerate() {
+            ensure_in_range("rate", class.rate, 1e9)
+                .and(ensure_in_range("payload_bytes", class.payload_bytes.into(), MAX_CALL_PAYLOAD_BYTES.into()))
+                .with_context(|| format!("in [[phase.calls]] {} ({})", index + 1, class.kind))?;
+        }
         ensure!(
             self.rate == 0.0 || self.classes.iter().any(|class| class.weight > 0.0),
             "rate = {} needs a [[phase.operation]] with a positive weight",
@@ -363,6 +402,10 @@ mod tests {
         zipf = 0.8
         payload_bytes = [32, 64]
         fanout = 3
+        [[phase.calls]]
+        kind = "echo"
+        rate = 2
+        payload_bytes = 1000
         [[fault]]
         at_s = 5
         duration_s = 2
@@ -400,6 +443,7 @@ mod tests {
             ("[32, 64]", "[32, 600000]", "expected at most 524288"),
             ("weight = 1", "weight = 0", "needs a [[phase.operation]] with a positive weight"),
             ("rate = 50.5", "rate = -1", "in [[phase]] 1: rate = -1"),
+            ("= 1000", "= 1048576", "in [[phase.calls]] 1 (echo): payload_bytes = 1048576"),
             ("users = 100", "users = 0", "in [population]: users = 0"),
             ("at_s = 5", "at_s = 11", "in [[fault]] 1: at_s = 11; expected a number from 0 to 10"),
         ] {

@@ -56,6 +56,10 @@ impl Host for TestHost {
     fn start_call(&mut self, _: OutgoingCall) -> Accepted<Handle> {
         self.open_handle()
     }
+    fn get_one_way_failure_count(&self) -> u64 {
+        0
+    }
+
     fn get_credit(&mut self, _: &ServiceName) -> Result<u32, HostError> {
         Ok(u32::MAX)
     }

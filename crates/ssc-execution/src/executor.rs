@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ssc_crypto::MerkleTree;
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
-use ssc_types::{Digest, Domain, GroupId, Header, Registry, ServiceName, Timestamp, codec};
+use ssc_types::{Digest, Domain, GroupId, Header, QueueStatus, Registry, ServiceName, Timestamp, codec};
 
 use crate::context::{BlockContext, BlockOutput};
 use crate::group_state::{FORMAT_VERSION, GroupState};
@@ -102,6 +102,24 @@ impl Executor {
             || scheduler
                 .get_oldest_request_time(service)
                 .is_some_and(|time| self.header.time.get_ms_since(time) > MAX_REQUEST_DELAY_MS)
+    }
+
+    /// Measures the queues in the state after the newest executed block.
+    pub fn list_queues(&self) -> Vec<QueueStatus> {
+        let Some(GroupState { scheduler, credits, waiters, streams, .. }) = &self.state else { return Vec::new() };
+        let response_bytes =
+            self.registry.iter_groups().map(|(group, _)| streams.get_unacknowledged_response_bytes(group));
+        vec![
+            QueueStatus::from_count("backlogged_services", scheduler.get_active_count()),
+            QueueStatus::from_bytes("accepted_requests", scheduler.get_request_bytes()),
+            QueueStatus::new("inducted_calls", scheduler.measure_calls()),
+            QueueStatus::new("open_calls", (credits.count_open_calls(), credits.compute_open_bytes())),
+            QueueStatus::from_count("credit_waiters", waiters.get_count() as u64),
+            QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
+            QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
+            QueueStatus::from_bytes("memtables", self.tree.get_statistics().memtable_bytes),
+            QueueStatus::from_bytes("state_cache", self.tree.get_statistics().cached_bytes),
+        ]
     }
 
     /// Executes the child of the newest executed block. After an error, the executor is as it was before.

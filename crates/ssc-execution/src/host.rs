@@ -260,6 +260,10 @@ impl Host for TransactionHost<'_, '_> {
         self.count_refusal(result)
     }
 
+    fn get_one_way_failure_count(&self) -> u64 {
+        self.transaction.service.one_way_failure_count
+    }
+
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         self.transaction.effects.depends_on_block.set(true);
         let callee = Callee::resolve(self.registry, service);

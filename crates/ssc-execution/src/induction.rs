@@ -81,16 +81,19 @@ impl BlockContext<'_> {
         handle: Handle,
         outcome: CallOutcome,
     ) -> Result<Option<Callee>, StateError> {
-        let invocation = self.state.invocations.find_invocation(self.tree, key)?;
-        let Some(slot) = invocation.and_then(|invocation| invocation.slots.find_slot(handle)) else {
-            return Ok(None);
-        };
+        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else { return Ok(None) };
+        let Some(slot) = invocation.slots.find_slot(handle) else { return Ok(None) };
         let SlotState::Call { callee, bytes } = slot.state else { return Ok(None) };
         if callee.group != source {
             return Ok(None);
         }
         if slot.is_dropped && !matches!(outcome, CallOutcome::Replied(_)) {
             self.output.statistics.failed_one_way_call_count += 1;
+            let (services, name) = (&mut self.state.services, &invocation.service);
+            if let Some(mut service) = services.find_same_service(self.tree, name, key.service_id)? {
+                service.one_way_failure_count += 1;
+                services.set_service(name, Some(service));
+            }
         }
         self.state.credits.release_credit(callee, key.service_id, bytes);
         self.complete_found_slot(key, handle, SlotState::Outcome(outcome));

@@ -64,7 +64,7 @@ impl BlockContext<'_> {
             None => {
                 self.state.counters.last_service_id += 1;
                 let id = self.state.counters.last_service_id;
-                (Service { id, module_id, storage_bytes: 0, timer_count: 0 }, Entry::Init)
+                (Service { id, module_id, storage_bytes: 0, timer_count: 0, one_way_failure_count: 0 }, Entry::Init)
             }
         };
         let frame = Frame { origin, caller, module_id, depth: 0, await_count: 0 };

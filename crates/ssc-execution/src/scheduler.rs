@@ -52,6 +52,8 @@ struct QueueRecord {
     sequence: u64,
     last_lane_id: LaneId,
     request_bytes: u64,
+    call_count: u64,
+    call_bytes: u64,
     /// Not after the acceptance of the oldest queued request, and not before that of its predecessor.
     oldest_request_time: Timestamp,
     /// Sorted by ID.
@@ -132,6 +134,12 @@ impl Scheduler {
         self.request_bytes
     }
 
+    /// Returns the number and the size of the queued calls.
+    pub fn measure_calls(&self) -> (u64, u64) {
+        let records = self.queues.iter().map(|queue| &queue.record);
+        records.fold((0, 0), |(count, bytes), record| (count + record.call_count, bytes + record.call_bytes))
+    }
+
     /// Returns whether the queued requests of `service` are smaller than the unused part of `max_bytes`.
     pub fn has_request_capacity(&self, service: &ServiceName, max_bytes: u64) -> bool {
         let free_bytes = max_bytes.saturating_sub(self.request_bytes);
@@ -160,6 +168,9 @@ impl Scheduler {
             let bytes = u64::from(compute_task_bytes(request.argument.len()));
             record.request_bytes += bytes;
             self.request_bytes += bytes;
+        } else if let Task::Call(call) = &task {
+            record.call_count += 1;
+            record.call_bytes += u64::from(compute_task_bytes(call.payload.argument.len()));
         }
         let lane_id = task.get_lane_id();
         let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
@@ -211,6 +222,9 @@ impl Scheduler {
                 record.oldest_request_time = request.accepted_time;
                 record.request_bytes -= bytes;
                 self.request_bytes -= bytes;
+            } else if let Task::Call(call) = &task {
+                record.call_count -= 1;
+                record.call_bytes -= u64::from(compute_task_bytes(call.payload.argument.len()));
             }
             queue.status = Status::Running;
             queue.is_changed = true;

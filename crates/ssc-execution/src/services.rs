@@ -18,6 +18,8 @@ pub struct Service {
     pub storage_bytes: u64,
     /// Its sleeps, and its timers that have not started.
     pub timer_count: u64,
+    /// Its one-way and dropped calls that were rejected or have failed.
+    pub one_way_failure_count: u64,
 }
 
 #[derive(Debug)]

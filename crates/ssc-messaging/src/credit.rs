@@ -133,6 +133,11 @@ impl Credits {
         remove_call(&mut self.callers, (callee.name_hash, caller), bytes);
     }
 
+    /// Returns the size of the open calls.
+    pub fn compute_open_bytes(&self) -> u64 {
+        self.groups.iter().map(|usage| usage.bytes).sum()
+    }
+
     /// Returns the number of credits in use.
     pub fn count_open_calls(&self) -> u64 {
         self.groups.iter().map(|usage| usage.call_count).sum()

@@ -44,6 +44,11 @@ pub struct CreditWaiters {
 }
 
 impl CreditWaiters {
+    /// Returns the number of all waiters.
+    pub fn get_count(&self) -> usize {
+        self.deadlines.len()
+    }
+
     /// Returns the number of all waiters, and the number of those that wait for `callee`.
     pub fn count_waiters(&self, callee: Callee) -> (usize, usize) {
         (self.deadlines.len(), self.queues.get(&callee).map_or(0, BTreeMap::len))

@@ -282,6 +282,11 @@ impl StreamExchange {
         });
     }
 
+    /// Returns the size of the received slices whose induction is not certified yet.
+    pub fn compute_held_bytes(&self) -> u64 {
+        self.peers.iter().map(|entry| entry.group.puller.inbox.held_bytes as u64).sum()
+    }
+
     /// Returns whether [`Self::take_slices`] would return any.
     pub fn has_slices(&self) -> bool {
         self.ready_peers.iter().any(|peer| self.peers[peer.to_index()].group.puller.inbox.has_queued_slices())

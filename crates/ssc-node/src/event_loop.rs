@@ -9,12 +9,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use ssc_replica::{Action, ClientId, Replica};
 use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
-use ssc_types::{Bytes, ClientMessage, Now, ReplicaId, ReplicaStatus, ServerMessage, codec};
+use ssc_types::{Bytes, ClientMessage, Now, QueueStatus, ReplicaId, ReplicaStatus, ServerMessage, codec};
 
 use crate::NodeError;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::peers::{PeerChange, Peers};
-use crate::process::{measure_cpu_time, measure_max_rss_bytes};
+use crate::process::{measure_cpu_time, measure_rss_bytes};
 
 /// The source of [`Now`].
 #[derive(Clone, Copy)]
@@ -161,8 +161,10 @@ impl EventLoop {
     fn handle_client_message(&mut self, now: Now, connection: ConnectionId, message: &[u8]) {
         match codec::decode(message) {
             Ok(ClientMessage::GetStatus) => {
-                let status = self.status.get_or_insert_with(|| encode_status(self.replica.get_status(now)));
-                self.endpoint.send(connection, status.clone(), Priority::High);
+                let encode_status = || codec::encode(&ServerMessage::Status(Box::new(self.get_status(now))));
+                let status = self.status.clone().unwrap_or_else(encode_status);
+                self.status = Some(status.clone());
+                self.endpoint.send(connection, status, Priority::High);
             }
             Ok(message) => {
                 self.replica.handle_client_message(now, ClientId(connection.0), message);
@@ -173,6 +175,15 @@ impl EventLoop {
                 self.endpoint.close(connection);
             }
         }
+    }
+
+    fn get_status(&self, now: Now) -> ReplicaStatus {
+        let mut status = self.replica.get_status(now);
+        status.queues.extend(self.endpoint.list_queues());
+        status.queues.push(QueueStatus::from_count("jobs", self.lanes.get_pending_job_count() as u64));
+        status.cpu_time_us = measure_cpu_time().as_micros() as u64;
+        [status.rss_bytes, status.max_rss_bytes] = measure_rss_bytes();
+        status
     }
 
     fn perform_actions(&mut self, now: Now) {
@@ -201,9 +212,4 @@ impl EventLoop {
             }
         }
     }
-}
-
-fn encode_status(status: ReplicaStatus) -> Bytes {
-    let (cpu_time_us, max_rss_bytes) = (measure_cpu_time().as_micros() as u64, measure_max_rss_bytes());
-    codec::encode(&ServerMessage::Status(Box::new(ReplicaStatus { cpu_time_us, max_rss_bytes, ..status })))
 }

@@ -69,6 +69,10 @@ impl Lanes {
         let _ = self.lanes[lane as usize].0.send(job);
     }
 
+    pub(crate) fn get_pending_job_count(&self) -> usize {
+        self.pending_job_count
+    }
+
     pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
         self.results.try_recv().ok().inspect(|_| self.pending_job_count -= 1)
     }

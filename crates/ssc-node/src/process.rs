@@ -82,10 +82,12 @@ pub(crate) fn measure_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// Returns the peak resident memory of this process, or 0 without `/proc`. Unlike `getrusage`, it excludes the memory
-/// of the parent at the time of the spawn.
-pub(crate) fn measure_max_rss_bytes() -> u64 {
+/// Returns the current and the peak resident memory of this process, or 0 without `/proc`. Unlike `getrusage`, the peak
+/// excludes the memory of the parent at the time of the spawn.
+pub(crate) fn measure_rss_bytes() -> [u64; 2] {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let field = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    field.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) << 10
+    ["VmRSS:", "VmHWM:"].map(|name| {
+        let field = status.lines().find_map(|line| line.strip_prefix(name)?.trim().strip_suffix(" kB"));
+        field.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) << 10
+    })
 }

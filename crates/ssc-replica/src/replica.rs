@@ -4,6 +4,7 @@ mod batching;
 mod fetching;
 mod ordering;
 mod progress;
+mod queues;
 mod syncing;
 #[cfg(test)]
 mod tests;
@@ -474,6 +475,8 @@ impl Replica {
             state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
             sync: self.state.get_sync_progress(),
             counters: self.counters,
+            queues: self.list_queues(),
+            rss_bytes: 0,
             cpu_time_us: 0,
             max_rss_bytes: 0,
         }

@@ -39,6 +39,10 @@ impl RequestQueue {
         self.cost_us
     }
 
+    pub fn iter_sizes(&self) -> impl Iterator<Item = usize> {
+        self.requests.iter().map(|queued| queued.size)
+    }
+
     pub fn push(&mut self, queued: QueuedRequest) {
         self.cost_us += queued.cost_us;
         self.requests.push_back(queued);

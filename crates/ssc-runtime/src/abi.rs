@@ -26,6 +26,7 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("storage_delete", &[I32; 2], &[]),
     ("storage_scan", &[I32; 8], &[I32]),
     ("call", &[I32, I32, I32, I32, I32, I32, I32, I64], &[I32]),
+    ("get_one_way_failure_count", &[], &[I64]),
     ("get_credit", &[I32; 2], &[I32]),
     ("wait_for_credit", &[I32, I32, I32, I64], &[I32]),
     ("sleep", &[I64], &[I32]),

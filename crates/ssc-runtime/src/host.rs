@@ -84,6 +84,9 @@ pub trait Host {
     /// Accepts or refuses a call, which is sent if the transaction commits.
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError>;
 
+    /// Returns how many discarded responses to the service were rejections or failures.
+    fn get_one_way_failure_count(&self) -> u64;
+
     /// Returns the number of calls to `service` that would be accepted now.
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError>;
 

@@ -51,6 +51,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         storage_delete([key, key_length];);
         storage_scan([start, start_length], [end, end_length]; max_count: u32, is_reverse: u32; [destination, capacity]);
         call([service, service_length], [method, method_length], [argument, length]; flags: u32, deadline_ms: u64);
+        get_one_way_failure_count(;);
         get_credit([service, service_length];);
         wait_for_credit([service, service_length]; argument_bytes: u32, timeout_ms: u64);
         sleep(; duration_ms: u64);
@@ -223,6 +224,10 @@ fn call(
     let argument = argument.read_from(&guest.instance.memory)?;
     let result = guest.host.start_call(OutgoingCall { service, method, argument, is_one_way, start_deadline })?;
     Ok(encode_handle(result.map(|handle| if is_one_way { 0 } else { handle })))
+}
+
+fn get_one_way_failure_count(guest: &mut Guest) -> ImportResult<u64> {
+    Ok(guest.host.get_one_way_failure_count())
 }
 
 fn get_credit(guest: &mut Guest, service: Span) -> ImportResult<u32> {

@@ -65,6 +65,11 @@ pub fn send(service: impl AsRef<str>, method: &str, arguments: impl Serialize) -
     Refusal::check_status(host::call(service.as_ref(), method, &cbor::encode(&arguments), true, 0)).map(drop)
 }
 
+/// Returns how many one-way or dropped calls of this service were rejected or have failed since its first deployment.
+pub fn get_one_way_failure_count() -> u64 {
+    host::get_one_way_failure_count()
+}
+
 /// Waits for all `calls` with one resume, and returns their results in order.
 ///
 /// The iterator is consumed at once, so calls that it creates are sent before this function returns.

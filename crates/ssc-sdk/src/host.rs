@@ -35,6 +35,7 @@ declare_imports! {
     fn get_caller(destination: Destination, capacity: usize) -> i32;
     fn get_service_name(destination: Destination, capacity: usize) -> i32;
     fn get_time_ms() -> i64;
+    fn get_one_way_failure_count() -> i64;
     fn copy_result(destination: Destination);
     fn storage_get(key: Source, key_length: usize, destination: Destination, capacity: usize) -> i32;
     fn storage_put(key: Source, key_length: usize, value: Source, value_length: usize);
@@ -162,6 +163,11 @@ pub fn call(service: &str, method: &str, argument: &[u8], is_one_way: bool, star
             saturate_ms(start_deadline_ms),
         )
     }
+}
+
+pub fn get_one_way_failure_count() -> u64 {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::get_one_way_failure_count() as u64 }
 }
 
 pub fn get_credit(service: &str) -> u32 {

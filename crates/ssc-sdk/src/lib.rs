@@ -55,7 +55,7 @@ mod host;
 mod timer;
 mod types;
 
-pub use call::{Call, call, get_credit, join, join_all, send, wait_for_credit};
+pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
 pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
 pub use context::{get_caller, get_service_name, get_time_ms, write_log};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};

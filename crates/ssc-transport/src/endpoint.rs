@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use mio::net::TcpListener;
 use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
-use ssc_types::{MAX_FRAME_BYTES, Registry, ReplicaId};
+use ssc_types::{MAX_FRAME_BYTES, QueueStatus, Registry, ReplicaId};
 
 pub use self::partition::{Partition, PartitionSwitch};
 use crate::connection::{Connection, Context};
@@ -221,6 +221,16 @@ impl Endpoint {
     /// Returns the size of the messages that are queued for connection `id`.
     pub fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.queue.get_queued_bytes())
+    }
+
+    /// Returns the numbers of connections, and the sizes of their queued and partly received messages.
+    pub fn list_queues(&self) -> [QueueStatus; 3] {
+        let replicas = self.connections.values().filter(|entry| matches!(entry.remote, Some(Remote::Replica(_))));
+        [
+            QueueStatus::from_count("handshakes", self.handshake_count as u64),
+            QueueStatus::new("client_connections", (self.client_count as u64, self.client_bytes as u64)),
+            QueueStatus::new("replica_connections", (replicas.count() as u64, self.replica_bytes as u64)),
+        ]
     }
 
     /// Writes what is queued, to replicas first, as far as the sockets accept it.

@@ -40,6 +40,12 @@ pub struct ReplicaCounters {
     pub inducted_message_count: u64,
     /// Calls that certified blocks refused at the sender.
     pub refused_call_count: u64,
+    /// One-way calls whose response, in a certified block, was a rejection or a failure.
+    pub failed_one_way_call_count: u64,
+    /// Requests that certified blocks answered as overloaded.
+    pub overloaded_request_count: u64,
+    /// The fuel that certified blocks used, that of queries included.
+    pub fuel_used: u64,
     /// Transactions in certified blocks, queries included.
     pub transaction_count: u64,
     /// Requests that this replica declined.
@@ -48,6 +54,39 @@ pub struct ReplicaCounters {
     pub synced_bytes: u64,
     /// How often blocks were trimmed from the log.
     pub log_trim_count: u64,
+}
+
+/// The occupancy of one queue. `docs/overload.md` lists the queues and their bounds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueueStatus {
+    /// The name of the queue.
+    pub name: String,
+    /// The number of its entries, unless only their size is tracked.
+    pub count: Option<u64>,
+    /// The size of its entries, unless they have a fixed size.
+    pub bytes: Option<u64>,
+}
+
+impl QueueStatus {
+    /// Returns the status of a queue that tracks the number and the size of its entries.
+    pub fn new(name: &str, (count, bytes): (u64, u64)) -> Self {
+        Self { name: name.into(), count: Some(count), bytes: Some(bytes) }
+    }
+
+    /// Returns the status of a queue whose entries have the given `sizes`.
+    pub fn from_sizes(name: &str, sizes: impl IntoIterator<Item = usize>) -> Self {
+        Self::new(name, sizes.into_iter().fold((0, 0), |(count, bytes), size| (count + 1, bytes + size as u64)))
+    }
+
+    /// Returns the status of a queue that tracks only the number of its entries.
+    pub fn from_count(name: &str, count: u64) -> Self {
+        Self { name: name.into(), count: Some(count), bytes: None }
+    }
+
+    /// Returns the status of a queue that tracks only the size of its entries.
+    pub fn from_bytes(name: &str, bytes: u64) -> Self {
+        Self { name: name.into(), count: None, bytes: Some(bytes) }
+    }
 }
 
 /// A snapshot of one replica.
@@ -75,6 +114,10 @@ pub struct ReplicaStatus {
     pub sync: Option<SyncProgress>,
     /// Its counters.
     pub counters: ReplicaCounters,
+    /// Its queues.
+    pub queues: Vec<QueueStatus>,
+    /// The resident memory of its process.
+    pub rss_bytes: u64,
     /// The CPU time of its process.
     pub cpu_time_us: u64,
     /// The peak resident memory of its process.

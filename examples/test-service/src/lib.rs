@@ -324,6 +324,16 @@ impl TestService {
         sleep(duration_ms).await
     }
 
+    #[update]
+    fn send_one_way(&self, peer: ServiceName, method: String) -> Result<(), Refusal> {
+        ssc_sdk::send(peer, &method, ())
+    }
+
+    #[query]
+    fn get_one_way_failure_count(&self) -> u64 {
+        ssc_sdk::get_one_way_failure_count()
+    }
+
     #[query]
     fn get_line_count(&self) -> u64 {
         self.lines.get_length()

@@ -6,6 +6,7 @@
 //! An update whose effect on a service is unknown may account for at most one otherwise unexplained sequence number of
 //! that service, and widens the bounds of the balances by its amount. It never causes a violation.
 
+mod calls;
 mod execution;
 mod money;
 mod reads;
@@ -115,6 +116,10 @@ pub fn check_histories(histories: &[History]) -> Result<Verdict> {
     for history in histories {
         reads::check_reads(&mut checker, &executions, history);
         check_quorum_loss(&mut checker, history);
+        for (kind, message) in history.header.calls.iter().filter_map(calls::find_call_violation) {
+            *checker.verdict.violation_counts.entry(kind).or_default() += 1;
+            checker.verdict.examples.push(Violation { kind, message });
+        }
     }
     if is_complete {
         money::check_balances(&mut checker, &executions, histories);

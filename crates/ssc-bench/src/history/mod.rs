@@ -7,10 +7,10 @@ mod file;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use ssc_types::{GroupId, ReplicaId, codec};
+use ssc_types::{GroupId, QueueStatus, ReplicaId, codec};
 
 use crate::population::{ServiceIndex, UserIndex};
-use crate::workload::{FaultKind, FaultScope, OperationKind, Population};
+use crate::workload::{CallKind, FaultKind, FaultScope, OperationKind, Population};
 
 /// The index of an operation class, numbered through all phases.
 pub type ClassIndex = u16;
@@ -43,10 +43,65 @@ pub struct HistoryHeader {
     pub phase_usage: Vec<PhaseUsage>,
     /// The largest peak resident memory of any replica.
     pub max_replica_rss_bytes: u64,
+    /// The largest resident memory of any replica in each second of the phases.
+    pub rss_bytes_by_second: Vec<u64>,
+    /// The largest sampled count and size of each queue in any replica.
+    pub peak_queues: Vec<QueueStatus>,
+    /// The calls that services generated.
+    pub calls: Vec<CallRecord>,
     /// The faults that this generator injected.
     pub faults: Vec<FaultRecord>,
     /// The durations of the steps outside the phases.
     pub setup: SetupTimes,
+}
+
+/// The counts of one class of generated calls, after the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallRecord {
+    /// The phase in which they were sent.
+    pub phase_index: usize,
+    /// What the callee does.
+    pub kind: CallKind,
+    /// The name in the report.
+    pub name: Option<String>,
+    /// The calls that the callee has numbered.
+    pub executed_count: u64,
+    /// The counts of each source.
+    pub sources: Vec<SourceTotals>,
+}
+
+impl CallRecord {
+    /// Returns the sum of one count over the sources.
+    pub fn sum_sources(&self, get_count: impl Fn(&SourceTotals) -> u64) -> u64 {
+        self.sources.iter().map(get_count).fold(0, u64::saturating_add)
+    }
+}
+
+/// What one source of generated calls has counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "examples/load-service documents the fields")]
+pub struct SourceTotals {
+    pub offered_count: u64,
+    pub refused_count: u64,
+    pub replied_count: u64,
+    pub failed_count: u64,
+    pub timely_count: u64,
+    pub sequence_sum: u64,
+    pub misordered_count: u64,
+    pub max_latency_ms: u64,
+    pub is_finished: bool,
+}
+
+impl SourceTotals {
+    /// Returns the number of calls that were refused or answered.
+    pub fn count_finished(&self) -> u64 {
+        self.refused_count.saturating_add(self.replied_count).saturating_add(self.failed_count)
+    }
+
+    /// Returns the number of calls whose outcome the source has not counted.
+    pub fn count_unanswered(&self) -> u64 {
+        self.offered_count.saturating_sub(self.count_finished())
+    }
 }
 
 /// What all generators of a run share.

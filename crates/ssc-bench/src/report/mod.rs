@@ -1,5 +1,6 @@
 //! The report of a run, computed from the histories of its generators.
 
+mod calls;
 mod recovery;
 mod tally;
 mod text;
@@ -8,7 +9,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::Serialize;
+use ssc_types::QueueStatus;
 
+pub use self::calls::CallReport;
 pub use self::recovery::FaultReport;
 use self::tally::{LatencyTally, RunTally};
 use crate::check::{Violation, ViolationKind, check_histories};
@@ -39,6 +42,7 @@ pub struct Report {
     pub unanswered_count: u64,
     pub unknown_update_count: u64,
     pub max_replica_rss_bytes: u64,
+    pub peak_queues: Vec<QueueStatus>,
     pub setup: SetupTimes,
     pub phases: Vec<PhaseReport>,
     pub faults: Vec<FaultReport>,
@@ -68,6 +72,7 @@ pub struct PhaseReport {
     pub send_lag_p99_ms: f64,
     pub is_objective_met: bool,
     pub operations: Vec<ClassReport>,
+    pub calls: Vec<CallReport>,
 }
 
 /// The result of one operation class.
@@ -85,6 +90,7 @@ pub struct ClassReport {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
+    pub completed_p99_ms: f64,
     pub is_objective_met: bool,
 }
 
@@ -98,6 +104,7 @@ pub struct SecondReport {
     pub refused: u64,
     pub p99_ms: f64,
     pub goodput: u64,
+    pub max_replica_rss_bytes: u64,
 }
 
 impl Report {
@@ -115,6 +122,7 @@ impl Report {
             refused: latency.get_refused_count(),
             p99_ms: latency.compute_quantile_ms(0.99),
             goodput: *goodput,
+            max_replica_rss_bytes: header.rss_bytes_by_second.get(second).copied().unwrap_or(0),
         };
         Ok(Self {
             groups: run.group_sizes.len(),
@@ -130,12 +138,13 @@ impl Report {
             violation_counts: verdict.violation_counts,
             violations: verdict.examples,
             unknown_update_count: verdict.unknown_update_count,
-            unanswered_count: phases.iter().flat_map(|phase| &phase.operations).map(|class| class.unanswered).sum(),
+            unanswered_count: phases.iter().map(PhaseReport::count_unanswered).fold(0, u64::saturating_add),
             max_replica_rss_bytes: histories
                 .iter()
                 .map(|history| history.header.max_replica_rss_bytes)
                 .max()
                 .unwrap_or(0),
+            peak_queues: header.peak_queues.clone(),
             setup: header.setup,
             phases,
             faults: histories.iter().flat_map(recovery::build_fault_reports).collect(),
@@ -175,7 +184,16 @@ impl PhaseReport {
             send_lag_p99_ms: phase.send_lag_p99_us as f64 / 1e3,
             is_objective_met: operations.iter().all(|class| class.is_objective_met),
             operations,
+            calls: (histories.iter().flat_map(|history| &history.header.calls))
+                .filter(|record| record.phase_index == index)
+                .map(|record| CallReport::build(record, duration_s))
+                .collect(),
         }
+    }
+
+    fn count_unanswered(&self) -> u64 {
+        let counts = self.operations.iter().map(|class| class.unanswered);
+        counts.chain(self.calls.iter().map(|class| class.unanswered)).fold(0, u64::saturating_add)
     }
 }
 
@@ -192,6 +210,7 @@ impl ClassReport {
             p50_ms: latency.compute_quantile_ms(0.5),
             p99_ms: latency.compute_quantile_ms(0.99),
             max_ms: latency.max_us as f64 / 1e3,
+            completed_p99_ms: latency.compute_completed_quantile_ms(0.99),
             is_objective_met: latency.objective.is_met(),
         }
     }

@@ -32,6 +32,7 @@ pub struct FaultReport {
     pub commit_resume_ms: Option<f64>,
     pub serving_after_repair_s: Option<f64>,
     pub is_objective_met_elsewhere: bool,
+    pub refused_elsewhere: u64,
     pub unavailable_after_ms: Option<f64>,
     pub sync: Option<SyncReport>,
 }
@@ -70,6 +71,7 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
         });
         let resume_us = resume_times_us.collect::<Option<Vec<_>>>().and_then(|times| times.into_iter().max());
         let gap_us = replies.iter().map(|group| compute_longest_gap_us(group, fault.start_us, end_us)).max();
+        let counts_elsewhere = count_operations_elsewhere(history, &is_affected, fault);
         FaultReport {
             kind: fault.kind,
             scope: fault.scope,
@@ -83,7 +85,8 @@ pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
             serving_after_repair_s: fault
                 .serving_us
                 .map(|time_us| time_us.saturating_sub(fault.repair_us) as f64 / 1e6),
-            is_objective_met_elsewhere: is_objective_met_elsewhere(history, &is_affected, fault),
+            is_objective_met_elsewhere: counts_elsewhere.iter().all(ObjectiveCounts::is_met),
+            refused_elsewhere: counts_elsewhere.iter().map(|counts| counts.refused_count).sum(),
             unavailable_after_ms: find_first_decline_us(history, &is_affected, fault)
                 .map(|time_us| (time_us - fault.start_us) as f64 / 1e3),
             sync: build_sync_report(history, &is_affected, fault),
@@ -213,8 +216,8 @@ fn compute_longest_gap_us(replies: &[(u64, u64)], start_us: u64, end_us: u64) ->
         .unwrap_or(0)
 }
 
-/// Returns whether the operations of the fault's period that avoid the affected groups meet the objective.
-fn is_objective_met_elsewhere(history: &History, is_affected: &[bool], fault: &FaultRecord) -> bool {
+/// Counts, by class, the operations of the fault's period that avoid the affected groups.
+fn count_operations_elsewhere(history: &History, is_affected: &[bool], fault: &FaultRecord) -> Vec<ObjectiveCounts> {
     let run = &history.header.run;
     let is_group_affected = |group: GroupId| is_affected[group.to_index()];
     let avoids_groups = |operation: &Operation| {
@@ -234,5 +237,5 @@ fn is_objective_met_elsewhere(history: &History, is_affected: &[bool], fault: &F
             counts[class].add_operation(&operation, run.classes[class].kind);
         }
     }
-    counts.iter().all(ObjectiveCounts::is_met)
+    counts
 }

@@ -14,7 +14,7 @@ pub(super) struct ObjectiveCounts {
     offered_count: u64,
     /// Operations above the latency objective. Refused and unanswered ones are included.
     late_count: u64,
-    refused_count: u64,
+    pub refused_count: u64,
 }
 
 impl ObjectiveCounts {
@@ -83,6 +83,11 @@ impl LatencyTally {
 
     pub fn get_refused_count(&self) -> u64 {
         self.objective.refused_count
+    }
+
+    /// Returns the quantile over the completed operations.
+    pub fn compute_completed_quantile_ms(&self, quantile: f64) -> f64 {
+        self.completed_us.value_at_quantile(quantile).min(self.max_us) as f64 / 1e3
     }
 
     /// Returns the quantile over all operations, of which the refused and unanswered ones have infinite latency.

@@ -106,11 +106,15 @@ impl Display for PhaseReport {
                 format_objective(class.is_objective_met)
             )?;
             if class.refused > 0 {
-                write!(formatter, " {:?}", class.refusal_causes)?;
+                write!(
+                    formatter,
+                    " {:?}, p99 of the completed {:.1} ms",
+                    class.refusal_causes, class.completed_p99_ms
+                )?;
             }
             writeln!(formatter)?;
         }
-        Ok(())
+        self.calls.iter().try_for_each(|calls| write!(formatter, "{calls}"))
     }
 }
 
@@ -135,10 +139,11 @@ impl Display for FaultReport {
         )?;
         writeln!(
             formatter,
-            "  longest commit gap {:.0} ms, serving after the repair {}, objective in other groups {}",
+            "  longest commit gap {:.0} ms, serving after the repair {}, objective in other groups {} ({} refused)",
             self.commit_gap_ms,
             format_duration(self.serving_after_repair_s, "s"),
-            format_objective(self.is_objective_met_elsewhere)
+            format_objective(self.is_objective_met_elsewhere),
+            self.refused_elsewhere
         )?;
         if let Some(time_ms) = self.unavailable_after_ms {
             writeln!(formatter, "  first \"unavailable\" after {time_ms:.0} ms")?;

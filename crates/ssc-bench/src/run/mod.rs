@@ -1,5 +1,6 @@
 //! `ssc bench`: starts or joins a cluster, sets Beryl up, runs the workload, and checks the history.
 
+mod calls;
 mod cluster;
 mod control;
 mod faults;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use ssc_client::Client;
-use ssc_types::{GroupId, Height, ReplicaId, ReplicaStatus, View};
+use ssc_types::{GroupId, Height, QueueStatus, ReplicaId, ReplicaStatus, View};
 use tokio::task::JoinSet;
 
 use crate::history::PhaseUsage;
@@ -23,6 +23,9 @@ struct Totals {
     positions: BTreeMap<GroupId, (View, Height)>,
     usage: PhaseUsage,
     max_rss_bytes: u64,
+    /// The time of each sample, and the largest resident memory in it.
+    rss_samples: Vec<(Instant, u64)>,
+    peak_queues: Vec<QueueStatus>,
     next_directory_index: usize,
 }
 
@@ -38,6 +41,12 @@ impl Totals {
         (*view, *height) = (status.view.max(*view), status.height.max(*height));
         self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(status.max_rss_bytes);
         self.max_rss_bytes = self.max_rss_bytes.max(status.max_rss_bytes);
+        for queue in &status.queues {
+            match self.peak_queues.iter_mut().find(|peak| peak.name == queue.name) {
+                Some(peak) => (peak.count, peak.bytes) = (peak.count.max(queue.count), peak.bytes.max(queue.bytes)),
+                None => self.peak_queues.push(queue.clone()),
+            }
+        }
     }
 }
 
@@ -77,6 +86,20 @@ impl Monitor {
         self.totals.lock().expect("no holder panics").max_rss_bytes
     }
 
+    pub fn get_peak_queues(&self) -> Vec<QueueStatus> {
+        self.totals.lock().expect("no holder panics").peak_queues.clone()
+    }
+
+    /// Returns, for each second from `start` to `end`, the largest resident memory in the newest sample up to its end.
+    pub fn list_rss_by_second(&self, start: Instant, end: Instant) -> Vec<u64> {
+        let samples = &self.totals.lock().expect("no holder panics").rss_samples;
+        let find_sample = |second| {
+            let count = samples.partition_point(|(time, _)| *time <= start + Duration::from_secs(second));
+            samples[..count].last().map_or(0, |(_, rss_bytes)| *rss_bytes)
+        };
+        (1..=(end - start).as_secs_f64().ceil() as u64).map(find_sample).collect()
+    }
+
     /// Returns the usage of each phase of a run that starts at `start`, after the last one has ended.
     pub async fn measure_phases(self: Arc<Self>, start: Instant, phase_ends_us: Vec<u64>) -> Vec<PhaseUsage> {
         let (mut usages, mut previous_cpu_us) = (Vec::new(), get_process_cpu_us());
@@ -105,6 +128,9 @@ impl Monitor {
         totals.next_directory_index = (first_index + DIRECTORIES_PER_SAMPLE) % self.data_paths.len().max(1);
         totals.usage.max_disk_bytes = totals.usage.max_disk_bytes.max(disk_bytes);
         statuses.iter().for_each(|status| totals.add_status(status));
+        if let Some(rss_bytes) = statuses.iter().map(|status| status.rss_bytes).max() {
+            totals.rss_samples.push((Instant::now(), rss_bytes));
+        }
     }
 }
 

@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use ssc_client::{Client, ClientSettings};
 use ssc_types::{Registry, codec};
 
+use super::calls::deploy_call_services;
 use super::cluster::Cluster;
 use super::control::{Control, SetupRecord};
 use super::faults::{inject_faults, plan_faults};
@@ -31,6 +33,8 @@ const MAX_PENDING_BYTES: usize = 4 << 30;
 const MAX_AUDIT_ATTEMPT_COUNT: usize = 20;
 /// Lets the tasks of a run start before its first operation is due.
 const START_DELAY: Duration = Duration::from_millis(20);
+/// Lets the services that generate calls receive their plans first.
+const CALLS_START_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Session<'a> {
     arguments: &'a BenchArguments,
@@ -112,7 +116,10 @@ impl<'a> Session<'a> {
     pub async fn run_phases(&self, rate_scale: f64) -> Result<(History, Report)> {
         let (shard, drain_timeout) = (self.arguments.shard, Duration::from_secs(self.arguments.drain_timeout_s));
         let mut workload = self.workload.clone();
-        workload.phases.iter_mut().for_each(|phase| phase.rate *= rate_scale);
+        for phase in &mut workload.phases {
+            phase.rate *= rate_scale;
+            phase.calls.iter_mut().for_each(|class| class.rate *= rate_scale);
+        }
         let settings_digest = blake3::hash(format!("{workload:?} {}", shard.count).as_bytes()).into();
         let mut control = Control::new(&self.deployment, shard.index, shard.count, settings_digest)?;
         // Asking for the statuses opens the connections before the first operation needs them.
@@ -174,11 +181,18 @@ impl<'a> Session<'a> {
         let (shard, drain_timeout) = (self.arguments.shard, Duration::from_secs(self.arguments.drain_timeout_s));
         let schedule = Schedule::new(workload, &self.deployment.service_groups, shard.index.into())?;
         let faults = plan_faults(workload, &self.deployment, &self.cluster.registry)?;
+        let call_services = match shard.index {
+            0 => deploy_call_services(&self.deployment, workload, header.run.id).await?,
+            _ => Vec::new(),
+        };
         let monitor = Monitor::new(self.deployment.client.clone(), self.cluster.list_data_paths());
         monitor.take_usage().await;
 
-        let (start, phase_ends_us) = (Instant::now() + START_DELAY, header.run.compute_phase_ends_us());
-        header.start_unix_ms = (SystemTime::now() + START_DELAY).duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let has_calls = workload.phases.iter().any(|phase| !phase.calls.is_empty());
+        let start_delay = if has_calls { CALLS_START_DELAY } else { START_DELAY };
+        let (start, phase_ends_us) = (Instant::now() + start_delay, header.run.compute_phase_ends_us());
+        header.start_unix_ms = (SystemTime::now() + start_delay).duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        try_join_all(call_services.iter().map(|services| services.start_sources(start))).await?;
         let end = start + Duration::from_micros(phase_ends_us.last().copied().unwrap_or(0));
         let ids = IdSource::new(header.run.id, shard.index, shard.count);
         let generator =
@@ -201,10 +215,14 @@ impl<'a> Session<'a> {
             result = async { tokio::try_join!(load, faults) } => result?.1,
             () = display_progress(&generator, start, end) => unreachable!("the display runs until it is dropped"),
         };
+        header.calls =
+            try_join_all(call_services.iter().map(|services| services.collect_record(drain_timeout))).await?;
         let operations =
             generator.finish_records(REQUEST_LIFETIME + drain_timeout, &start_progress("looking up")).await?;
         monitor.take_usage().await;
         header.max_replica_rss_bytes = monitor.get_max_rss_bytes();
+        (header.rss_bytes_by_second, header.peak_queues) =
+            (monitor.list_rss_by_second(start, end), monitor.get_peak_queues());
         Ok((History { header, operations }, start))
     }
 
@@ -263,6 +281,7 @@ fn scale_workload(mut workload: Workload, arguments: &BenchArguments, group_coun
     workload.population = workload.population.scale_to_groups(group_count);
     for phase in &mut workload.phases {
         phase.rate *= group_count as f64 / REFERENCE_GROUP_COUNT / f64::from(arguments.shard.count);
+        phase.calls.iter_mut().for_each(|class| class.rate *= group_count as f64 / REFERENCE_GROUP_COUNT);
         phase.duration_s *= arguments.duration_scale;
     }
     for fault in &mut workload.faults {

@@ -30,6 +30,20 @@ fn excess_calls_are_refused_at_the_sender() {
 }
 
 #[test]
+fn one_way_failures_are_counted_for_the_caller() {
+    let (mut cluster, [caller, local, remote]) = Cluster::with_services(build_limits(), [0, 0, 1]);
+    for callee in [&local, &remote] {
+        for method in ["record_caller", "missing_method", "recurse_forever"] {
+            cluster.call_update::<Result<(), Refusal>>(&caller, "send_one_way", (callee, method)).unwrap();
+        }
+    }
+    cluster.run_rounds(10);
+    let counts = [&caller, &local].map(|name| cluster.call_update::<u64>(name, "get_one_way_failure_count", [0; 0]));
+    assert_eq!(counts, [4, 0]);
+    cluster.finish_test();
+}
+
+#[test]
 fn waiting_for_credit_delivers_everything_in_order_through_an_outage() {
     let limits = Limits { callee_credit_count: 20, ..build_limits() };
     let (mut cluster, [caller, local, remote]) = Cluster::with_services(limits, [0, 0, 1]);

@@ -93,6 +93,9 @@ impl Replica {
     fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
         self.counters.inducted_message_count += block.statistics.inducted_message_count;
         self.counters.refused_call_count += block.statistics.refused_call_count;
+        self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
+        self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
+        self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.counters.transaction_count += block.statistics.transaction_count;
         let replies_by_client = self.waiters.take_replies(&mut block);
         let Some(certificate) = certificate else {

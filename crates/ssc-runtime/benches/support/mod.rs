@@ -82,6 +82,10 @@ impl Host for BenchHost {
         Ok(Ok(self.handle_count - 1))
     }
 
+    fn get_one_way_failure_count(&self) -> u64 {
+        0
+    }
+
     fn get_credit(&mut self, _: &ServiceName) -> Result<u32, HostError> {
         Ok(u32::MAX)
     }

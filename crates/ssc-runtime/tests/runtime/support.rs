@@ -121,6 +121,10 @@ impl Host for TestHost {
         self.open_handle(format!("call {service} {method} {} {is_one_way} {start_deadline:?}", argument.escape_ascii()))
     }
 
+    fn get_one_way_failure_count(&self) -> u64 {
+        0
+    }
+
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         Ok(service.as_str().len() as u32)
     }

@@ -1,0 +1,26 @@
+//! The occupancy of the queues. It is computed on request, so it costs nothing per operation.
+
+use ssc_types::{MemberIndex, QueueStatus};
+
+use super::Replica;
+
+impl Replica {
+    pub(super) fn list_queues(&self) -> Vec<QueueStatus> {
+        let members = 0..self.config.get_group().members.len() as MemberIndex;
+        let pooled_batches = members.flat_map(|member| self.pool.iter_sender(member));
+        let unverified_sizes = self.unverified_batches.iter().map(|(_, batch)| batch.encoded.len());
+        let block_sizes = self.window.blocks.values().map(|entry| entry.list.compute_size() as usize);
+        let mut queues = vec![
+            QueueStatus::from_sizes("admitted_requests", self.request_queue.iter_sizes()),
+            QueueStatus::from_count("waiting_clients", self.waiters.get_count() as u64),
+            QueueStatus::from_bytes("received_slices", self.exchange.compute_held_bytes()),
+            QueueStatus::from_sizes("unverified_batches", unverified_sizes),
+            QueueStatus::from_sizes("pooled_batches", pooled_batches.map(|pooled| pooled.batch.encoded.len())),
+            QueueStatus::from_sizes("unapplied_blocks", block_sizes),
+            QueueStatus::from_count("unsynced_messages", self.held_messages.len() as u64),
+            QueueStatus::from_bytes("log_buffer", self.log.log.get_buffered_bytes() as u64),
+        ];
+        queues.extend(self.state.get_pipeline().into_iter().flat_map(|pipeline| pipeline.executor.list_queues()));
+        queues
+    }
+}
