@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use ssc_client::{FileError, load_registry, load_secret_file};
 use ssc_crypto::ReplicaKeys;
@@ -47,6 +47,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
     let Some(id) = arguments.replica else { return supervise_replicas(&arguments) };
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
+    // A write beyond the file size limit then fails with an error, like one to a full disk.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())
+        .map_err(|cause| NodeError::from_system("handle signals", cause))?;
     let config = load_config(&arguments, id)?;
     let endpoint = create_endpoint(&config)?;
     if arguments.enable_partitions {

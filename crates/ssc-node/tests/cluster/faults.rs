@@ -111,3 +111,19 @@ pub async fn wiped_replica_rejoins() {
     fixture.cluster.kill(build_member_id(2)).unwrap();
     assert_eq!(fixture.add_amount(&counter, 1).await, 6);
 }
+
+pub async fn partition_silences_a_replica_until_it_heals() {
+    let fixture = Fixture::start(&[4], LocalClusterOptions { enable_partitions: true, ..Default::default() }).await;
+    let counter = fixture.deploy_counter(0).await;
+    let (isolated, other) = (build_member_id(0), build_member_id(1));
+    fixture.cluster.partition(isolated).unwrap();
+    assert!(fixture.client.get_status(isolated).await.is_err());
+    assert_eq!(fixture.add_amount(&counter, 5).await, 5);
+    fixture.wait_for_status(other, |status| status.connected_member_count == 3).await;
+    let log = std::fs::read_to_string(fixture.cluster.get_directory().get_log_path(other)).unwrap();
+    assert!(log.contains("the connection to replica 0.0 ended: nothing was received"), "{log}");
+
+    fixture.cluster.heal(isolated).unwrap();
+    fixture.cluster.kill(other).unwrap();
+    assert_eq!(fixture.add_amount(&counter, 1).await, 6);
+}

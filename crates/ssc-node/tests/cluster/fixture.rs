@@ -20,7 +20,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(group_sizes: &[usize], options: LocalClusterOptions) -> Self {
-        let (temporary_directory, directory) = create_directory(group_sizes);
+        Self::start_with_limits(group_sizes, options, Limits::default()).await
+    }
+
+    pub async fn start_with_limits(group_sizes: &[usize], options: LocalClusterOptions, limits: Limits) -> Self {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::create(temporary_directory.path(), group_sizes, 0, limits).unwrap();
         let client = Client::new(directory.get_registry().clone(), ClientSettings::default()).unwrap();
         let key = directory.load_developer_key().unwrap();
         let cluster = LocalCluster::start(std::env::current_exe().unwrap(), directory, options).unwrap();

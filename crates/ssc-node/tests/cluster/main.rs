@@ -1,5 +1,6 @@
 //! Real replica processes. Started as `node run ...`, this executable is a replica.
 
+mod disks;
 mod faults;
 mod fixture;
 mod process;
@@ -17,8 +18,8 @@ struct NodeCommand {
 }
 
 macro_rules! list_trials {
-    ($($module:ident::$name:ident),* $(,)?) => {
-        vec![$(Trial::test(stringify!($name), || {
+    ($($(#[$attribute:meta])* $module:ident::$name:ident),* $(,)?) => {
+        vec![$($(#[$attribute])* Trial::test(stringify!($name), || {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on($module::$name());
             Ok(())
         })),*]
@@ -35,6 +36,15 @@ fn main() -> ExitCode {
         _ => {}
     }
     let trials = list_trials![
+        disks::torn_log_tail_is_cut_off,
+        disks::corrupt_log_is_repaired_from_peers,
+        disks::corrupt_state_files_are_repaired_from_peers,
+        disks::old_disk_rejoins_before_it_votes,
+        disks::state_sync_reports_progress_and_resumes_after_a_kill,
+        #[cfg(target_os = "linux")]
+        disks::full_disk_stops_the_replica_without_a_wrong_answer,
+        disks::disk_memory_and_replay_stay_flat_at_a_constant_state_size,
+        faults::partition_silences_a_replica_until_it_heals,
         faults::calls_cross_groups_and_survive_a_restart_of_all_processes,
         faults::updates_run_once_while_leaders_are_killed_and_paused,
         faults::partitioned_replica_declines_and_catches_up_after_healing,
