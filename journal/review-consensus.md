@@ -23,8 +23,9 @@ data. It found one way to leak a key share, and several ways for f faulty replic
 | Low | A catch-up kept one certificate per 64 blocks, so the blocks between were applied without a header comparison | Answers carry all certificates |
 | Low | A group of one resigned view after view during a replay | It does not resign for lag |
 
-The tests of these fixes were run with the fixes disabled, and failed. The exceptions are the last two rows, whose
-tests were run only with the fix, and the choice of the OS generator in the node, which no test observes.
+The tests of these fixes were run with the fixes disabled, and failed. No test observes the node's choice of the OS
+generator, or the budget for offers and reconnects. With the fixes, 1,500 simulator seeds and 400 seeds of the consensus
+harness had no violation. After the last two rows and the replay fix below, 600 simulator seeds had none.
 
 ## Checked and found correct
 
@@ -44,7 +45,8 @@ block or none. The gain was not measured.
 It broke once within minutes. A concurrent change began to charge module loads through a replicated LRU list, which
 queries also reordered, and replaying replicas diverged. Each change had passed its tests alone; the simulator's fixed
 seeds and the replay check of the execution tests both fail on the combination. Whatever a public query changes in the
-state, a replay must change too.
+state, a replay must change too. Both now mark the modules of all queries as used beforehand, and a block in which a
+query may load a module runs all its reads.
 
 ## Left
 

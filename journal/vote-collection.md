@@ -46,8 +46,26 @@ at load 50). CPU times are the range of three alternating runs, and exclude sock
 The CPU times differ by no more than the host's noise: a follower verifies one quorum of votes either way. The price is
 in the packets, which this program does not count.
 
+Real processes on loopback, one group of 7 on 7 cores, three alternating runs of 3 s each. The host was at load 70 to 80,
+which inflates `fdatasync`. Latencies are those of `set_profile`, and no run had a view change or a violation.
+
+```sh
+SSC_BROADCAST_VOTES=true ssc bench workloads/peer_mix.toml --groups 1 --rate-scale 4 --duration-scale 0.1 --replica-cores 0-6
+```
+
+| Updates/s | Votes | p50, ms | p99, ms | Replica CPU per update, µs |
+|---|---|---|---|---|
+| 2,000 | Leader | 5.9, 4.1, 4.4 | 13.8, 7.5, 8.6 | 1486, 1571, 1607 |
+| 2,000 | All-to-all | 4.9, 4.4, 3.8 | 10.1, 12.4, 7.8 | 1517, 1491, 1541 |
+| 20,000 | Leader | 20.8, 17.8, 16.8 | 52.0, 45.9, 50.9 | 219, 219, 225 |
+| 20,000 | All-to-all | 15.4, 19.8, 20.1 | 37.7, 51.9, 56.5 | 217, 229, 229 |
+
+The expected CPU penalty of the extra packets did not show above the noise, and neither did a gain. Loopback packets
+are cheaper than those of a virtual machine's network, where this has not been measured.
+
 ## Choice
 
-Off by default. Within one site it gains at most 0.06 ms, for 1.8 to 3.7 times the messages. At 20 ms and more it cuts
-the latency by 20 to 23%, and a group makes at most 45 blocks per second, so the messages hardly matter: turn it on.
+Off by default. Within one site it gains at most 0.06 ms in simulated time and nothing measurable with real processes,
+for 1.8 to 3.7 times the messages. At 20 ms and more it cuts the latency by 20 to 23%, and a group makes fewer than
+50 blocks per second, so the messages hardly matter: turn it on with `ssc node run --broadcast-votes`.
 The interval does not change, because the next proposal waits for one round trip of votes in both designs.
