@@ -102,6 +102,7 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     command.args(["node", "run", "--replica", &id.to_string(), "--parent-pid", &std::process::id().to_string()]);
     command.arg("--cluster").arg(&arguments.cluster).arg("--data-dir").arg(directory.get_data_path(id));
     command.args(arguments.listen_ip.map(|ip| format!("--listen-ip={ip}")));
+    command.arg(format!("--min-block-interval-ms={}", arguments.min_block_interval_ms));
     command.args(arguments.broadcast_votes.then_some("--broadcast-votes"));
     command.args(arguments.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));

@@ -135,8 +135,6 @@ pub struct BatchReference {
 pub struct BatchList {
     /// The batches, in execution order.
     pub batches: Vec<BatchReference>,
-    /// How long after this block the leader intends to propose the next one. Replicas time their batches by it.
-    pub interval_us: u32,
 }
 
 impl BatchList {

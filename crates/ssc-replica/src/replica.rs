@@ -166,7 +166,7 @@ impl Replica {
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
             pool: BatchPool::new(id.member, group.members.len()),
-            pacer: Pacer::default(),
+            pacer: Pacer::new(settings.min_block_interval),
             leader_monitor: LeaderMonitor::default(),
             consensus,
             held_messages: VecDeque::new(),

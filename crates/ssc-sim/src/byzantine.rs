@@ -7,7 +7,7 @@ use ssc_consensus::{
 };
 use ssc_crypto::SigningKey;
 use ssc_messaging::{MessageList, Slice, StreamMessage};
-use ssc_replica::{BatchList, PeerMessage};
+use ssc_replica::{BatchList, BatchReference, PeerMessage};
 use ssc_types::{Bytes, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
 
 use crate::event::ProcessIndex;
@@ -45,7 +45,7 @@ pub enum Behaviour {
     RecoveryLiar,
     /// Alters the outcomes that it sends to clients.
     ReplyForger,
-    /// Starts its views from a stale parent, and proposes blocks with wrong times and extreme pacing intervals.
+    /// Starts its views from a stale parent, and proposes blocks with wrong times and oversized batches.
     InvalidProposer,
     /// Corrupts the bytes of any message, and sets its integers to extreme values.
     Fuzzer,
@@ -199,8 +199,8 @@ impl Adversary {
                     (.., 0) => content.time.0 = u64::MAX,
                     (.., 1) => content.time.0 -= 1000,
                     (.., 2) => {
-                        let list: BatchList = codec::decode(&content.payload).unwrap_or_default();
-                        content.payload = codec::encode(&BatchList { interval_us: u32::MAX, ..list });
+                        let oversized = BatchReference { digest: block.get_digest(), size: u32::MAX };
+                        content.payload = codec::encode(&BatchList { batches: vec![oversized] });
                     }
                     _ => {}
                 }
@@ -290,9 +290,9 @@ fn alter_block(random: &mut Random, block: &Block) -> Arc<Block> {
         0 => list.batches.reverse(),
         1 => list.batches.extend_from_within(..),
         2 => _ = list.batches.pop(),
-        _ => content.time = content.time.add_ms(1),
+        _ => {}
     }
-    list.interval_us ^= 1;
+    content.time = content.time.add_ms(1);
     content.payload = codec::encode(&list);
     Arc::new(Block::new(content))
 }

@@ -90,7 +90,7 @@ impl Replica {
         if !is_full && !self.check_due(now, self.pacer.get_next_batch_time()) {
             return;
         }
-        self.pacer.observe_own_batch(now.monotonic);
+        self.pacer.defer_batch(now.monotonic);
         self.wake_at(now.monotonic);
 
         // Slices go first, because their calls are accepted already.

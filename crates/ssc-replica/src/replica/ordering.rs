@@ -57,8 +57,7 @@ impl Replica {
             Action::StorePayload(block) => match (self.consensus.get_status().view, self.track_block(now, &block)?) {
                 (view, Some(entry)) => {
                     (entry.is_awaited, entry.request_view) = (true, view);
-                    let interval_us = entry.list.interval_us;
-                    self.pacer.observe_block(now.monotonic, block.height, interval_us);
+                    self.pacer.observe_block(now.monotonic, block.height);
                 }
                 (_, None) => self.consensus.handle_payload_invalid(now, block.get_digest()),
             },
@@ -167,7 +166,7 @@ impl Replica {
     }
 
     fn handle_commit(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Certificate) -> Result<(), ReplicaError> {
-        self.pacer.observe_commit(certificate.header.height);
+        self.pacer.observe_commit(now.monotonic, certificate.header.height);
         self.log.append_certified(blocks, certificate);
         // The window takes its batches from the pool before they are removed there.
         self.load_certified_blocks(now)?;
@@ -195,7 +194,7 @@ impl Replica {
 
     pub(super) fn propose_block(&mut self, now: Now) {
         let Some(slot) = self.consensus.can_propose() else { return };
-        let mut list = BatchList { batches: Vec::new(), interval_us: self.pacer.choose_interval_us() };
+        let mut list = BatchList::default();
         if !slot.must_execute_nothing {
             let proposed = self.collect_proposed_digests();
             let sender_count = self.pool.iter_waiting_senders(&proposed).count();
@@ -205,7 +204,7 @@ impl Replica {
                 .get_pipeline()
                 .is_some_and(|pipeline| pipeline.executor.get_header().block_digest == slot.parent_digest);
             let has_work = sender_count > 0 || (is_parent_executed && self.has_runnable_work(now));
-            let time = self.pacer.get_next_proposal_time(sender_count, self.outbox.get_connected_peers().len() + 1);
+            let time = self.pacer.get_next_proposal_time(sender_count > self.outbox.get_connected_peers().len());
             let is_due = slot.is_required || (has_work && self.check_due(now, time));
             if !is_due {
                 return;

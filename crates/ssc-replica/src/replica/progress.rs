@@ -52,7 +52,7 @@ impl Replica {
                 self.consensus.handle_executed(now, header);
             }
         });
-        self.pacer.observe_execution(key.0);
+        self.pacer.observe_execution();
         self.consensus.begin_blocking_execution(now);
         self.execution_start_time = Some(now.monotonic);
         self.handle_execution_result(now, result)

@@ -1,0 +1,50 @@
+# Block pacing
+
+## Problem
+
+A block costs each replica about 0.6 ms of CPU time, two `fdatasync` calls and a dozen packets, whatever it holds. Too
+many blocks waste the core; too few add latency, five times over for a transfer. The right rate differs by a factor of
+100 between 7 replicas on 7 cores and 420 on 32.
+
+## Policies
+
+| | Batches leave | The leader proposes |
+|---|---|---|
+| A. Commit timer | One interval after a proposal | After the interval, which is the smoothed commit latency |
+| B. Vote timer | After executing, and not before the interval | After the interval, K times the smoothed prepare latency |
+| C. Self-clocking | After executing a block | With the batches of all members, or G prepare latencies after the certificate |
+| D. Early | As C, but on the prepare certificate | As C |
+
+A is commit `efd9ead`, B is `85d7b8c`. The `--min-block-interval-ms` option is what remains of the timers.
+
+## Measurements
+
+Single runs of 2 to 6 s on tmpfs, while compilers used the host's other cores. Latencies are p50 / p99 in ms.
+
+| Policy | `peer_mix`, 2,500/s, 7 cores | `peer_mix`, 7 cores, high load | `beryl_peak` 1x, 6 groups on 10 cores, `transfer` |
+|---|---|---|---|
+| A | 4.6 / 10 (a slower build) | 143 / refusals at 25,000/s (the same) | |
+| B, K = 2 | 2.4 / 3.9 | 30 / 98 at 25,000/s | 170 / 274 and 147 / 259 |
+| B, K = 3, G = 1 | | | 171 / 348 |
+| B, K = 2, batches at half the interval | | | 111 / 182 |
+| C, G = 0 | 2.5 / 4.5 | 8.4 / 61 at 27,500/s | 107 / 191 |
+| **C, G = 0.4** | 2.5 / 3.6 | | 96 / 165 |
+| C, G = 1 | 3.2 / 5.3 | 17.5 / 111 at 27,500/s | 106 / 175 |
+| D | | | 132 / 242 |
+| C and D together | | 13.5 / 62 at 27,500/s | 108 / 186 |
+
+## What went wrong
+
+- A's interval included execution time. One stall made a large block, whose latency lengthened the next interval.
+- The first version of B let a replica send only after executing the *newest* block. A replica that was one block
+  behind then starved until a 40 ms fallback. It also let the leader propose once it had as many batches as the previous
+  block had, which decays to one.
+- B as committed was slower than A on a shared host: on 20 groups and 32 cores the median p50 of three alternating runs
+  was 294 against 169 ms. Batches that left at the end of the interval missed the proposal and waited a whole cycle.
+- The premise of both timers was wrong. A saturated host was expected to need pacing, to keep run queues short. It does
+  not: when replicas wait for a core the cycle lengthens by itself, and every added wait only added latency.
+
+## Choice and cost
+
+C with G = 0.4. Below capacity it spends spare CPU time on latency: 7 replicas use 3.5 cores at 2,500 updates/s. That
+time is released as load rises, and an idle group still makes no blocks.
