@@ -105,6 +105,8 @@ struct ViewState {
     timeouts: Vec<SignedTimeout>,
     /// Until this time, this replica suspects the leader because of its behaviour.
     misbehaviour_expiry: MonotonicTime,
+    /// From this time on, this replica suspects the leader. The first message of the leader clears it.
+    leader_contact_deadline: Option<MonotonicTime>,
     has_sent_suspicion: bool,
     has_sent_timeout: bool,
 }
@@ -216,6 +218,9 @@ impl Consensus {
     pub fn handle_message(&mut self, now: Now, from: MemberIndex, message: Message) -> Result<(), MessageError> {
         self.set_time(now);
         let result = self.verifier.check_member(from).and_then(|()| self.dispatch_message(from, message));
+        if from == self.get_leader() {
+            self.view_state.leader_contact_deadline = None;
+        }
         self.advance();
         result
     }
@@ -246,6 +251,7 @@ impl Consensus {
             self.resend_time,
             Some(self.get_heartbeat_time()),
             self.get_connection_deadline(),
+            self.view_state.leader_contact_deadline,
         ];
         let deadlines = deadlines.into_iter().flatten().chain(self.coordinator.iter_deadlines());
         deadlines.filter(|deadline| *deadline > self.now.monotonic).min()

@@ -11,6 +11,8 @@ use crate::{Lock, Message, MessageError, Recipient, SignedTimeout, TimeoutCertif
 
 /// A suspicion expires after this many resend intervals.
 const SUSPICION_LIFETIME_MULTIPLE: u32 = 3;
+/// The first message of a new leader is due within this fraction of the view timeout.
+const CONTACT_TIMEOUT_DIVISOR: u32 = 4;
 /// A leader that would have to apply more certified blocks than this before its own resigns, unless it is alone.
 const MAX_LEADER_LAG_BLOCKS: Height = 32;
 
@@ -77,6 +79,7 @@ impl Consensus {
 
     pub(super) fn enter_view(&mut self, view: View, timeout_certificate: Option<TimeoutCertificate>) {
         let has_timeout_certificate = timeout_certificate.is_some();
+        let has_taken_part = self.view_state.has_sent_timeout && view == self.safety.view + 1;
         self.view_timer.handle_view_change(has_timeout_certificate && !self.is_leader_absent());
         self.safety.enter_view(view, timeout_certificate);
         self.is_safety_dirty = true;
@@ -90,6 +93,9 @@ impl Consensus {
         if has_timeout_certificate {
             // Peers thus reach the view before any message of it from this replica.
             self.send_progress(Recipient::AllPeers, false);
+            // The leader sends the same message without waiting for its disk, so its absence shows early.
+            let contact_timeout = self.view_timer.get_timeout() / CONTACT_TIMEOUT_DIVISOR;
+            self.view_state.leader_contact_deadline = has_taken_part.then(|| self.now.monotonic + contact_timeout);
         }
     }
 
@@ -153,6 +159,7 @@ impl Consensus {
         let now = self.now.monotonic;
         self.is_leader_absent()
             || self.view_timer.has_expired(now)
+            || self.view_state.leader_contact_deadline.is_some_and(|deadline| deadline <= now)
             || self.view_state.misbehaviour_expiry > now
             || self.rejoins.iter_due(now, 4 * self.view_timer.get_timeout()).next().is_some()
     }

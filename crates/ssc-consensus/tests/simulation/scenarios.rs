@@ -91,6 +91,16 @@ fn a_paused_leader_is_replaced_once_there_is_work_and_then_follows() {
 }
 
 #[test]
+fn the_paused_successor_of_a_paused_leader_costs_a_fraction_of_the_view_timeout() {
+    let mut cluster = start_honest_cluster(7);
+    for index in [0, 1] {
+        cluster.nodes[index].pause_end = cluster.time + 5 * SECOND;
+    }
+    commit_blocks(&mut cluster, 3, SECOND * 14 / 10);
+    assert_eq!(get_view(&cluster, 2), 2);
+}
+
+#[test]
 fn a_cut_off_follower_votes_in_the_same_view_after_it_returns() {
     let mut cluster = start_honest_cluster(4);
     set_isolated(&mut cluster, 3, true);
