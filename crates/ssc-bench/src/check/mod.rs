@@ -166,22 +166,19 @@ fn check_update_response(checker: &mut Checker, update: &Update) {
 
 /// An operation that was sent and answered while a group had no quorum cannot have run in that group.
 fn check_quorum_loss(checker: &mut Checker, history: &History) {
-    let run = &history.header.run;
-    for fault in &history.header.faults {
-        let groups = fault.find_groups_without_quorum(&run.group_sizes);
-        if groups.is_empty() {
-            continue;
-        }
-        for operation in history.operations.iter_operations() {
-            let (send_us, reply_us) = (operation.get_send_time_us(), operation.get_reply_time_us());
-            if send_us > fault.injected_us.saturating_add(FAULT_DELAY_US)
-                && reply_us < fault.repair_us
-                && let Some(service) = (operation.iter_executing_services())
-                    .find(|service| groups.contains(&run.service_groups[*service as usize]))
-            {
-                let message = format_args!("it ran an operation between {send_us} and {reply_us} us without a quorum");
-                checker.report_violation(ViolationKind::CommitWithoutQuorum, service, message);
-            }
+    let (run, losses_us) = (&history.header.run, history.header.list_quorum_losses_us());
+    if losses_us.iter().all(Vec::is_empty) {
+        return;
+    }
+    for operation in history.operations.iter_operations() {
+        let (send_us, reply_us) = (operation.get_send_time_us(), operation.get_reply_time_us());
+        let has_no_quorum = |service: &u32| {
+            let mut losses_us = losses_us[run.service_groups[*service as usize].to_index()].iter();
+            losses_us.any(|loss_us| send_us > loss_us.start.saturating_add(FAULT_DELAY_US) && reply_us < loss_us.end)
+        };
+        if let Some(service) = operation.iter_executing_services().find(has_no_quorum) {
+            let message = format_args!("it ran an operation between {send_us} and {reply_us} us without a quorum");
+            checker.report_violation(ViolationKind::CommitWithoutQuorum, service, message);
         }
     }
 }

@@ -401,6 +401,29 @@ fn commit_without_quorum_is_caught() {
 }
 
 #[test]
+fn commit_without_quorum_is_caught_while_two_faults_overlap() {
+    for (first_repair_us, expected) in [(90, vec![]), (FAULT_DELAY_US + 40_000, vec![CommitWithoutQuorum])] {
+        let mut model = build_model();
+        model.operations.iter_mut().for_each(|operation| operation.intended_us += FAULT_DELAY_US);
+        for (member, injected_us, repair_us) in [(0, 50, first_repair_us), (1, 100, FAULT_DELAY_US + 40_000)] {
+            let (kind, scope, replicas) =
+                (FaultKind::Kill, FaultScope::Leader, vec![ReplicaId { group: GroupId(1), member }]);
+            model.faults.push(FaultRecord {
+                kind,
+                scope,
+                replicas,
+                start_us: 0,
+                injected_us,
+                repair_us,
+                serving_us: None,
+                sync: None,
+            });
+        }
+        assert_eq!(model.find_violations(), expected);
+    }
+}
+
+#[test]
 fn missing_audit_fails_the_run() {
     let mut histories = build_model().build_histories(1);
     histories[0].header.final_state[0] = None;

@@ -5,6 +5,8 @@
 
 mod file;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use ssc_types::{GroupId, QueueStatus, ReplicaId, codec};
@@ -216,17 +218,31 @@ pub struct SyncRecord {
     pub peer_trim_count: u64,
 }
 
-impl FaultRecord {
-    /// Returns the groups in which more than f replicas failed.
-    pub fn find_groups_without_quorum(&self, group_sizes: &[u8]) -> Vec<GroupId> {
-        let mut failed_counts = vec![0; group_sizes.len()];
-        for replica in &self.replicas {
-            failed_counts[replica.group.to_index()] += 1;
+impl HistoryHeader {
+    /// Returns, per group, the periods in which more than f replicas had failed through one or several faults.
+    pub fn list_quorum_losses_us(&self) -> Vec<Vec<Range<u64>>> {
+        let mut failures = vec![Vec::new(); self.run.group_sizes.len()];
+        for fault in &self.faults {
+            for replica in &fault.replicas {
+                failures[replica.group.to_index()]
+                    .extend([(fault.injected_us, 1), (fault.repair_us.max(fault.injected_us), -1)]);
+            }
         }
-        (0..group_sizes.len())
-            .filter(|group| failed_counts[*group] > usize::from(group_sizes[*group].saturating_sub(1) / 3))
-            .map(|group| GroupId(group as u16))
-            .collect()
+        let list_losses = |(mut changes, size): (Vec<(u64, i32)>, &u8)| {
+            changes.sort_unstable();
+            let (fault_tolerance, mut failed_count) = (i32::from(size.saturating_sub(1) / 3), 0);
+            let (mut losses, mut start_us) = (Vec::new(), 0);
+            for (time_us, change) in changes {
+                failed_count += change;
+                match (failed_count - fault_tolerance, change) {
+                    (1, 1) => start_us = time_us,
+                    (0, -1) => losses.push(start_us..time_us),
+                    _ => {}
+                }
+            }
+            losses
+        };
+        failures.into_iter().zip(&self.run.group_sizes).map(list_losses).collect()
     }
 }
 

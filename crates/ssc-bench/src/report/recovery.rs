@@ -52,9 +52,12 @@ pub struct SyncReport {
 pub(super) fn build_fault_reports(history: &History) -> Vec<FaultReport> {
     let (run, faults) = (&history.header.run, &history.header.faults);
     let run_end_us = run.phase_durations_us.iter().sum();
+    let losses_us = history.header.list_quorum_losses_us();
     let build_report = |fault: &FaultRecord| {
-        let is_quorum_lost = !fault.find_groups_without_quorum(&run.group_sizes).is_empty();
-        let origin_us = if is_quorum_lost { fault.repair_us } else { fault.start_us };
+        let losses_us = fault.replicas.iter().flat_map(|replica| &losses_us[replica.group.to_index()]);
+        let losses_us = losses_us.filter(|loss_us| loss_us.start <= fault.repair_us && fault.injected_us < loss_us.end);
+        let quorum_return_us = losses_us.map(|loss_us| loss_us.end).max();
+        let (is_quorum_lost, origin_us) = (quorum_return_us.is_some(), quorum_return_us.unwrap_or(fault.start_us));
         // Faults that start within one step count as simultaneous.
         let later_starts_us = faults.iter().map(|other| other.start_us).filter(|start| *start > origin_us + STEP_US);
         let end_us = later_starts_us.fold(run_end_us, u64::min).max(origin_us);
