@@ -249,6 +249,27 @@ async fn fail_fast_returns_unavailable_after_enough_declines() {
 }
 
 #[tokio::test]
+async fn fail_fast_does_not_wait_for_silent_members_while_the_others_decline() {
+    let min_attempt_timeout = Duration::from_millis(50);
+    let fixture = Fixture::new(7, ClientSettings { fail_fast: true, min_attempt_timeout, ..build_settings() });
+    fixture.group.lock_script().behaviours[..3].fill(Behaviour::Stall);
+    fixture.group.lock_script().behaviours[3..].fill(UNAVAILABLE);
+    // The operations that reveal the silent members, and those that probe them, keep waiting.
+    let mut updates = Vec::new();
+    for round in 0.. {
+        assert!(round < 20, "most operations wait for a silent member");
+        for _ in 0..100 {
+            updates.push(fixture.spawn_updates(1));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let results = updates[100 * round..].iter_mut().filter_map(JoinSet::try_join_next);
+        if results.filter(|result| matches!(result, Ok(Err(ClientError::Unavailable { .. })))).count() >= 80 {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
 async fn retries_during_overload_stay_within_the_budget_and_drain_afterwards() {
     const OPERATION_COUNT: u32 = 2000;
     let (fixture, start_time) = (Fixture::new(4, build_settings()), Instant::now());

@@ -145,7 +145,8 @@ impl Member {
 
     /// Diverts requests for `retry_after`, or for a backoff that grows until the replica delivers a certified reply.
     pub(super) fn record_decline(&mut self, now: Instant, retry_after: Duration) {
-        self.failure_count = 0;
+        // The replica is not silent, and a request that it declines loses no time.
+        (self.failure_count, self.next_probe_time) = (0, None);
         if !self.is_declining(now) {
             let requested_delay = retry_after.min(MAX_DELAY).mul_f64(rand::random_range(1.0..1.5));
             self.declining_until =

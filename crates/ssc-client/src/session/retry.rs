@@ -57,7 +57,17 @@ impl Session {
             let member = (self.rotation.member + 1) % self.members.len();
             self.rotation = Rotation { member, start_time: now, sent_bytes: 0 };
         }
-        if let Some(member) = self.find_best_member(now, endpoint, 0) {
+        // While f + 1 members decline, a suspected one would only hold the request.
+        let is_confirmed =
+            || self.members.iter().filter(|member| member.is_declining(now)).count() as u32 >= self.get_witness_count();
+        let member = match self.find_healthy_member(now, endpoint, 0) {
+            None if self.settings.fail_fast && is_confirmed() => {
+                self.finish_as_unavailable(id);
+                return true;
+            }
+            member => member.or_else(|| self.find_member(now, endpoint, |_| true)),
+        };
+        if let Some(member) = member {
             self.rotation.member = member;
             self.send_probe(now, endpoint, id, member);
             self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
