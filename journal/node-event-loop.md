@@ -42,6 +42,5 @@ cost of half a round trip.
 
 ## Partitions
 
-A filter inside the node would not exercise keep-alives or redialing. One relay in the parent process drops bytes
-silently instead. It adds a hop and two descriptors per connection, so `enable_partitions` is off unless a run injects
-partitions.
+The first version dropped bytes in a relay in the parent process. `recovery.md` says why a cut at the sockets of the node
+replaced it.

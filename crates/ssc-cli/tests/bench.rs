@@ -184,6 +184,18 @@ fn faults_of_every_kind_cause_no_violation() {
 }
 
 #[test]
+fn overlapping_wipes_never_leave_more_than_f_replicas_without_a_disk() {
+    let fault = "[[fault]]\nat_s = 0.05\nduration_s = 0.05\nkind = \"wipe\"\nscope = \"f_replicas\"\n";
+    let fixture = Fixture::new(&fault.repeat(2));
+    let report = expect_clean_run(fixture.build_bench("--groups 1 --replicas 4 --duration-scale 8").output().unwrap());
+    let faults = report["faults"].as_array().unwrap();
+    assert!(
+        faults.iter().all(|fault| fault["is_quorum_lost"] == false && fault["serving_after_repair_s"].is_number()),
+        "{faults:?}"
+    );
+}
+
+#[test]
 fn killing_a_leader_and_then_every_process_loses_and_duplicates_nothing() {
     let fixture = Fixture::new("");
     let cluster = fixture.start_cluster();
@@ -233,7 +245,9 @@ fn shards_share_repeated_runs_on_one_cluster_and_their_histories_merge() {
 #[test]
 fn bad_input_is_an_error_that_names_its_cause() {
     let fault = "[[fault]]\nat_s = 0\nduration_s = 1\nkind = \"kill\"\nscope = \"leader\"";
+    let wipe = fault.replace("kill", "wipe").replace("leader", "quorum");
     for (extra_tables, options, expected) in [
+        (wipe.as_str(), "--replicas 4", "wipes 2 of 4 replicas; a group that loses more than f = 1 disks halts"),
         ("[[phase]]\nduration = 1", "", "unknown field `duration`"),
         (fault, "--cluster cluster.toml", "needs the processes of a local cluster"),
         ("", "--shard 1/2", "--shard needs --cluster"),

@@ -3,10 +3,10 @@
 //!
 //! ```no_run
 //! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
-//! use ssc_client::{Client, ClientSettings, build_call, load_registry, load_signing_key, load_toml_file};
+//! use ssc_client::{Client, ClientSettings, build_call, load_registry, load_signing_key};
 //!
 //! let client = Client::new(load_registry("cluster/cluster.toml")?.into(), ClientSettings::default())?;
-//! let key = load_signing_key, load_toml_file("cluster/developer.key")?;
+//! let key = load_signing_key("cluster/developer.key")?;
 //! let total: u64 = client.update(&key, build_call("dev/counter", "add", &(5,))?).await?.decode_reply()?;
 //! # Ok(())
 //! # }
