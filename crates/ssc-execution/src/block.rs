@@ -59,6 +59,8 @@ pub struct BlockStatistics {
     pub queued_request_bytes: u64,
     /// Credits in use.
     pub open_call_count: u64,
+    /// The size of the suspended invocations and their untaken results.
+    pub suspended_bytes: u64,
     /// The size of the storage and the modules of all services.
     pub storage_bytes: u64,
 }

@@ -55,6 +55,7 @@ impl BlockContext<'_> {
         statistics.backlogged_service_count = state.scheduler.get_active_count();
         statistics.queued_request_bytes = state.scheduler.get_request_bytes();
         statistics.open_call_count = state.credits.count_open_calls();
+        statistics.suspended_bytes = state.invocations.get_total_suspended_bytes();
         statistics.storage_bytes = state.counters.storage_bytes;
         Ok(())
     }

@@ -95,6 +95,13 @@ impl Executor {
         self.next_work_time
     }
 
+    /// Returns whether a credit is in use or an invocation is suspended.
+    pub fn has_open_invocations(&self) -> bool {
+        self.state.as_ref().is_none_or(|state| {
+            state.credits.count_open_calls() > 0 || state.invocations.get_total_suspended_bytes() > 0
+        })
+    }
+
     /// Returns whether further updates for `service` would wait long or be answered as overloaded.
     pub fn is_service_backlogged(&self, service: &ServiceName) -> bool {
         let Some(GroupState { scheduler, .. }) = &self.state else { return false };

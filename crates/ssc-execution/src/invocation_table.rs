@@ -182,9 +182,14 @@ impl InvocationTable {
         Ok(table)
     }
 
-    /// Returns the size of all suspended invocations, and of those of the service `service_id`.
-    pub fn get_suspended_bytes(&self, service_id: u64) -> (u64, u64) {
-        (self.suspended_bytes.total, self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0))
+    /// Returns the size of all suspended invocations.
+    pub fn get_total_suspended_bytes(&self) -> u64 {
+        self.suspended_bytes.total
+    }
+
+    /// Returns the size of the suspended invocations of the service `service_id`.
+    pub fn get_suspended_bytes(&self, service_id: u64) -> u64 {
+        self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
     }
 
     /// Returns an invocation for inspection. Changes must go through the other methods.

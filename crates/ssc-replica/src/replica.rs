@@ -449,10 +449,11 @@ impl Replica {
         self.state.get_pipeline().map(|pipeline| pipeline.executor.get_stream_snapshot())
     }
 
-    /// Returns whether all outgoing stream messages are acknowledged and no work is queued or scheduled.
+    /// Returns whether all outgoing stream messages are acknowledged and no work is queued, scheduled or open.
     pub fn is_drained(&self) -> bool {
         self.state.get_pipeline().is_some_and(|Pipeline { executor, .. }| {
             executor.get_next_work_time().is_none()
+                && !executor.has_open_invocations()
                 && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
         })
     }

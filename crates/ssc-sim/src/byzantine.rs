@@ -8,6 +8,7 @@ use ssc_consensus::{
 use ssc_crypto::SigningKey;
 use ssc_messaging::{MessageList, Slice, StreamMessage};
 use ssc_replica::{BatchList, BatchReference, PeerMessage};
+use ssc_store::BlobPart;
 use ssc_types::{Bytes, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
 
 use crate::event::ProcessIndex;
@@ -31,7 +32,7 @@ pub enum Behaviour {
     ShareCorrupter,
     /// Serves no slices and orders none, while it stays subscribed.
     SliceWithholder,
-    /// Alters the slices that it serves, and the messages of those that it orders.
+    /// Alters the slices that it serves and orders, and signs false acknowledgements with its own key.
     SliceForger,
     /// Ignores requests for state chunks, blocks and batches.
     ChunkWithholder,
@@ -142,7 +143,10 @@ impl Adversary {
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
-            (SliceForger, Batch(batch)) => *batch = forge_batch(batch),
+            (SliceForger, Batch(batch)) => *batch = self.forge_batch(batch),
+            (SliceForger, Stream(StreamMessage::Slice { slice, .. })) if random.draw_bool(0.3) => {
+                self.forge_acknowledgement(slice);
+            }
             (Equivocator, Consensus(message)) => self.equivocate(random, recipient, message),
             (ShareCorrupter, Consensus(Message::Share { share: Some(share), .. })) => {
                 share.0[random.draw_index(32)] ^= 1
@@ -150,6 +154,9 @@ impl Adversary {
             (SliceForger, Stream(StreamMessage::Slice { slice, .. } | StreamMessage::Probe { head: slice, .. })) => {
                 forge_slice(random, slice);
             }
+            // A forged chunk list makes the requester avoid this replica before it asks for any chunk.
+            (ChunkForger, SyncResponse(ssc_store::SyncResponse { part: BlobPart::ChunkList(_), .. }))
+                if random.draw_bool(0.9) => {}
             (ChunkForger, SyncResponse(ssc_store::SyncResponse { data: Some(data), .. }) | Batch(data)) => {
                 *data = corrupt_bytes(random, data);
             }
@@ -228,6 +235,30 @@ impl Adversary {
         }
     }
 
+    /// Acknowledges one more message in `slice`, under a valid signature by the adversary's own key.
+    fn forge_acknowledgement(&self, slice: &mut Slice) {
+        slice.head.ack_index += 1;
+        let signed = slice.get_signed_statement(self.scope.cluster, slice.head.destination);
+        slice.signature = self.key.sign(&signed.expect("the production code builds well-formed slices").statement);
+        slice.key = self.key.get_public_key();
+    }
+
+    /// Alters each slice so that its signature is valid and only induction can refuse it.
+    fn forge_batch(&self, batch: &[u8]) -> Bytes {
+        let (serial_number, requests, mut slices): (u64, Vec<Request>, Vec<Slice>) =
+            codec::decode(batch).expect("a batch is a serial number, requests and slices");
+        for slice in &mut slices {
+            if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
+                let mut messages = slice.messages.0.to_vec();
+                messages[slice.messages.0.len() - 8] ^= 1;
+                slice.messages = MessageList(messages.into());
+            } else {
+                self.forge_acknowledgement(slice);
+            }
+        }
+        codec::encode(&(serial_number, requests, slices))
+    }
+
     /// Returns what a client receives instead of the encoded `reply`.
     pub fn rewrite_reply(&self, random: &mut Random, reply: Bytes) -> Bytes {
         match codec::decode(&reply) {
@@ -268,18 +299,6 @@ fn fuzz_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {
     let length = bytes[start..].iter().position(|byte| byte & 0x80 == 0).map_or(1, |index| index + 1);
     let value = codec::encode(&random.draw_item(&[0, 1, 100, u64::from(u32::MAX), u64::MAX - 1, u64::MAX, u64::MAX]));
     [&bytes[..start], &value, &bytes[start + length..]].concat().into()
-}
-
-/// Changes the last message of each slice. The signatures stay valid, so only induction can refuse it.
-fn forge_batch(batch: &[u8]) -> Bytes {
-    let (serial_number, requests, mut slices): (u64, Vec<Request>, Vec<Slice>) =
-        codec::decode(batch).expect("a batch is a serial number, requests and slices");
-    for slice in slices.iter_mut().filter(|slice| slice.messages.0.len() > 8) {
-        let mut messages = slice.messages.0.to_vec();
-        messages[slice.messages.0.len() - 8] ^= 1;
-        slice.messages = MessageList(messages.into());
-    }
-    codec::encode(&(serial_number, requests, slices))
 }
 
 /// Returns another block of the same rank and parent.

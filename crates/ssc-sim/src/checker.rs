@@ -1,10 +1,12 @@
 //! The checks of the promises. They see what replicas and clients did, and know nothing of the injected faults.
 
+mod files;
 mod history;
 mod replicas;
 
 use serde::Serialize;
 
+pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
 pub(crate) use self::replicas::ReplicaChecker;
 

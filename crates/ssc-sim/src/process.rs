@@ -13,7 +13,7 @@ use ssc_store::{MemoryFileSystem, MemorySnapshot};
 use ssc_types::{Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp, codec};
 
 use crate::byzantine::Adversary;
-use crate::checker::{Property, Violation, require};
+use crate::checker::{Property, Violation, check_state_files, require};
 use crate::event::{Event, ProcessIndex};
 use crate::fault::{Fault, Repair};
 use crate::network::ConnectionId;
@@ -366,6 +366,9 @@ impl Simulation {
         let phase = running.replica.get_status(now).phase;
         if std::mem::replace(&mut running.phase, phase) != phase {
             tracing::info!(?phase, "the phase changes");
+            if process.is_correct() {
+                check_state_files(process.config.id, &process.disk)?;
+            }
             match phase {
                 ReplicaPhase::Serving if process.disk_damage == DiskDamage::Wiped => {
                     process.disk_damage = DiskDamage::None

@@ -365,6 +365,7 @@ impl Cluster {
             assert!(is_idle(group), "{:?}", group.statistics);
             assert_eq!(executor.get_stream_snapshot().count_unacknowledged_messages(), 0);
             assert_eq!((group.statistics.open_call_count, group.statistics.queued_request_bytes), (0, 0));
+            assert!(!executor.has_open_invocations());
             let mut reject_key = |key: &[u8], _: &[u8]| -> ControlFlow<()> { panic!("key {key:02x?} remains") };
             executor.get_tree().scan(&[0x30], &[0x40], Direction::Forward, &mut reject_key).unwrap();
         }
