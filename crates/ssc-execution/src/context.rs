@@ -1,5 +1,6 @@
 //! The execution of one block. The other modules add the steps of its phases to [`BlockContext`].
 
+use smallvec::SmallVec;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, Timestamp};
 
@@ -8,6 +9,8 @@ use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
 use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
+
+const PREFETCHED_SERVICE_COUNT: usize = 16;
 
 pub struct BlockContext<'a> {
     pub registry: &'a Registry,
@@ -79,7 +82,18 @@ impl BlockContext<'_> {
         }
     }
 
+    /// Loads the records and rows of the services that run next into the CPU cache, so that their misses overlap.
+    fn prefetch_services(&mut self) {
+        let GroupState { scheduler, services, rows, .. } = &mut *self.state;
+        let names = scheduler.take_activated(PREFETCHED_SERVICE_COUNT);
+        let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> = names.filter_map(|name| services.find_cached_id(name)).collect();
+        ids.into_iter().for_each(|id| rows.prefetch_service(id));
+    }
+
     fn run_next_task(&mut self) -> Result<bool, ExecutionError> {
+        if self.output.statistics.transaction_count.is_multiple_of(PREFETCHED_SERVICE_COUNT as u64 / 2) {
+            self.prefetch_services();
+        }
         let GroupState { scheduler, streams, .. } = &mut *self.state;
         let is_blocked = |group| is_group_blocked(streams, self.limits, self.group, group);
         let Some((queue_index, service, task)) = scheduler.pop_task(self.tree, is_blocked)? else {

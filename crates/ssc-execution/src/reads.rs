@@ -59,6 +59,7 @@ impl BlockContext<'_> {
             if let Action::Query(call) = &request.action
                 && let Some(service) = self.state.services.find_service(self.tree, &call.service)?
             {
+                self.state.rows.prefetch_service(service.id);
                 can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
             }
         }

@@ -95,6 +95,8 @@ pub struct Scheduler {
     heap: BinaryHeap<Reverse<(u64, u64, QueueIndex)>>,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
+    /// The queues that this block has activated and [`Self::take_activated`] has not returned, oldest first.
+    activated: VecDeque<QueueIndex>,
     spare_buffers: Vec<VecDeque<Task>>,
     active_count: u64,
     request_bytes: u64,
@@ -183,6 +185,7 @@ impl Scheduler {
             Status::Empty => {
                 record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
                 self.active_count += 1;
+ self.activated.push_back(index);
                 self.assign_sequence(index);
                 self.insert_into_heap(index);
             }
@@ -190,6 +193,11 @@ impl Scheduler {
             Status::InHeap | Status::Running => {}
         }
         self.list_queue(index);
+    }
+
+    /// Returns up to `max_count` services that have become active. They tend to run in this order.
+    pub fn take_activated(&mut self, max_count: usize) -> impl Iterator<Item = &ServiceName> {
+        self.activated.drain(..max_count.min(self.activated.len())).map(|index| &self.queues[index].service)
     }
 
     /// Takes the next task, skipping calls from groups that are blocked. [`Self::charge_fuel`] must follow.
@@ -254,6 +262,7 @@ impl Scheduler {
     pub fn finish_block(&mut self, state: &mut impl StateWrite, min_debt_fuel: u64) {
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
+ self.activated.clear();
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
             queue.is_listed = false;

@@ -48,6 +48,11 @@ impl ServiceTable {
         Ok(service)
     }
 
+    /// Returns the ID of the service `name` if it is cached.
+    pub fn find_cached_id(&self, name: &ServiceName) -> Option<u64> {
+        Some(self.cache.get(name)?.service?.id)
+    }
+
     /// Returns the service `name` unless it has been deleted since it had the ID `id`.
     pub fn find_same_service(
         &mut self,

@@ -1,6 +1,7 @@
 //! The binary encoding of all wire and disk formats: postcard, with trailing bytes refused.
 
 use bytes::Bytes;
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// Bytes that are not the encoding of the expected type.
@@ -16,7 +17,33 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("wire types have a known length");
+    postcard::serialize_with_flavor(value, VecWriter(buffer)).expect("wire types have a known length");
+}
+
+/// Most output is single bytes, for which `std::io::Write` is several times slower than a push.
+struct VecWriter<'a>(&'a mut Vec<u8>);
+
+impl Flavor for VecWriter<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the encoding of `value`, in an allocation of exactly that size.

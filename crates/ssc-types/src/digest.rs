@@ -1,7 +1,6 @@
 //! Domain-separated SHA-256, the hash of everything that a client or another group verifies.
 
-use std::io::Write;
-
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 
@@ -63,22 +62,62 @@ impl Digest {
 
     /// Hashes `domain` followed by the binary encoding of `value`.
     pub fn hash_value<T: Serialize + ?Sized>(domain: Domain, value: &T) -> Self {
-        let mut writer = HashWriter(Sha256::new_with_prefix([domain as u8]));
-        postcard::to_io(value, &mut writer).expect("wire types have a known length");
-        Self(writer.0.finalize().into())
+        let writer = HashWriter { hasher: Sha256::new(), buffer: [domain as u8; 128], length: 1 };
+        postcard::serialize_with_flavor(value, writer).expect("wire types have a known length")
     }
 }
 
-struct HashWriter(Sha256);
+/// Collects short writes, because each update of the hasher has a fixed cost.
+struct HashWriter {
+    hasher: Sha256,
+    buffer: [u8; 128],
+    length: usize,
+}
 
-impl Write for HashWriter {
+impl HashWriter {
+    #[cold]
+    fn write_through(&mut self, bytes: &[u8]) {
+        self.hasher.update(&self.buffer[..std::mem::take(&mut self.length)]);
+        self.hasher.update(bytes);
+    }
+}
+
+impl Flavor for HashWriter {
+    type Output = Digest;
+
     #[inline]
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.0.update(bytes);
-        Ok(bytes.len())
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
     }
 
-    fn flush(&mut self) -> std::io::Result<()> {
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match self.buffer.get_mut(self.length..self.length + bytes.len()) {
+            Some(destination) => {
+                destination.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.write_through(bytes),
+        }
         Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<Digest> {
+        self.hasher.update(&self.buffer[..self.length]);
+        Ok(Digest(self.hasher.finalize().into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hash_value_hashes_the_encoding_at_every_length() {
+        for length in 0..300 {
+            let value = (vec![7u8; length], bytes::Bytes::from(vec![9; length]), length);
+            let expected = Digest::hash_parts(Domain::Action, &[&crate::codec::encode(&value)]);
+            assert_eq!(Digest::hash_value(Domain::Action, &value), expected, "length {length}");
+        }
     }
 }

@@ -32,12 +32,17 @@ pub enum NameError {
 
 /// Returns whether `text` is a valid namespace or path segment.
 pub fn is_name_segment(text: &str) -> bool {
-    !matches!(text, "" | "." | "..")
-        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
+    is_segment(text.as_bytes())
+}
+
+fn is_segment(bytes: &[u8]) -> bool {
+    !matches!(bytes, b"" | b"." | b"..")
+        && bytes.iter().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
 }
 
 fn is_service_name(text: &str) -> bool {
-    text.len() <= MAX_SERVICE_NAME_BYTES && text.contains('/') && text.split('/').all(is_name_segment)
+    let (bytes, is_separator) = (text.as_bytes(), |byte: &u8| *byte == b'/');
+    bytes.len() <= MAX_SERVICE_NAME_BYTES && bytes.iter().any(is_separator) && bytes.split(is_separator).all(is_segment)
 }
 
 fn is_method_name(text: &str) -> bool {

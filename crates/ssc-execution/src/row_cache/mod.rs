@@ -8,7 +8,7 @@
 mod page;
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use foldhash::HashMap;
 use page::{Page, RowValue};
@@ -17,9 +17,9 @@ use ssc_types::{Bytes, Direction, ScanVisitor, StateError, StateRead};
 
 use crate::keys::{Key, build_storage_end, build_storage_prefix, join_key, read_required};
 
-/// A load stops at either limit. A page is split at twice these.
-const PAGE_ROW_COUNT: usize = if cfg!(test) { 2 } else { 64 };
-const PAGE_BYTES: usize = 24 << 10;
+/// A load stops at either limit. A page is split at 1.5 times the rows or twice the bytes.
+const PAGE_ROW_COUNT: usize = if cfg!(test) { 2 } else { 128 };
+const PAGE_BYTES: usize = 32 << 10;
 /// A service of at most this size is loaded from its first key on, which gives it the fewest pages.
 const SMALL_SERVICE_BYTES: u64 = 128 << 10;
 /// What a load costs beside the bytes that it reads.
@@ -27,6 +27,9 @@ const LOAD_COST_BYTES: i64 = 8 << 10;
 /// What a miss pays towards the next load, while the cache has room and once it is full.
 const FILLING_MISS_CREDIT_BYTES: i64 = 8 << 10;
 const FULL_MISS_CREDIT_BYTES: i64 = 128;
+const MAX_PREFETCHED_PAGE_COUNT: usize = 2;
+/// A scan prefetches this many rows ahead.
+const SCAN_LOOKAHEAD_COUNT: usize = 6;
 
 /// Identifies the storage of one service.
 #[derive(Clone, Debug)]
@@ -119,7 +122,7 @@ impl RowCache {
         key: &[u8],
     ) -> Result<Option<Bytes>, StateError> {
         let page = self.find_or_load_page(state, space, build_range_from(key))?;
-        match page.map(|page| page.find_row(key).map(|index| page.get_row(index).1)) {
+        match page.map(|page| page.read_value(key)) {
             Some(None) => Ok(None),
             Some(Some(RowValue::Inline(value))) => Ok(Some(Bytes::copy_from_slice(value))),
             Some(Some(RowValue::Large(_))) | None => state.get(&space.build_key(key)),
@@ -166,6 +169,14 @@ impl RowCache {
         }
     }
 
+    /// Loads the pages of a service into the CPU cache, unless it has too many to guess which one is used next.
+    pub fn prefetch_service(&self, service_id: u64) {
+        let pages = self.get_pages(service_id);
+        if pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
+            pages.iter().for_each(Page::prefetch_contents);
+        }
+    }
+
     /// Mirrors a write to the state tree. `None` is a deletion.
     pub fn set_value(&mut self, space: &KeySpace, key: &[u8], value: Option<&[u8]>) {
         let Some(pages) = self.services.get_mut(&space.service_id) else { return };
@@ -173,7 +184,7 @@ impl RowCache {
         let page = &mut pages[index];
         self.size_bytes -= page.compute_memory_bytes();
         page.set_value(key, value);
-        let is_oversized = page.get_row_count() > 2 * PAGE_ROW_COUNT || page.get_live_bytes() > 2 * PAGE_BYTES;
+        let is_oversized = page.get_row_count() > PAGE_ROW_COUNT * 3 / 2 || page.get_live_bytes() > 2 * PAGE_BYTES;
         let upper = is_oversized.then(|| page.split_off_half());
         self.size_bytes += page.compute_memory_bytes();
         if let Some(upper) = upper {
@@ -187,7 +198,7 @@ impl RowCache {
         state: &impl StateRead,
         space: &KeySpace,
         range: KeyRange,
-    ) -> Result<Option<&Page>, StateError> {
+    ) -> Result<Option<&mut Page>, StateError> {
         let locate_page = |cache: &Self| range.locate_page(cache.get_pages(space.service_id));
         let mut location = locate_page(self);
         if let Err(index) = location
@@ -199,7 +210,7 @@ impl RowCache {
         Ok(location.ok().map(|index| {
             let page = &mut self.services.get_mut(&space.service_id).expect("the service has the page")[index];
             page.is_referenced = true;
-            &*page
+            page
         }))
     }
 
@@ -295,7 +306,12 @@ fn scan_page<'a>(
         Some(end) => 0..page.find_lower_bound(end),
         None => 0..page.get_row_count(),
     };
-    while let Some(index) = if is_forward { indices.next() } else { indices.next_back() } {
+    let take_next = |indices: &mut Range<usize>| if is_forward { indices.next() } else { indices.next_back() };
+    let mut lookahead = indices.clone();
+    let mut prefetch_next = || take_next(&mut lookahead).inspect(|index| page.prefetch_row(*index));
+    (0..SCAN_LOOKAHEAD_COUNT).for_each(|_| _ = prefetch_next());
+    while let Some(index) = take_next(&mut indices) {
+        prefetch_next();
         let (key, value) = page.get_row(index);
         let is_outside = if is_forward { range.end.is_some_and(|end| end <= key) } else { key < range.start };
         let flow = match value {

@@ -4,11 +4,13 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
+use ssc_types::prefetch_value;
 
 /// Of a longer value, a page holds only the length.
 const MAX_INLINE_VALUE_BYTES: usize = 4 << 10;
 /// What a page counts beside its allocations. It also bounds the number of pages.
 const PAGE_OVERHEAD_BYTES: usize = 512;
+const PREFETCHED_ROW_BYTES: usize = 64;
 
 /// The value of an entry.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +67,8 @@ pub struct Page {
     /// Keys and values. Replaced ones remain until the allocation is full.
     data: Vec<u8>,
     live_bytes: usize,
+    /// The offset in `data` of the last value that a get returned, which the next transaction is likely to read too.
+    recent_offset: u32,
 }
 
 impl Page {
@@ -93,6 +97,30 @@ impl Page {
         let (key, value) = self.data[row.get_range()].split_at(row.key_length.into());
         let length = row.value_length as usize;
         (key, if length > MAX_INLINE_VALUE_BYTES { RowValue::Large(length) } else { RowValue::Inline(value) })
+    }
+
+    /// Returns the value of `key`, and remembers its position for [`Self::prefetch_contents`].
+    pub fn read_value(&mut self, key: &[u8]) -> Option<RowValue<'_>> {
+        let index = self.find_row(key)?;
+        self.recent_offset = self.rows[index].offset;
+        Some(self.get_row(index).1)
+    }
+
+    /// Loads what most transactions read into the CPU cache.
+    pub fn prefetch_contents(&self) {
+        prefetch_value(&self.rows[..]);
+        prefetch_value(&self.start[..]);
+        self.end.as_deref().inspect(|end| prefetch_value(*end));
+        let recent = self.data.get(self.recent_offset as usize..).unwrap_or_default();
+        prefetch_value(&recent[..recent.len().min(PREFETCHED_ROW_BYTES)]);
+    }
+
+    /// Loads the start of the row at `index` into the CPU cache, if there is one.
+    pub fn prefetch_row(&self, index: usize) {
+        if let Some(row) = self.rows.get(index) {
+            let data = &self.data[row.get_range()];
+            prefetch_value(&data[..data.len().min(8 * PREFETCHED_ROW_BYTES)]);
+        }
     }
 
     /// Returns the index of the row of `key`.
@@ -140,7 +168,7 @@ impl Page {
         let start: Box<[u8]> = rows[0].get_key(&self.data).into();
         let live_bytes = rows.iter().map(|row| row.get_range().len()).sum();
         let end = self.end.replace(start.clone());
-        let mut upper = Self { start, end, is_referenced: self.is_referenced, rows, data: Vec::new(), live_bytes };
+        let mut upper = Self { start, end, is_referenced: self.is_referenced, rows, live_bytes, ..Self::default() };
         upper.data = copy_rows(&mut upper.rows, &self.data, live_bytes);
         self.live_bytes -= live_bytes;
         self.rows.shrink_to_fit();

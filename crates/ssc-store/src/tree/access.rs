@@ -1,5 +1,7 @@
 //! Reads and writes of the state.
 
+use std::cell::Ref;
+
 use bytes::Bytes;
 use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Timestamp};
 
@@ -25,9 +27,17 @@ struct Gap {
 }
 
 impl StateTree {
+    /// Returns the current memtable with all writes applied. No write can occur while the result exists.
+    fn borrow_memtable(&self) -> Ref<'_, Memtable> {
+        if self.write_buffer.borrow().has_queued_writes() {
+            self.write_buffer.borrow_mut().apply_queued_writes();
+        }
+        Ref::map(self.write_buffer.borrow(), |buffer| &buffer.memtable)
+    }
+
     /// Yields the memtables, newest first.
-    fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
-        [&self.memtable].into_iter().chain(self.checkpointer.get_frozen_memtable())
+    fn iter_memtables<'a>(&'a self, current: &'a Memtable) -> impl Iterator<Item = &'a Memtable> {
+        [current].into_iter().chain(self.checkpointer.get_frozen_memtable())
     }
 
     fn find_in_tables(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
@@ -47,13 +57,14 @@ impl StateTree {
 
     fn seek_range<'a>(
         &'a self,
+ memtable: &'a Memtable,
         start: &'a [u8],
         end: &[u8],
         direction: Direction,
     ) -> Result<MergingCursor<'a>, StoreError> {
         let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
-            self.iter_memtables().filter_map(|memtable| memtable.seek(start, end, direction)).map(Source::Memtable),
+            self.iter_memtables(memtable).filter_map(|memtable| memtable.seek(start, end, direction)).map(Source::Memtable),
         );
         for level in &self.checkpointer.newest.manifest.levels {
             let inputs =
@@ -86,7 +97,8 @@ impl StateTree {
     ) -> Result<Option<(Bytes, Bytes)>, StoreError> {
         let is_forward = direction == Direction::Forward;
         if start < end {
-            let mut cursor = self.seek_range(start, end, direction)?;
+            let memtable = self.borrow_memtable();
+let mut cursor = self.seek_range(&memtable, start, end, direction)?;
             while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
                 if let Some(value) = entry.get_live_value(self.chain.time) {
                     self.finish_gap(gap, direction, || {
@@ -139,13 +151,13 @@ impl StateTree {
         if write.value.is_some() {
             self.empty_ranges.get_mut().exclude_key(key);
         }
-        self.undo_log.push_back(self.memtable.apply_write(key, write));
+        self.write_buffer.get_mut().queue_write(key, write);
     }
 }
 
 impl StateRead for StateTree {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
-        match self.iter_memtables().find_map(|memtable| memtable.find_value(key, self.chain.time)) {
+        match self.iter_memtables(&self.borrow_memtable()).find_map(|memtable| memtable.find_value(key, self.chain.time)) {
             Some(value) => Ok(value),
             None => Ok(self.find_in_tables(key)?),
         }

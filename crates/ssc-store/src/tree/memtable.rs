@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
-use ssc_types::{Direction, Timestamp};
+use ssc_types::{Direction, Timestamp, prefetch_value};
 
 use super::value_arena::{StoredValue, ValueArena};
 use crate::table::{Entry, InlineKey, compare_keys};
@@ -94,23 +94,38 @@ impl Memtable {
 
     /// Returns the value of `key` at block time `time`, or `None` if the memtable has no entry for it.
     pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
-        let hash = self.hasher.hash_one(key) as u32;
+        let hash = self.hash_key(key);
         let (_, index) = self.hashed_slots.find(widen_hash(hash), |entry| is_match(&self.slots, *entry, hash, key))?;
         let version = &self.slots[*index as usize].version;
         Some(version.value.as_ref().filter(|_| time <= version.expiry).map(|value| self.values.get_bytes(value)))
     }
 
-    pub fn apply_write(&mut self, key: &[u8], write: Write) -> Undo {
+    pub fn hash_key(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    /// Loads the buckets and then the slots of the keys with `hashes` into the CPU cache.
+    pub fn prefetch_entries(&self, hashes: impl Iterator<Item = u32> + Clone) {
+        hashes.clone().filter_map(|hash| self.hashed_slots.iter_hash(widen_hash(hash)).next()).for_each(prefetch_value);
+        for hash in hashes {
+            if let Some((_, index)) = self.hashed_slots.find(widen_hash(hash), |entry| entry.0 == hash) {
+                prefetch_value(&self.slots[*index as usize]);
+            }
+        }
+    }
+
+    /// `hash` is the result of [`Self::hash_key`].
+    pub fn apply_write(&mut self, key: InlineKey, hash: u32, write: Write) -> Undo {
         let value = write.value.map(|value| self.values.insert_value(value));
-        let previous = self.replace_entry(key, |previous| {
+        let previous = self.replace_entry(&key, hash, |previous| {
             let is_new = previous.map_or(write.is_new, |previous| previous.is_new);
             (value.is_some() || !is_new).then_some(Version { value, expiry: write.expiry, is_new })
         });
-        Undo { key: InlineKey::new(key), previous }
+        Undo { key, previous }
     }
 
     pub fn apply_undo(&mut self, undo: Undo) {
-        let undone = self.replace_entry(&undo.key, |_| undo.previous);
+        let undone = self.replace_entry(&undo.key, self.hash_key(&undo.key), |_| undo.previous);
         self.release_version(undone);
     }
 
@@ -129,9 +144,9 @@ impl Memtable {
     fn replace_entry(
         &mut self,
         key: &[u8],
-        replace: impl FnOnce(Option<&Version>) -> Option<Version>,
+ hash: u32,
+       replace: impl FnOnce(Option<&Version>) -> Option<Version>,
     ) -> Option<Version> {
-        let hash = self.hasher.hash_one(key) as u32;
         let is_entry_of_key = |entry: &(u32, u32)| is_match(&self.slots, *entry, hash, key);
         match self.hashed_slots.entry(widen_hash(hash), is_entry_of_key, |(hash, _)| widen_hash(*hash)) {
             TableEntry::Vacant(vacant) => {

@@ -23,6 +23,7 @@ mod plan;
 mod retention;
 mod schedule;
 mod value_arena;
+mod write_buffer;
 mod write_digest;
 
 use std::cell::{Cell, RefCell};
@@ -35,10 +36,11 @@ use checkpointer::Checkpointer;
 use empty_ranges::EmptyRanges;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
-use memtable::{Memtable, Undo};
+use memtable::Memtable;
 use retention::Retention;
 use schedule::Schedule;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
+use write_buffer::WriteBuffer;
 use write_digest::WriteHasher;
 
 use crate::blob::{BLOB_PREFIX, TEMPORARY_PREFIX, parse_digest};
@@ -137,7 +139,7 @@ pub struct StateTree {
     job_scope: JobScope,
     open_error: Option<StoreError>,
     open_annotation: Option<Bytes>,
-    memtable: Memtable,
+    write_buffer: RefCell<WriteBuffer>,
     empty_ranges: RefCell<EmptyRanges>,
     skipped_entry_count: Cell<u64>,
     chain: ChainState,
@@ -146,8 +148,6 @@ pub struct StateTree {
     write_hasher: WriteHasher,
     /// Oldest first. The last one is the open block, if there is one.
     uncommitted_blocks: VecDeque<UncommittedBlock>,
-    /// One element per write of the uncommitted blocks.
-    undo_log: VecDeque<Undo>,
     committed_write_count: usize,
 }
 
@@ -178,7 +178,7 @@ impl StateTree {
             job_scope: JobScope::default(),
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
-            memtable: Memtable::default(),
+write_buffer: RefCell::default(),
             empty_ranges: RefCell::default(),
             skipped_entry_count: Cell::new(0),
             chain: checkpoint.manifest.chain,
@@ -187,7 +187,6 @@ impl StateTree {
             open_block: None,
             write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
-            undo_log: VecDeque::new(),
             committed_write_count: 0,
         })
     }
@@ -235,7 +234,7 @@ impl StateTree {
         self.uncommitted_blocks.push_back(UncommittedBlock {
             previous_chain: self.chain,
             previous_schedule: self.schedule,
-            first_write_index: self.committed_write_count + self.undo_log.len(),
+            first_write_index: self.committed_write_count + self.write_buffer.get_mut().undo_log.len(),
             has_frozen_memtable: false,
         });
         if !block.executes_nothing && self.schedule.is_naming_due(&self.limits) {
@@ -258,11 +257,13 @@ impl StateTree {
     pub fn finish_block(&mut self) -> BlockSummary {
         let block = self.open_block.take().expect("a block has begun");
         self.chain.state_digest = self.write_hasher.extend_digest(self.chain.state_digest);
-        self.schedule.add_block(block.log_bytes, self.memtable.get_size());
+        let buffer = self.write_buffer.get_mut();
+buffer.apply_queued_writes();
+        self.schedule.add_block(block.log_bytes, buffer.memtable.get_size());
         self.schedule.executing_block_count += u64::from(!block.executes_nothing);
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
-            let next_memtable = self.memtable.create_successor();
-            self.checkpointer.freeze(std::mem::replace(&mut self.memtable, next_memtable), self.chain);
+            let next_memtable = buffer.memtable.create_successor();
+            self.checkpointer.freeze(std::mem::replace(&mut buffer.memtable, next_memtable), self.chain);
             self.schedule = Schedule::after_checkpoint();
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }
@@ -280,11 +281,11 @@ impl StateTree {
         );
         let is_in_frozen_memtable = self.uncommitted_blocks.iter().any(|block| block.has_frozen_memtable);
         self.uncommitted_blocks.pop_front();
-        let next_block = self.uncommitted_blocks.front();
+        let (next_block, buffer) = (self.uncommitted_blocks.front(), self.write_buffer.get_mut());
         let write_count =
-            next_block.map_or(self.undo_log.len(), |next| next.first_write_index - self.committed_write_count);
-        for undo in self.undo_log.drain(..write_count).filter(|_| !is_in_frozen_memtable) {
-            self.memtable.discard_undo(undo);
+            next_block.map_or(buffer.undo_log.len(), |next| next.first_write_index - self.committed_write_count);
+        for undo in buffer.undo_log.drain(..write_count).filter(|_| !is_in_frozen_memtable) {
+            buffer.memtable.discard_undo(undo);
         }
         self.committed_write_count += write_count;
         self.checkpointer.handle_commit(next_block.map_or(&self.chain, |next| &next.previous_chain), annotation);
@@ -294,15 +295,17 @@ impl StateTree {
     pub fn roll_back(&mut self, height: Height) {
         let committed_height = self.get_committed_height();
         assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
+        let buffer = self.write_buffer.get_mut();
+buffer.apply_queued_writes();
         while self.open_block.take().is_some() || self.chain.height > height {
             let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
             // The rollback restores deleted values, and with the block time also expired ones.
             self.empty_ranges.take();
             if block.has_frozen_memtable {
-                self.memtable = self.checkpointer.unfreeze();
+                buffer.memtable = self.checkpointer.unfreeze();
             }
-            for undo in self.undo_log.drain(block.first_write_index - self.committed_write_count..).rev() {
-                self.memtable.apply_undo(undo);
+            for undo in buffer.undo_log.drain(block.first_write_index - self.committed_write_count..).rev() {
+                buffer.memtable.apply_undo(undo);
             }
             (self.chain, self.schedule) = (block.previous_chain, block.previous_schedule);
         }
@@ -377,7 +380,7 @@ impl StateTree {
             table_bytes: manifest.compute_table_bytes(),
             table_count: manifest.iter_tables().count(),
             run_count: manifest.count_runs(),
-            memtable_bytes: self.memtable.get_size()
+            memtable_bytes: self.write_buffer.borrow().memtable.get_size()
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),
             block_read_count: self.reader.get_read_count(),

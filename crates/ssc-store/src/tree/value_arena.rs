@@ -2,6 +2,7 @@
 //! a flushed memtable is freed in few steps.
 
 use bytes::Bytes;
+use ssc_types::prefetch_value;
 
 /// A longer value keeps the allocation in which it arrived.
 const MAX_CELL_BYTES: usize = 2 << 10;
@@ -46,8 +47,12 @@ impl ValueArena {
         if value.len() > MAX_CELL_BYTES {
             return StoredValue::Shared(Box::new(value));
         }
-        let address = match self.free_cells.get_mut(compute_size_class(value.len())).and_then(Vec::pop) {
+        let size_class = compute_size_class(value.len());
+        let address = match self.free_cells.get_mut(size_class).and_then(Vec::pop) {
             Some(address) => {
+                if let Some(next) = self.free_cells[size_class].last() {
+                    prefetch_value(&self.chunks[next.chunk_index as usize][next.offset.into()..][..value.len()]);
+                }
                 self.chunks[address.chunk_index as usize][address.offset.into()..][..value.len()]
                     .copy_from_slice(&value);
                 address
