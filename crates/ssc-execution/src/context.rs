@@ -86,7 +86,8 @@ impl BlockContext<'_> {
     fn prefetch_services(&mut self) {
         let GroupState { scheduler, services, rows, .. } = &mut *self.state;
         let names = scheduler.take_activated(PREFETCHED_SERVICE_COUNT);
-        let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> = names.filter_map(|name| services.find_cached_id(name)).collect();
+        let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
+            names.filter_map(|name| services.find_cached_id(name)).collect();
         ids.into_iter().for_each(|id| rows.prefetch_service(id));
     }
 

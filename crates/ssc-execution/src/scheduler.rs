@@ -185,7 +185,7 @@ impl Scheduler {
             Status::Empty => {
                 record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
                 self.active_count += 1;
- self.activated.push_back(index);
+                self.activated.push_back(index);
                 self.assign_sequence(index);
                 self.insert_into_heap(index);
             }
@@ -262,7 +262,7 @@ impl Scheduler {
     pub fn finish_block(&mut self, state: &mut impl StateWrite, min_debt_fuel: u64) {
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
- self.activated.clear();
+        self.activated.clear();
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
             queue.is_listed = false;

@@ -57,14 +57,16 @@ impl StateTree {
 
     fn seek_range<'a>(
         &'a self,
- memtable: &'a Memtable,
+        memtable: &'a Memtable,
         start: &'a [u8],
         end: &[u8],
         direction: Direction,
     ) -> Result<MergingCursor<'a>, StoreError> {
         let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
-            self.iter_memtables(memtable).filter_map(|memtable| memtable.seek(start, end, direction)).map(Source::Memtable),
+            self.iter_memtables(memtable)
+                .filter_map(|memtable| memtable.seek(start, end, direction))
+                .map(Source::Memtable),
         );
         for level in &self.checkpointer.newest.manifest.levels {
             let inputs =
@@ -98,7 +100,7 @@ impl StateTree {
         let is_forward = direction == Direction::Forward;
         if start < end {
             let memtable = self.borrow_memtable();
-let mut cursor = self.seek_range(&memtable, start, end, direction)?;
+            let mut cursor = self.seek_range(&memtable, start, end, direction)?;
             while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
                 if let Some(value) = entry.get_live_value(self.chain.time) {
                     self.finish_gap(gap, direction, || {
@@ -157,7 +159,10 @@ let mut cursor = self.seek_range(&memtable, start, end, direction)?;
 
 impl StateRead for StateTree {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
-        match self.iter_memtables(&self.borrow_memtable()).find_map(|memtable| memtable.find_value(key, self.chain.time)) {
+        match self
+            .iter_memtables(&self.borrow_memtable())
+            .find_map(|memtable| memtable.find_value(key, self.chain.time))
+        {
             Some(value) => Ok(value),
             None => Ok(self.find_in_tables(key)?),
         }

@@ -144,8 +144,8 @@ impl Memtable {
     fn replace_entry(
         &mut self,
         key: &[u8],
- hash: u32,
-       replace: impl FnOnce(Option<&Version>) -> Option<Version>,
+        hash: u32,
+        replace: impl FnOnce(Option<&Version>) -> Option<Version>,
     ) -> Option<Version> {
         let is_entry_of_key = |entry: &(u32, u32)| is_match(&self.slots, *entry, hash, key);
         match self.hashed_slots.entry(widen_hash(hash), is_entry_of_key, |(hash, _)| widen_hash(*hash)) {

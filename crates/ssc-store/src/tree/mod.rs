@@ -178,7 +178,7 @@ impl StateTree {
             job_scope: JobScope::default(),
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
-write_buffer: RefCell::default(),
+            write_buffer: RefCell::default(),
             empty_ranges: RefCell::default(),
             skipped_entry_count: Cell::new(0),
             chain: checkpoint.manifest.chain,
@@ -258,7 +258,7 @@ write_buffer: RefCell::default(),
         let block = self.open_block.take().expect("a block has begun");
         self.chain.state_digest = self.write_hasher.extend_digest(self.chain.state_digest);
         let buffer = self.write_buffer.get_mut();
-buffer.apply_queued_writes();
+        buffer.apply_queued_writes();
         self.schedule.add_block(block.log_bytes, buffer.memtable.get_size());
         self.schedule.executing_block_count += u64::from(!block.executes_nothing);
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
@@ -296,7 +296,7 @@ buffer.apply_queued_writes();
         let committed_height = self.get_committed_height();
         assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
         let buffer = self.write_buffer.get_mut();
-buffer.apply_queued_writes();
+        buffer.apply_queued_writes();
         while self.open_block.take().is_some() || self.chain.height > height {
             let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
             // The rollback restores deleted values, and with the block time also expired ones.
