@@ -124,8 +124,8 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<ReplicaConfig
     let registry = load_registry(&arguments.cluster)?;
     let key_path = arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id));
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
-    let mut settings = ReplicaSettings::default();
-    settings.min_block_interval = std::time::Duration::from_millis(arguments.min_block_interval_ms);
+    let min_block_interval = std::time::Duration::from_millis(arguments.min_block_interval_ms);
+    let mut settings = ReplicaSettings { min_block_interval, ..ReplicaSettings::default() };
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
     if let Some(cache_bytes) = arguments.cache_bytes {
         settings.tree.cache_bytes = cache_bytes as u64;
