@@ -115,6 +115,16 @@ async fn one_faulty_attempt_is_followed_by_the_same_request() {
 }
 
 #[tokio::test]
+async fn overloaded_service_does_not_divert_other_requests() {
+    let fixture = Fixture::new(1, ClientSettings { fail_fast: true, ..build_settings() });
+    for value in 0..20 {
+        fixture.group.lock_script().next_behaviours.push(Behaviour::Decline(DeclineReason::ServiceOverloaded));
+        assert!(matches!(fixture.send_update(value).await, Err(ClientError::Unavailable { .. })));
+        fixture.assert_echo(value).await;
+    }
+}
+
+#[tokio::test]
 async fn verified_certificate_does_not_cover_a_forged_reply_at_its_height() {
     let fixture = Fixture::new(4, build_settings());
     fixture.assert_echo(1).await;

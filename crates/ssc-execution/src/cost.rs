@@ -6,6 +6,8 @@
 pub const TASK_FUEL: u64 = 1_500;
 /// Sending a call and handling its response.
 pub const CALL_FUEL: u64 = 300;
+/// Storing a suspended invocation, and later reading and deleting it.
+pub const SUSPENSION_FUEL: u64 = 10_000;
 /// Rewriting one slot of a suspended invocation.
 pub const SLOT_FUEL: u64 = 40;
 /// Examining one wait for credit, or one callee that has waiters.

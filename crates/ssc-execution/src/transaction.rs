@@ -17,7 +17,7 @@ use ssc_types::{
 
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL};
+use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
 use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
@@ -192,6 +192,7 @@ impl BlockContext<'_> {
         match verdict {
             Verdict::Commit(outcome) | Verdict::Discard(outcome) => Ok(Some(outcome)),
             Verdict::Suspend { continuation, missing_count, bytes } => {
+                self.charge_fuel(SUSPENSION_FUEL);
                 frame.await_count += 1;
                 invocation.suspension =
                     Some(Suspension { frame, continuation: Some(continuation), missing_count, bytes });

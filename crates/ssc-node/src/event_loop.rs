@@ -13,6 +13,7 @@ use ssc_types::{Bytes, ClientMessage, Now, QueueStatus, ReplicaId, ReplicaStatus
 
 use crate::NodeError;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
+use crate::metrics::StatusRequests;
 use crate::peers::{PeerChange, Peers};
 use crate::process::{measure_cpu_time, measure_rss_bytes};
 
@@ -46,11 +47,20 @@ pub(crate) struct EventLoop {
     has_input: bool,
     /// The encoded status of this round, so that a flood of requests reads the process statistics once.
     status: Option<Bytes>,
+    /// The scrapes of the metrics server, if there is one.
+    status_requests: Option<StatusRequests>,
 }
 
 impl EventLoop {
-    pub(crate) fn new(clock: Clock, endpoint: Endpoint, peers: Peers, lanes: Lanes, replica: Replica) -> Self {
-        Self { clock, endpoint, peers, lanes, replica, has_input: true, status: None }
+    pub(crate) fn new(
+        clock: Clock,
+        endpoint: Endpoint,
+        peers: Peers,
+        lanes: Lanes,
+        replica: Replica,
+        status_requests: Option<StatusRequests>,
+    ) -> Self {
+        Self { clock, endpoint, peers, lanes, replica, has_input: true, status: None, status_requests }
     }
 
     /// Runs until `is_stopping` is set and the waker of the endpoint fires, or until an error.
@@ -78,6 +88,9 @@ impl EventLoop {
             self.handle_event(now, event);
         }
         self.status = None;
+        while let Some(responder) = self.status_requests.as_mut().and_then(|requests| requests.try_recv().ok()) {
+            let _ = responder.send(self.get_status(now));
+        }
 
         let now = self.clock.read_time();
         let is_due = self.replica.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic);

@@ -13,6 +13,7 @@ mod host_directory;
 mod inventory;
 mod lanes;
 mod local_cluster;
+mod metrics;
 mod node;
 mod partition;
 mod peers;

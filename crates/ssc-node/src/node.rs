@@ -23,6 +23,7 @@ use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::event_loop::{Clock, EventLoop};
 use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
+use crate::metrics::start_metrics_server;
 use crate::partition::start_partition_listener;
 use crate::peers::Peers;
 use crate::process::{STACK_BYTES, exit_with_parent};
@@ -167,13 +168,19 @@ fn create_event_loop(
         .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
     tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
 
+    let start_server = |port| {
+        let address = (arguments.metrics_ip, port).into();
+        retry_while_held(ErrorKind::AddrInUse, || start_metrics_server(address, endpoint.get_waker()))
+            .map_err(|cause| NodeError::from_system(format!("serve metrics at {address}"), cause))
+    };
+    let status_requests = arguments.metrics_port.map(start_server).transpose()?;
     let lanes =
         Lanes::start(&endpoint.get_waker()).map_err(|cause| NodeError::from_system("start a job lane", cause))?;
     let (mut peers, now) = (Peers::new(id), Instant::now());
     for member in 0..registry.groups[id.group.to_index()].members.len() as u8 {
         peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
     }
-    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica))
+    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica, status_requests))
 }
 
 fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {

@@ -104,6 +104,11 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     command.args(arguments.listen_ip.map(|ip| format!("--listen-ip={ip}")));
     command.arg(format!("--min-block-interval-ms={}", arguments.min_block_interval_ms));
     command.args(arguments.broadcast_votes.then_some("--broadcast-votes"));
+    if let Some(first_port) = arguments.metrics_port {
+        let offset = directory.get_replicas().iter().take_while(|replica| **replica != id).count();
+        let port = if first_port == 0 { 0 } else { usize::from(first_port) + offset };
+        command.args([format!("--metrics-port={port}"), format!("--metrics-ip={}", arguments.metrics_ip)]);
+    }
     command.args(arguments.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
     // In its own process group, a replica does not get a terminal's SIGINT in addition to the supervisor's SIGTERM.

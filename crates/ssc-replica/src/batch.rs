@@ -65,6 +65,8 @@ pub(crate) struct Batch {
     pub encoded: Bytes,
     pub payload: Payload,
     pub cost_us: u64,
+    /// The size of its slices.
+    pub slice_bytes: usize,
 }
 
 impl Batch {
@@ -97,7 +99,8 @@ impl Batch {
             payload.requests.iter().map(|(_, request)| estimate_cost_us(request.authentication.is_some(), 0));
         let slice_cost_us = payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
         let cost_us = requests.sum::<u64>() + slice_cost_us + encoded.len() as u64 / BYTES_PER_COST_US;
-        Self { digest, encoded, payload, cost_us }
+        let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
+        Self { digest, encoded, payload, cost_us, slice_bytes }
     }
 
     pub fn get_reference(&self) -> BatchReference {

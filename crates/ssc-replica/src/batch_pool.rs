@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime};
 
+use crate::admission::MAX_UNCERTIFIED_REQUEST_BYTES;
 use crate::batch::{Batch, BatchReference, MAX_BATCH_BYTES, MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_COST_US};
 
-/// How many own batches may be uncertified.
-const MAX_OWN_BATCH_COUNT: usize = 6;
-/// No own batch is added once the uncertified ones have this size.
-const MAX_OWN_BYTES: usize = 2 << 20;
+/// How many own batches with slices may be uncertified.
+const MAX_OWN_SLICE_BATCH_COUNT: usize = 6;
+/// No own batch with slices is added once the uncertified slices have this size.
+const MAX_OWN_SLICE_BYTES: usize = 1 << 20;
 /// The quota of a sender leaves room for a receiver that lags, and for batches that the sender relays.
-const QUOTA_BATCH_COUNT: usize = 4 * MAX_OWN_BATCH_COUNT;
-const QUOTA_BYTES: usize = 2 * (MAX_OWN_BYTES + MAX_BATCH_BYTES);
+const QUOTA_BATCH_COUNT: usize = 32;
+const QUOTA_BYTES: usize = 2 * (MAX_UNCERTIFIED_REQUEST_BYTES + MAX_OWN_SLICE_BYTES + MAX_BATCH_BYTES);
 /// How long the batch of a peer is held. Its origin holds it until it is certified.
 const PEER_BATCH_LIFETIME: Duration = Duration::from_secs(10);
 /// How long a sender has no quota after an invalid batch. Such batches cost CPU time, but never fill the quota.
@@ -66,12 +67,16 @@ impl BatchPool {
         self.queues[usize::from(sender)].iter()
     }
 
-    /// Returns whether another own batch may be added, if the uncertified ones may cost `max_cost_us`.
-    pub fn has_own_capacity(&self, max_cost_us: u64) -> bool {
-        let own = &self.queues[usize::from(self.own_member)];
-        own.len() < MAX_OWN_BATCH_COUNT
-            && own.iter().map(|pooled| pooled.batch.encoded.len()).sum::<usize>() < MAX_OWN_BYTES
-            && own.iter().map(|pooled| pooled.batch.cost_us).sum::<u64>() < max_cost_us
+    /// Returns the number of the own batches with slices, and the size of those slices.
+    pub fn measure_own_slices(&self) -> (usize, usize) {
+        let batches = self.iter_sender(self.own_member).filter(|pooled| !pooled.batch.payload.slices.is_empty());
+        batches.fold((0, 0), |(count, size), pooled| (count + 1, size + pooled.batch.slice_bytes))
+    }
+
+    /// Returns whether another own batch may contain slices.
+    pub fn has_own_slice_capacity(&self) -> bool {
+        let (count, size) = self.measure_own_slices();
+        count < MAX_OWN_SLICE_BATCH_COUNT && size < MAX_OWN_SLICE_BYTES
     }
 
     /// Returns whether `sender` has the quota for further batches of `sizes` bytes.
@@ -146,26 +151,32 @@ impl BatchPool {
             .filter(|&sender| self.iter_sender(sender).any(|pooled| !proposed.contains(&pooled.batch.digest)))
     }
 
-    /// Selects the batches of the next block among those not in `proposed`, one per sender in turn, so that no sender
-    /// delays another.
+    /// Selects the batches of the next block among those not in `proposed`, one per lane in turn, so that no lane
+    /// delays another. Each sender has two lanes, which stay in order: its batches with slices, and those without.
     pub fn select_batches(&mut self, proposed: &[Digest], max_block_bytes: u64) -> Vec<BatchReference> {
         self.first_sender = (self.first_sender + 1) % self.queues.len();
         let (tail, head) = self.queues.split_at(self.first_sender);
-        let mut candidates: Vec<(usize, &Batch)> = Vec::new();
-        for queue in head.iter().chain(tail) {
-            let waiting = queue.iter().map(|pooled| &*pooled.batch).filter(|batch| !proposed.contains(&batch.digest));
-            candidates.extend(waiting.enumerate());
-        }
-        candidates.sort_by_key(|&(round, _)| round);
-
-        let (mut references, mut size, mut cost_us) = (Vec::new(), 0, 0);
-        for (_, batch) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
-            size += batch.encoded.len() as u64;
-            cost_us += batch.cost_us;
-            if !references.is_empty() && (size > max_block_bytes || cost_us > MAX_BLOCK_COST_US) {
-                break;
+        let mut candidates: Vec<(usize, (usize, bool), &Batch)> = Vec::new();
+        for (sender, queue) in head.iter().chain(tail).enumerate() {
+            let mut rounds = [0, 0];
+            for batch in queue.iter().map(|pooled| &*pooled.batch).filter(|batch| !proposed.contains(&batch.digest)) {
+                let has_slices = !batch.payload.slices.is_empty();
+                candidates.push((rounds[usize::from(has_slices)], (sender, has_slices), batch));
+                rounds[usize::from(has_slices)] += 1;
             }
-            references.push(batch.get_reference());
+        }
+        candidates.sort_by_key(|&(round, ..)| round);
+
+        let (mut references, mut size, mut cost_us, mut closed_lanes) = (Vec::new(), 0, 0, Vec::new());
+        for (_, lane, batch) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
+            let (new_size, new_cost_us) = (size + batch.encoded.len() as u64, cost_us + batch.cost_us);
+            let fits = references.is_empty() || (new_size <= max_block_bytes && new_cost_us <= MAX_BLOCK_COST_US);
+            if fits && !closed_lanes.contains(&lane) {
+                (size, cost_us) = (new_size, new_cost_us);
+                references.push(batch.get_reference());
+            } else {
+                closed_lanes.push(lane);
+            }
         }
         references
     }

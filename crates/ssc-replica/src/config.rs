@@ -35,6 +35,9 @@ pub struct ReplicaSettings {
     pub batch_cost_us: u64,
     /// The estimated CPU time of the requests that may wait for a batch. Further requests are declined.
     pub queue_cost_us: u64,
+    /// The delay that queueing may add between the admission and the certificate of a request. Above it, the two
+    /// limits before this one shrink.
+    pub queueing_delay: Duration,
     /// The number of requests whose clients may wait for an outcome.
     pub max_waiter_count: usize,
     /// How much log is kept below the newest checkpoint, so that a lagging peer needs no state sync.
@@ -61,6 +64,7 @@ impl Default for ReplicaSettings {
         Self {
             batch_cost_us: 10_000,
             queue_cost_us: 40_000,
+            queueing_delay: Duration::from_millis(150),
             max_waiter_count: 1 << 18,
             log_retention_bytes: 32 << 20,
             stall_timeout: Duration::from_millis(1800),

@@ -10,6 +10,7 @@
 //! log and the state are synchronous.
 
 mod action;
+mod admission;
 mod batch;
 mod batch_pool;
 mod block_log;

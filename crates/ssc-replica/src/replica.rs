@@ -24,6 +24,7 @@ use ssc_types::{
 };
 
 use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
+use crate::admission::Admission;
 use crate::batch::Batch;
 use crate::batch_pool::BatchPool;
 use crate::block_log::{BlockKey, BlockLog};
@@ -72,6 +73,7 @@ pub struct Replica {
     execution_start_time: Option<MonotonicTime>,
     counters: ReplicaCounters,
 
+    admission: Admission,
     request_queue: RequestQueue,
     waiters: Waiters,
     exchange: StreamExchange,
@@ -159,6 +161,7 @@ impl Replica {
             has_deferred_step: false,
             execution_start_time: None,
             counters: ReplicaCounters::default(),
+            admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
             waiters: Waiters::default(),
             exchange: StreamExchange::new(registry.clone(), *id, settings.exchange.clone(), now),
@@ -476,6 +479,7 @@ impl Replica {
             state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
             sync: self.state.get_sync_progress(),
             counters: self.counters,
+            admission_percent: self.admission.get_scale_percent(),
             queues: self.list_queues(),
             rss_bytes: 0,
             cpu_time_us: 0,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ssc_types::{Request, RequestId, codec};
+use ssc_types::{MonotonicTime, Request, RequestId, codec};
 
 use crate::batch::estimate_cost_us;
 use crate::waiters::Waiter;
@@ -12,14 +12,22 @@ pub(crate) struct QueuedRequest {
     pub waiter: Waiter,
     pub id: RequestId,
     pub request: Request,
-    size: usize,
-    cost_us: u64,
+    pub admission_time: MonotonicTime,
+    pub size: usize,
+    pub cost_us: u64,
 }
 
 impl QueuedRequest {
-    pub fn new(waiter: Waiter, id: RequestId, request: Request) -> Self {
+    pub fn new(admission_time: MonotonicTime, waiter: Waiter, id: RequestId, request: Request) -> Self {
         let size = codec::compute_encoded_size(&request);
-        Self { waiter, id, size, cost_us: estimate_cost_us(request.authentication.is_some(), size), request }
+        Self {
+            waiter,
+            id,
+            admission_time,
+            size,
+            cost_us: estimate_cost_us(request.authentication.is_some(), size),
+            request,
+        }
     }
 }
 

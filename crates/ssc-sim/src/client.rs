@@ -49,6 +49,8 @@ struct Attempts {
 
 #[derive(Default)]
 pub struct Clients {
+    /// Whether clients send only to running replicas, as a client does that sees its connections close.
+    pub avoids_stopped_replicas: bool,
     /// By operation.
     pub records: Vec<Record>,
     attempts: Vec<Attempts>,
@@ -108,7 +110,12 @@ impl Simulation {
         let (tag, request) = (self.clients.tags.len() as RequestTag, &self.clients.requests[request_index].1);
         self.clients.tags.push((request_index, attempt + 1));
         let message = Box::new(ClientMessage::Submit { tag, request: request.get_request().clone() });
-        let recipient = self.random.draw_item(&self.list_group_processes(request.get_group()));
+        let mut recipients = self.list_group_processes(request.get_group());
+        let is_running = |index: &ProcessIndex| self.processes[*index].running.is_some();
+        if self.clients.avoids_stopped_replicas && recipients.iter().any(is_running) {
+            recipients.retain(is_running);
+        }
+        let recipient = self.random.draw_item(&recipients);
         tracing::trace!(time = ?self.queue.get_time(), operation, tag, replica = %self.processes[recipient].config.id, "submit");
         let (delay, client) = (self.draw_network_delay(recipient), ClientId(operation as u64 % 3));
         self.queue.schedule_after(delay, Event::DeliverRequest { recipient, client, message });

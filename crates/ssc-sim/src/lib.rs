@@ -11,6 +11,7 @@ mod event;
 mod fault;
 mod guest;
 mod network;
+mod overload;
 mod process;
 mod random;
 mod scenario;
@@ -24,6 +25,7 @@ use serde::Serialize;
 
 pub use crate::checker::{Property, Violation};
 pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
+pub use crate::overload::OverloadCase;
 use crate::simulation::Simulation;
 
 /// The result of one seed.
@@ -47,8 +49,20 @@ pub struct SeedReport {
 
 /// Runs the simulation of `seed`. A panic is reported as a violation.
 pub fn run_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, Simulation::run_scenario)
+}
+
+/// Runs `case` with the delays of `seed`.
+pub fn run_overload_seed(case: OverloadCase, seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        case.configure_simulation(simulation);
+        simulation.run_overload(case)
+    })
+}
+
+fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {
     let mut simulation = Simulation::new(seed);
-    let result = catch_unwind(AssertUnwindSafe(|| simulation.run_scenario())).unwrap_or_else(|payload| {
+    let result = catch_unwind(AssertUnwindSafe(|| run(&mut simulation))).unwrap_or_else(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(Violation { property: Property::NoCrash, message: format!("panic: {}", text.unwrap_or_default()) })
     });

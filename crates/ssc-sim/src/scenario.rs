@@ -135,7 +135,7 @@ fn draw_byzantine_member(random: &mut Random, group: GroupId, member_count: usiz
 }
 
 /// Returns `count_per_group` service names for each group, which alternate between the groups.
-fn choose_services(registry: &Registry, count_per_group: usize) -> Vec<ServiceName> {
+pub fn choose_services(registry: &Registry, count_per_group: usize) -> Vec<ServiceName> {
     let mut names = (0..).map(|index| format!("sim/{index}").parse().expect("the name is valid"));
     let groups = (0..count_per_group).flat_map(|_| registry.iter_groups());
     groups.filter_map(|(group, _)| names.find(|name| registry.route_service(name) == group)).collect()

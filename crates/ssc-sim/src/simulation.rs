@@ -42,7 +42,7 @@ pub struct Simulation {
     pub occurrence_counts: BTreeMap<String, u64>,
     /// The time from the end of the faults to the convergence of all replicas and streams.
     pub recovery_duration: Duration,
-    workload: Workload,
+    pub workload: Workload,
 }
 
 impl Simulation {
@@ -96,7 +96,7 @@ impl Simulation {
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_stream_delay()?;
-        self.audit_journals()
+        check_history(&self.collect_history()?)
     }
 
     /// Checks the delay of the first message on an idle stream, if the only faulty replicas are those that attack streams.
@@ -149,7 +149,7 @@ impl Simulation {
         self.processes.iter().filter_map(|process| Some(process.adversary.as_ref()?.behaviour)).collect()
     }
 
-    fn deploy_services(&mut self) -> Result<(), Violation> {
+    pub fn deploy_services(&mut self) -> Result<(), Violation> {
         for index in 0..self.scenario.registry.groups.len() {
             self.schedule_operation(
                 POLL_INTERVAL,
@@ -215,14 +215,14 @@ impl Simulation {
         Ok(())
     }
 
-    fn wait_for_operations(&mut self, description: &str) -> Result<(), Violation> {
+    pub fn wait_for_operations(&mut self, description: &str) -> Result<(), Violation> {
         self.wait_until(Property::Liveness, description, |simulation| {
             simulation.clients.iter_unanswered().next().is_none()
         })
     }
 
     /// Waits until every honest replica serves at the newest height, with all messages acknowledged and no work left.
-    fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+    pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
         self.wait_until(Property::Liveness, "the convergence of replicas and streams", |simulation| {
             simulation.processes.iter().enumerate().all(|(index, process)| {
                 let is_current = simulation.get_status(index).is_some_and(|status| {
@@ -235,7 +235,8 @@ impl Simulation {
         })
     }
 
-    fn audit_journals(&mut self) -> Result<(), Violation> {
+    /// Reads all journals, and returns them with the records of the clients.
+    pub fn collect_history(&mut self) -> Result<History, Violation> {
         let first_audit = self.clients.records.len();
         for service in 0..self.scenario.permanent_service_count {
             self.schedule_operation(Duration::ZERO, Operation::ListJournal(service));
@@ -250,7 +251,7 @@ impl Simulation {
         for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
             self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
         }
-        check_history(&History { records, journals })
+        Ok(History { records, journals })
     }
 
     fn wait_until(
@@ -282,7 +283,7 @@ impl Simulation {
         format!("{} operations are unanswered; {}", self.clients.iter_unanswered().count(), processes.join(", "))
     }
 
-    fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.queue.get_time() + duration;
         while let Some(event) = self.queue.pop_event(end_time) {
             match event {

@@ -94,7 +94,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    fn create_invocation(&mut self, service: ServiceIndex) -> Invocation {
+    pub fn create_invocation(&mut self, service: ServiceIndex) -> Invocation {
         self.last_id += 1;
         Invocation { id: self.last_id, service, ..Invocation::default() }
     }

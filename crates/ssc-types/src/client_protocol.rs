@@ -59,6 +59,9 @@ pub enum DeclineReason {
     /// The request is wrongly signed, misaddressed or oversized.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// The service has a backlog of requests. The replica still accepts requests for other services.
+    #[error("unavailable: the service is overloaded")]
+    ServiceOverloaded,
 }
 
 /// The outcome of one request and its index in the reply tree.

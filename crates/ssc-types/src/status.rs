@@ -114,6 +114,8 @@ pub struct ReplicaStatus {
     pub sync: Option<SyncProgress>,
     /// Its counters.
     pub counters: ReplicaCounters,
+    /// Its limits on admitted requests, in percent of its settings. They shrink under overload.
+    pub admission_percent: u8,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
     /// The resident memory of its process.

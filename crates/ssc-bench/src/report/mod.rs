@@ -103,6 +103,7 @@ pub struct SecondReport {
     pub completed: u64,
     pub refused: u64,
     pub p99_ms: f64,
+    pub completed_p99_ms: f64,
     pub goodput: u64,
     pub max_replica_rss_bytes: u64,
 }
@@ -121,6 +122,7 @@ impl Report {
             completed: latency.get_completed_count(),
             refused: latency.get_refused_count(),
             p99_ms: latency.compute_quantile_ms(0.99),
+            completed_p99_ms: latency.compute_completed_quantile_ms(0.99),
             goodput: *goodput,
             max_replica_rss_bytes: header.rss_bytes_by_second.get(second).copied().unwrap_or(0),
         };

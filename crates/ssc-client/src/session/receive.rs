@@ -172,13 +172,15 @@ impl Session {
                 self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
-            DeclineReason::Invalid(_) | DeclineReason::ExpiryTooLate { .. } => {}
+            DeclineReason::ServiceOverloaded | DeclineReason::Invalid(_) | DeclineReason::ExpiryTooLate { .. } => {}
         }
         let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
         let (id, witness_count) = (attempt.operation, self.get_witness_count());
         let operation = self.get_operation(id);
         match reason {
-            DeclineReason::Overloaded { .. } => operation.overloaded_members |= 1 << member,
+            DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded => {
+                operation.overloaded_members |= 1 << member
+            }
             DeclineReason::Invalid(_) => operation.invalid_members |= 1 << member,
             DeclineReason::ExpiryTooLate { .. } => operation.expiry_members |= 1 << member,
             DeclineReason::Unavailable => {}
@@ -189,7 +191,12 @@ impl Session {
             // A faulty replica could keep the request and submit it once its expiry is near enough.
             self.finish_as_unknown(id, cause);
         } else if is_newest {
-            self.retry_operation(now, endpoint, id, matches!(reason, DeclineReason::Overloaded { .. }));
+            self.retry_operation(
+                now,
+                endpoint,
+                id,
+                matches!(reason, DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded),
+            );
         }
     }
 }

@@ -7,21 +7,26 @@ use ssc_crypto::{find_invalid_signatures, verify_signatures};
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
 use ssc_types::{
-    Action, Bytes, ClientMessage, DeclineReason, Digest, MemberIndex, MonotonicTime, Now, Request, ServerMessage,
+    Action, Bytes, ClientMessage, DeclineReason, Digest, Height, MemberIndex, MonotonicTime, Now, Request,
+    ServerMessage,
 };
 
 use super::Replica;
 use crate::action::ClientId;
-use crate::batch::{Batch, FULL_BATCH_BYTES, MAX_BLOCK_COST_US, collect_statements, limit_request_cost_us};
+use crate::admission::BatchedRequests;
+use crate::batch::{Batch, FULL_BATCH_BYTES, collect_statements, limit_request_cost_us};
 use crate::error::PeerError;
 use crate::message::PeerMessage;
 use crate::request_queue::QueuedRequest;
 use crate::waiters::Waiter;
 
 /// The delay that an overloaded replica asks of its clients.
-const RETRY_AFTER_MS: u32 = 100;
-/// How many full own batches may be uncertified.
-const UNCERTIFIED_FULL_BATCH_COUNT: u64 = 3;
+const RETRY_AFTER_MS: u32 = 50;
+/// The size of the uncertified own slices up to which slices share a batch with requests.
+const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
+/// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
+const MAX_ADMITTING_LAG_BLOCK_COUNT: Height = 3;
+const MAX_ADMITTING_LAG_MS: u64 = 200;
 
 impl Replica {
     /// Handles a message of a client.
@@ -33,7 +38,7 @@ impl Replica {
         match self.admit_request(now, &request) {
             Ok(()) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
-                self.request_queue.push(QueuedRequest::new(waiter, id, request));
+                self.request_queue.push(QueuedRequest::new(now.monotonic, waiter, id, request));
             }
             Err(reason) => self.decline_request(waiter, reason),
         }
@@ -45,11 +50,21 @@ impl Replica {
         let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else {
             return Err(DeclineReason::Unavailable);
         };
-        if self.request_queue.get_cost_us() >= settings.queue_cost_us
+        // A quorum does not wait for its slowest members, and their replies would be late by their lag.
+        let applied = pipeline.get_applied_header();
+        if self.consensus.get_highest_certificate().is_some_and(|certificate| {
+            certificate.header.height > applied.height + MAX_ADMITTING_LAG_BLOCK_COUNT
+                && certificate.header.time.get_ms_since(applied.time) > MAX_ADMITTING_LAG_MS
+        }) {
+            return Err(DeclineReason::Unavailable);
+        }
+        if self.request_queue.get_cost_us() >= self.admission.get_queue_cost_us()
             || self.waiters.get_count() >= settings.max_waiter_count
-            || matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service))
         {
             return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
+        }
+        if matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service)) {
+            return Err(DeclineReason::ServiceOverloaded);
         }
         if request.expiry > now.wall.add_ms(registry.limits.max_request_lifetime_ms) {
             return Err(DeclineReason::ExpiryTooLate { time: now.wall });
@@ -77,34 +92,57 @@ impl Replica {
         }
     }
 
-    /// Broadcasts a batch of the queued slices and requests, if one is due.
+    /// Broadcasts the queued slices and requests, if a batch is due.
+    ///
+    /// Each kind has its own limit, so slices, whose calls are accepted already, never wait for requests. While slices
+    /// are large, requests get a batch of their own, which a block can contain before those slices.
     pub(super) fn send_own_batch(&mut self, now: Now) {
-        let batch_cost_us = self.config.settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2);
-        if (self.request_queue.is_empty() && !self.exchange.has_slices())
-            || !self.is_serving
-            || !self.pool.has_own_capacity(UNCERTIFIED_FULL_BATCH_COUNT * batch_cost_us)
-        {
+        self.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
+        let batch_cost_us = self.admission.get_batch_cost_us();
+        let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
+        let has_requests = !self.request_queue.is_empty() && self.admission.has_batch_capacity();
+        if !self.is_serving || !(has_slices || has_requests) {
             return;
         }
-        let is_full = self.request_queue.get_cost_us() >= batch_cost_us;
+        let is_full = has_requests && self.request_queue.get_cost_us() >= batch_cost_us;
         if !is_full && !self.check_due(now, self.pacer.get_next_batch_time()) {
             return;
         }
         self.pacer.defer_batch(now.monotonic);
         self.wake_at(now.monotonic);
 
-        // Slices go first, because their calls are accepted already.
-        let slices = self.exchange.take_slices(FULL_BATCH_BYTES);
-        let slice_bytes = ssc_types::codec::compute_encoded_size(&slices);
-        let requests = self.request_queue.take_requests(
-            limit_request_cost_us(batch_cost_us, slices.len()),
-            FULL_BATCH_BYTES.saturating_sub(slice_bytes),
-        );
+        let mut slices = if has_slices { self.exchange.take_slices(FULL_BATCH_BYTES) } else { Vec::new() };
+        let mut slice_bytes = ssc_types::codec::compute_encoded_size(&slices);
+        if !has_requests || slice_bytes + self.pool.measure_own_slices().1 >= MAX_SHARED_SLICE_BYTES {
+            self.broadcast_batch(now, Vec::new(), std::mem::take(&mut slices));
+            slice_bytes = 0;
+        }
+        if has_requests {
+            let max_cost_us = limit_request_cost_us(batch_cost_us, slices.len());
+            let requests = self.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
+            self.broadcast_batch(now, requests, slices);
+        }
+    }
+
+    fn broadcast_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
+        let admission_time = requests.first().map(|queued| queued.admission_time);
+        let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
+        let size = requests.iter().map(|queued| queued.size).sum();
         let payload = self.verify_own_entries(now, requests, slices);
         if payload.requests.is_empty() && payload.slices.is_empty() {
             return;
         }
         let batch = Arc::new(Batch::encode(self.random.random(), payload));
+        if let Some(admission_time) = admission_time {
+            let is_full = !self.request_queue.is_empty();
+            self.admission.insert_batch(BatchedRequests {
+                digest: batch.digest,
+                cost_us,
+                size,
+                admission_time,
+                is_full,
+            });
+        }
         self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
         self.pool.insert(now.monotonic, self.config.id.member, batch);
     }

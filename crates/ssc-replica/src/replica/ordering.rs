@@ -23,6 +23,8 @@ const MAX_FETCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_WINDOW_BLOCK_COUNT: Height = 64;
 /// The size of their batches at which no further block is added.
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// Only a stalled disk lets this many messages wait for it. Further ones are dropped, as by a closed connection.
+const MAX_HELD_MESSAGE_COUNT: usize = 4096;
 
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
@@ -47,6 +49,7 @@ impl Replica {
     fn perform_action(&mut self, now: Now, action: Action) -> Result<(), ReplicaError> {
         match action {
             Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
+            Action::Send { after_persist: true, .. } if self.held_messages.len() >= MAX_HELD_MESSAGE_COUNT => {}
             Action::Send { to, message, after_persist: true } => {
                 self.held_messages.push_back(HeldMessage { position: self.log.log.get_end(), recipient: to, message });
             }

@@ -4,7 +4,7 @@
 //! by index instead of through the cache. Pinned blocks take at most half of the cache's capacity.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -75,8 +75,12 @@ impl TableReader {
         }
     }
 
-    /// Pins the filters and indexes of as many of `tables` as fit, in order, and unpins all others.
+    /// Pins the filters and indexes of as many of `tables` as fit, in order, and unpins all others. Evicts the
+    /// blocks of all tables that are not in `tables`, which would otherwise fill the cache whatever the state's size.
     pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>) {
+        let tables = Vec::from_iter(tables);
+        let live_keys: HashSet<TableKey, FixedState> = tables.iter().map(|table| get_table_key(table)).collect();
+        self.blocks.get_mut().retain(|(key, _), _| live_keys.contains(key));
         let mut previous = std::mem::take(&mut self.pinned_tables);
         self.pinned_bytes = 0;
         for table in tables {
