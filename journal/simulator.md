@@ -36,6 +36,21 @@ Four were not found in up to a minute of seeds each:
   rank of the last proposal. Breaking them takes a restart within a view and a second proposal from its leader, which no
   adversary aims for yet.
 
+### Kept as patches
+
+`scripts/plant-faults` now repeats this for 25 faults; `docs/simulator.md` has the results. Patches keep the faults out of the
+production code, at 4 to 6 s of rebuilding each.
+
+| Fault | Problem | Change |
+|---|---|---|
+| Unverified sync chunk | Missed in 300 seeds, and in 600 with a check of the state files. The forger altered the chunk list first, so it was hardly ever asked for a chunk. | The forger mostly leaves chunk lists alone, and state files are checked against their names: seed 98 |
+| Unverified slice key | No adversary signed with its own key. | `SliceForger` signs false acknowledgements. It is still the slowest to find, because a false acknowledgement harms only a message that has not been pulled: seed 371 |
+| Leaked credit | Noticed only as a divergence after a restart. | Convergence requires that no credit is in use: seed 0 |
+| Decreasing lock | Missed in 300 seeds, because the patch removed only one of two checks. | The patch removes both: seed 2 |
+
+The first run seemed to catch six different faults at seed 17. That seed failed without any fault, through a divergence in
+replay that was fixed separately. The script's last step, which reruns the failing seeds without a patch, exposed it.
+
 ## Bugs found
 
 | Bug | Effect | Now covered by |
