@@ -210,7 +210,7 @@ impl StreamExchange {
     pub fn observe_slice(&mut self, now: Now, origin: MemberIndex, slice: &Slice) {
         if origin != self.own_member
             && self.is_peer_group(slice.source)
-            && self.peers[slice.source.to_index()].group.puller.record_observation(now.monotonic, origin)
+            && self.peers[slice.source.to_index()].group.puller.record_observation(now.monotonic, origin, slice)
         {
             let (group, mut context, _) = self.begin_event(now, slice.source);
             group.puller.handle_other_puller(&mut context, origin);

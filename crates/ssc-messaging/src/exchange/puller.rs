@@ -179,7 +179,12 @@ impl Puller {
     }
 
     /// Returns whether the observation needs [`Self::handle_other_puller`].
-    pub fn record_observation(&mut self, now: MonotonicTime, origin: MemberIndex) -> bool {
+    pub fn record_observation(&mut self, now: MonotonicTime, origin: MemberIndex, slice: &Slice) -> bool {
+        // A member that reconnects resends its old batches before it has caught up and pulls again.
+        let head = Progress { end_index: slice.head.end_index, ack_index: slice.head.ack_index };
+        if self.inbox.get_certified_progress().covers(head) {
+            return false;
+        }
         self.last_observation = Some((origin, now));
         self.upstream.is_some() && now >= self.next_yield_time
     }

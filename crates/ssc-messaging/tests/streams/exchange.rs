@@ -134,3 +134,20 @@ fn stalled_destination_holds_one_window_and_then_drains_the_backlog() {
     assert_eq!(network.inducted[&(0, 1)].concat(), (0..70).flat_map(|index| [index; 500]).collect::<Vec<u8>>());
     assert!(network.batched_slice_count <= 30, "{} slices: queued slices are merged", network.batched_slice_count);
 }
+
+#[test]
+fn backup_keeps_pulling_when_the_first_puller_resends_an_inducted_slice() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let (healthy_ms, first_puller) = (measure_delivery_ms(&mut network), get_ranked_member(1, 7, 0));
+    let old_slice = network.groups[0].build_slice(GroupId(1), 1, 0);
+    network.set_fault(first_puller, Fault::Silent);
+    measure_delivery_ms(&mut network);
+    network.run_for(15_000);
+    assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
+
+    let now = network.get_now();
+    for (_, exchange) in network.exchanges.iter_mut().filter(|(id, _)| id.group == first_puller.group) {
+        exchange.observe_slice(now, first_puller.member, &old_slice);
+    }
+    assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
+}

@@ -82,7 +82,7 @@ impl Network {
         network
     }
 
-    fn get_now(&self) -> Now {
+    pub fn get_now(&self) -> Now {
         Now { monotonic: Duration::from_millis(self.time_ms), wall: Timestamp(self.time_ms) }
     }
 
