@@ -16,6 +16,16 @@ const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
 /// A job or a round of the event loop that takes this long is logged under `ssc_node::slow=debug`.
 pub(crate) const SLOW_STEP_MS: u128 = 30;
 
+/// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
+/// contended core. Nothing waits for the optimizing compiler.
+fn get_nice_value(lane: Lane) -> i32 {
+    match lane {
+        Lane::Log => 0,
+        Lane::Flush | Lane::Background | Lane::Sync => 5,
+        Lane::Compile => 15,
+    }
+}
+
 pub(crate) struct Lanes {
     /// Indexed by lane.
     lanes: Vec<(mpsc::Sender<Job>, JoinHandle<()>)>,
@@ -32,9 +42,7 @@ impl Lanes {
             let (result_sender, waker) = (result_sender.clone(), waker.clone());
             let name = format!("ssc-{lane:?}").to_lowercase();
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
-                if matches!(lane, Lane::Background | Lane::Sync | Lane::Compile) {
-                    lower_thread_priority();
-                }
+                lower_thread_priority(get_nice_value(lane));
                 for job in jobs {
                     let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| job.run()));

@@ -52,11 +52,11 @@ pub(crate) fn set_thread_affinity(_cores: &[usize]) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "core affinity requires Linux"))
 }
 
-/// Gives the current thread about a quarter of a contended core. Blocks wait for compactions, so it must not starve.
-pub(crate) fn lower_thread_priority() {
+/// Adds `increment` to the nice value of the current thread.
+pub(crate) fn lower_thread_priority(increment: i32) {
     // Only Linux has a nice value per thread.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(5) {
+    if let Err(error) = rustix::process::nice(increment) {
         tracing::warn!("cannot lower the priority of a background thread: {error}");
     }
 }

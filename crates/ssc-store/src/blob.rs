@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, Bytes};
 use ssc_types::Digest;
 
 use crate::StoreError;
-use crate::file_system::{Directory, NamedFile};
+use crate::file_system::{Directory, NamedFile, SYNC_INTERVAL_BYTES};
 
 /// The maximum length of a chunk or chunk list, and so of a sync response.
 pub(crate) const MAX_PART_BYTES: usize = 1 << 20;
@@ -28,9 +28,6 @@ pub(crate) const TEMPORARY_PREFIX: &str = "temporary-";
 
 const HASH_BYTES: usize = 32;
 const FOOTER_BYTES: usize = 12;
-
-/// A writer syncs after this many bytes, so that a sync of the log never queues behind a large one.
-const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 
 pub(crate) fn format_blob_name(digest: Digest) -> String {
     format!("{BLOB_PREFIX}{digest}")

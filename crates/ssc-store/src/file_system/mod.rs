@@ -14,6 +14,9 @@ pub(crate) use directory::{Directory, NamedFile};
 pub use memory::{MemoryFileSystem, MemorySnapshot};
 pub use os::OsFileSystem;
 
+/// A background writer syncs after this many bytes, so that a sync of the log never queues behind a large one.
+pub(crate) const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
+
 /// A directory without subdirectories.
 pub trait FileSystem: Send + Sync {
     /// Creates an empty file, which replaces any file of that name.

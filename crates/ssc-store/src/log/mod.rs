@@ -212,8 +212,10 @@ impl Log {
             return None;
         }
         self.apply_requested_trim();
-        let Segment { sequence: last_sequence, capacity: last_capacity, .. } = *self.get_last_segment();
-        let task = if self.next_segment.is_none() && self.end.offset >= last_capacity / 4 {
+        let Segment { sequence: last_sequence, capacity: last_capacity, salt, .. } = *self.get_last_segment();
+        // Replicas that share a disk fill their segments in step. The random salt keeps them from preparing in step.
+        let preparation_offset = salt % (last_capacity * 3 / 4).max(1);
+        let task = if self.next_segment.is_none() && self.end.offset >= preparation_offset {
             Task::Prepare {
                 directory: self.directory.clone(),
                 sequence: last_sequence + 1,

@@ -2,7 +2,7 @@
 
 use super::format::encode_segment_header;
 use crate::StoreError;
-use crate::file_system::{Directory, NamedFile};
+use crate::file_system::{Directory, NamedFile, SYNC_INTERVAL_BYTES};
 
 /// The prefix of segments that are being prepared or wait for recycling. They are not part of the log.
 pub(super) const SPARE_PREFIX: &str = "spare-";
@@ -34,6 +34,9 @@ pub(super) fn write_zeros(file: &NamedFile, start: u64, end: u64) -> Result<(), 
     static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
     for offset in (start..end).step_by(ZEROS.len()) {
         file.write_at(offset, &ZEROS[..ZEROS.len().min((end - offset) as usize)])?;
+        if offset > start && (offset - start).is_multiple_of(SYNC_INTERVAL_BYTES) {
+            file.sync()?;
+        }
     }
     Ok(())
 }
