@@ -5,6 +5,7 @@ mod demo;
 mod dev;
 mod fleet;
 mod json;
+mod key;
 mod output;
 mod reference;
 mod report;
@@ -53,6 +54,9 @@ enum Command {
     Lookup(request::LookupArguments),
     /// Show the phase, role and height of every replica
     Status(status::StatusArguments),
+    /// Create or inspect the key file of a user
+    #[command(subcommand)]
+    Key(key::KeyCommand),
     /// Operate a cluster on several hosts
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -108,6 +112,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
+        Command::Key(command) => key::run_key_command(command, printer),
         Command::Cluster(ClusterCommand::Init(arguments)) => fleet::run_cluster_init(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {

@@ -102,3 +102,19 @@ fn sim_reports_its_seeds() {
     let report = Cluster::prepare().run(&["sim", "--seeds=0..1", "--json"]).parse_json(0);
     assert_eq!((&report["seed_count"], &report["violation_count"]), (&json!(1), &json!(0)));
 }
+
+#[test]
+fn generated_key_signs_calls_and_is_never_overwritten() {
+    let cluster = Cluster::start(1, 1);
+    let generated = cluster.run(&["key", "generate", "user.key", "--json"]).parse_json(0);
+    let public_key = ssc_client::load_signing_key(cluster.get_path("user.key")).unwrap().get_public_key();
+    assert_eq!(generated, json!({ "public_key": public_key.to_string() }));
+
+    cluster.run(&["key", "generate", "user.key"]).assert_error(1, "user.key: cannot create the file");
+    assert_eq!(cluster.run(&["key", "show", "user.key"]).stdout, format!("{public_key}\n"));
+
+    let service = cluster.deploy("counter", 0, COUNTER_MODULE);
+    cluster.run(&["call", &service.name, "add", "[1]", "--key=user.key", "--json"]).parse_json(0);
+    let deployment = cluster.run(&["deploy", &service.name, COUNTER_MODULE, "--key=user.key", "--json"]);
+    assert_eq!(deployment.parse_json(4)["outcome"], "rejected");
+}
