@@ -1,4 +1,4 @@
-//! Recovery from a damaged data directory, and its repair by a state sync with a peer that lies.
+//! Recovery from a damaged data directory, and its repair by a state sync with a Byzantine peer.
 //!
 //! Damage is random, as that of a disk is. It does not forge checksums.
 
@@ -20,7 +20,7 @@ const REMOVE: u8 = 3;
 const MAKE_UNREADABLE: u8 = 4;
 /// Overwrites a file with the bytes at the same offset of the first log segment.
 const COPY_STALE_RECORDS: u8 = 5;
-/// The content is an offset of 2 bytes, and the bytes to XOR into the next encoded response of the lying peer.
+/// The content is an offset of 2 bytes, and the bytes to XOR into the next encoded response of the Byzantine peer.
 const CORRUPT_RESPONSE: u8 = 6;
 const KIND_COUNT: u8 = 7;
 
@@ -140,8 +140,8 @@ fn check_reads(tree: &StateTree) {
     }
 }
 
-/// Peer 0 corrupts its responses with `lies`, and peer 1 is honest.
-fn run_sync<'a>(file_system: &MemoryFileSystem, mut lies: impl Iterator<Item = &'a [u8]>) {
+/// Peer 0 corrupts its responses with `corruptions`, and peer 1 is honest.
+fn run_sync<'a>(file_system: &MemoryFileSystem, mut corruptions: impl Iterator<Item = &'a [u8]>) {
     let mut sync = StateSync::new(Arc::new(file_system.clone()), FIXTURE.checkpoint, SyncSettings::default());
     for now in (0..1000).map(|index| Duration::from_millis(100) * index) {
         for peer in 0..2 {
@@ -149,7 +149,7 @@ fn run_sync<'a>(file_system: &MemoryFileSystem, mut lies: impl Iterator<Item = &
                 let mut response =
                     codec::encode(&ServeJob::new(Arc::new(FIXTURE.file_system.clone()), request.part).run()).to_vec();
                 if peer == 0
-                    && let Some((offset, mask)) = lies.next().and_then(<[u8]>::split_first_chunk)
+                    && let Some((offset, mask)) = corruptions.next().and_then(<[u8]>::split_first_chunk)
                 {
                     let offset = usize::from(u16::from_le_bytes(*offset)) % response.len();
                     flip_bits(&mut response, offset, mask);

@@ -1,6 +1,6 @@
 //! Prints the single-core cost of a certificate under three implementations, for a group of 7 with threshold 5.
 //!
-//! Run it with `cargo run --release`. The results are in `journal/threshold-scheme.md`.
+//! Run it with `cargo run --release --example compare`. The results are in `journal/threshold-scheme.md`.
 
 mod bls;
 mod frost;
