@@ -180,6 +180,11 @@ impl BlockLog {
 
     pub fn append_safety(&mut self, safety: SafetyRecord) {
         let was_recovering = std::mem::replace(&mut self.is_recovering, safety.is_recovering);
+        match (was_recovering, self.is_recovering) {
+            (false, true) => tracing::warn!("the safety record is lost or stale; no vote until a rejoin is certified"),
+            (true, false) => tracing::info!(view = safety.view, "the rejoin is certified"),
+            _ => {}
+        }
         self.append_record(&Record::Safety(self.owner, Box::new(safety)));
         if was_recovering {
             self.recovery_end = Some(self.log.get_end());
