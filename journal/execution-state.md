@@ -20,7 +20,7 @@ The alternatives were rejected by counting store operations, and were not built.
 
 ## Profile
 
-Beryl's peak mix in `examples/beryl.rs`, on a host with a load average above 100. Shares of the samples within execution,
+Beryl's peak mix in `crates/ssc-execution/examples/beryl.rs`, on a host with a load average above 100. Shares of the samples within execution,
 with mimalloc: state tree 33% (its flushes included), this crate 26%, guests 17%, runtime 17%, hashing and streams 6%.
 That is about 3 µs per transaction for this crate, where a transaction covers a request, or a call and its response. No
 function of the crate has more than 2%.

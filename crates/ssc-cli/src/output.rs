@@ -21,7 +21,7 @@ pub enum ExitStatus {
     Unknown = 6,
 }
 
-/// Prints for people, or one JSON object per line. A closed pipe is not an error, so the exit code stays meaningful.
+/// Prints plain text, or one JSON object per line. A closed pipe is not an error, so the exit code stays meaningful.
 #[derive(Clone, Copy)]
 pub struct Printer {
     pub is_json: bool,

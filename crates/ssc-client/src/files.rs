@@ -79,7 +79,7 @@ pub fn save_registry(path: impl AsRef<Path>, registry: &Registry) -> Result<(), 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct KeyFile {
-    /// Lets people copy the public key from the file.
+    /// Lets users copy the public key from the file.
     public_key: Option<PublicKey>,
     #[serde(with = "hex")]
     secret_key: [u8; 32],

@@ -85,11 +85,6 @@ impl Executor {
         &mut self.tree
     }
 
-    /// Ends execution and returns the state tree.
-    pub fn into_tree(self) -> StateTree {
-        self.tree
-    }
-
     /// Returns the block time from which a block without batches has work. A time in the past means now.
     pub fn get_next_work_time(&self) -> Option<Timestamp> {
         self.next_work_time

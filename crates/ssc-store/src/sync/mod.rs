@@ -1,7 +1,7 @@
 //! State sync: fetches a certified checkpoint, or one corrupt file, from the other members of the group.
 //!
 //! - The checkpoint root names the manifest, the manifest names the tables, and each file's digest names the
-//!   hashes of its chunks. So every response is verified on arrival, and a lying peer costs only time.
+//!   hashes of its chunks. So every response is verified on arrival, and a faulty peer costs only time.
 //! - Local files are verified and reused, down to single chunks. This is also how a sync resumes after a crash.
 //! - Tables are fetched deepest level first, because those change least.
 //! - Every request leases the target on the peer. The target moves to a newer checkpoint only if that costs at most

@@ -1,4 +1,4 @@
-//! Flow control towards one peer: fast peers get many requests, and slow, silent or lying ones get few.
+//! Flow control towards one peer: fast peers get many requests, and slow, silent or faulty ones get few.
 
 use std::collections::BTreeMap;
 
