@@ -7,12 +7,12 @@ use std::sync::LazyLock;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use ssc_bench::workload::Workload;
+use ssc_client::json::{convert_to_cbor, convert_to_json};
 use ssc_replica::{BatchList, BatchReference, PeerMessage};
 use ssc_types::*;
 
 use crate::frame::FrameDecoder;
 use crate::hello::{encode_hello, verify_hello};
-use crate::json::{convert_to_cbor, convert_to_json};
 use crate::record::split_records;
 
 static REGISTRY: LazyLock<Registry> =

@@ -18,8 +18,6 @@ mod frame;
 #[allow(dead_code, reason = "only the decoder is checked")]
 #[path = "../../crates/ssc-transport/src/hello.rs"]
 mod hello;
-#[path = "../../crates/ssc-cli/src/json/mod.rs"]
-mod json;
 #[path = "../../crates/ssc-runtime/tests/runtime/oracle.rs"]
 mod oracle;
 #[allow(dead_code, reason = "the tests of the runtime use more of it")]

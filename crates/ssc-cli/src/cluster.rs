@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use ssc_client::{Client, ClientSettings, SigningKey, load_registry, load_signing_key};
+use ssc_types::Registry;
 
 #[derive(Args)]
 pub struct ClusterArguments {
@@ -15,13 +16,17 @@ pub struct ClusterArguments {
 }
 
 impl ClusterArguments {
-    pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
+    pub fn load_registry(&self) -> Result<Registry> {
         ensure!(
             self.cluster.try_exists().unwrap_or(true),
             "the cluster file {} does not exist; start `ssc dev`, or set --cluster or SSC_CLUSTER",
             self.cluster.display()
         );
-        Ok(Client::new(load_registry(&self.cluster)?.into(), ClientSettings { max_thread_count: 1, ..settings })?)
+        Ok(load_registry(&self.cluster)?)
+    }
+
+    pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
+        Ok(Client::new(self.load_registry()?.into(), ClientSettings { max_thread_count: 1, ..settings })?)
     }
 }
 

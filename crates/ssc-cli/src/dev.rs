@@ -1,4 +1,4 @@
-//! `ssc dev`: a cluster on this host, with one process per replica.
+//! `ssc dev`: a cluster on this host, with one process per replica, and a gateway.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use serde_json::json;
 use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_types::{Limits, Registry};
 
+use crate::gateway::bind_local_gateway;
 use crate::output::{ExitStatus, Printer, print_diagnostic, print_error};
 use crate::signal::StopSignals;
 
@@ -32,6 +33,9 @@ pub struct DevArguments {
     /// The first of the consecutive ports of a new cluster [default: any free ports]
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
+    /// The loopback port of the HTTP gateway [default: any free port]
+    #[arg(long, value_name = "P")]
+    gateway_port: Option<u16>,
 }
 
 impl DevArguments {
@@ -94,7 +98,7 @@ pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitSt
     let directory = arguments.open_or_create_directory()?;
     // Dropping the cluster stops its replicas.
     tokio::select! {
-        result = serve_cluster(directory, printer) => result?,
+        result = serve_cluster(directory, &arguments, printer) => result?,
         () = signals.wait_for_signal() => {}
     }
     printer.print_result(&json!({ "event": "stopped" }), "stopped");
@@ -102,9 +106,14 @@ pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitSt
 }
 
 /// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.
-async fn serve_cluster(directory: ClusterDirectory, printer: Printer) -> Result<()> {
+async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, printer: Printer) -> Result<()> {
     let cluster = start_cluster(directory).await?;
-    print_ready(&cluster, printer);
+    // The replicas listen first, so that the gateway cannot take one of their ports.
+    let gateway = bind_local_gateway(cluster.get_registry().clone(), arguments.gateway_port.unwrap_or(0)).await?;
+    let (gateway_url, url_path) = (gateway.get_url(), arguments.data_dir.join("gateway.url"));
+    fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
+    tokio::spawn(gateway.serve_connections());
+    print_ready(&cluster, &gateway_url, printer);
     loop {
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
         while let Err(error) = cluster.check_processes() {
@@ -120,7 +129,7 @@ async fn serve_cluster(directory: ClusterDirectory, printer: Printer) -> Result<
     }
 }
 
-fn print_ready(cluster: &LocalCluster, printer: Printer) {
+fn print_ready(cluster: &LocalCluster, gateway_url: &str, printer: Printer) {
     let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
     let replicas = Vec::from_iter(registry.iter_replicas().map(|(id, member)| {
         json!({ "replica": id.to_string(), "address": member.address, "pid": cluster.get_process_id(id) })
@@ -135,6 +144,7 @@ fn print_ready(cluster: &LocalCluster, printer: Printer) {
         "event": "ready",
         "cluster": cluster_path.to_string_lossy(),
         "key": directory.get_developer_key_path().to_string_lossy(),
+        "gateway": gateway_url,
         "group_count": group_count,
         "replicas": replicas,
     });
@@ -142,4 +152,5 @@ fn print_ready(cluster: &LocalCluster, printer: Printer) {
     if printer.is_json {
         print_diagnostic(text);
     }
+    print_diagnostic(format_args!("gateway: {gateway_url}"));
 }

@@ -4,7 +4,7 @@ mod cluster;
 mod demo;
 mod dev;
 mod fleet;
-mod json;
+mod gateway;
 mod key;
 mod output;
 mod reference;
@@ -48,6 +48,8 @@ enum Command {
     Call(request::CallArguments),
     /// Run a query method and print its certified reply
     Query(request::QueryArguments),
+    /// Sign an update and write it to a file, for a gateway
+    Sign(request::SignArguments),
     /// Delete a service and its state
     Delete(request::DeleteArguments),
     /// Print the certified outcome of an earlier request, without running it
@@ -57,6 +59,8 @@ enum Command {
     /// Create or inspect the key file of a user
     #[command(subcommand)]
     Key(key::KeyCommand),
+    /// Serve HTTP clients until SIGINT or SIGTERM
+    Gateway(gateway::GatewayArguments),
     /// Operate a cluster on several hosts
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -75,6 +79,8 @@ enum Command {
 enum ClusterCommand {
     /// Place the replicas on the hosts of an inventory, deal their keys, and write a directory per host
     Init(fleet::ClusterInitArguments),
+    /// Print the group keys as JSON, for clients that verify the responses of a gateway
+    Export(cluster::ClusterArguments),
 }
 
 #[derive(Subcommand)]
@@ -109,10 +115,13 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Deploy(arguments) => block_on(request::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
         Command::Query(arguments) => block_on(request::run_query(arguments, printer)),
+        Command::Sign(arguments) => request::run_sign(arguments, printer),
         Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
         Command::Key(command) => key::run_key_command(command, printer),
+        Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
+        Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => fleet::run_cluster_init(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {

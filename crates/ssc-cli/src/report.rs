@@ -2,27 +2,12 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use serde_json::value::RawValue;
+use ssc_client::json::Outcome;
 use ssc_client::{CertifiedOutcome, ClientError};
-use ssc_types::{CallOutcome, FailureReason, GroupId, Height, RejectionReason, RequestOutcome};
+use ssc_types::{GroupId, Height, RequestOutcome};
 
-use crate::json::convert_to_json;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 use crate::reference::Reference;
-
-/// The start of the CBOR map `{"Err": ...}`.
-const ERROR_REPLY_PREFIX: &[u8] = b"\xa1\x63Err";
-
-#[derive(Serialize)]
-#[serde(tag = "outcome", rename_all = "snake_case")]
-enum Outcome {
-    Replied { reply: Box<RawValue>, is_error: bool },
-    Rejected { reason: RejectionReason, message: String },
-    Failed { reason: FailureReason, has_committed: bool, message: String },
-    Expired,
-    Pending,
-    Unknown { message: String },
-}
 
 #[derive(Serialize)]
 struct CertifyingBlock {
@@ -40,25 +25,6 @@ pub struct Report {
     block: Option<CertifyingBlock>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
-}
-
-impl From<RequestOutcome> for Outcome {
-    fn from(outcome: RequestOutcome) -> Self {
-        match outcome {
-            RequestOutcome::Completed(CallOutcome::Replied(value)) => {
-                Self::Replied { reply: convert_to_json(&value), is_error: value.starts_with(ERROR_REPLY_PREFIX) }
-            }
-            RequestOutcome::Completed(CallOutcome::Rejected(rejection)) => {
-                Self::Rejected { reason: rejection.reason, message: rejection.message }
-            }
-            RequestOutcome::Completed(CallOutcome::Failed(failure)) => {
-                Self::Failed { reason: failure.reason, has_committed: failure.has_committed, message: failure.message }
-            }
-            RequestOutcome::Expired => Self::Expired,
-            RequestOutcome::Pending => Self::Pending,
-            RequestOutcome::Unknown(reason) => Self::Unknown { message: reason.to_string() },
-        }
-    }
 }
 
 impl Report {

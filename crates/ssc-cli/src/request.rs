@@ -1,4 +1,4 @@
-//! The commands that send one request: `call`, `query`, `deploy`, `delete` and `lookup`.
+//! The commands that send one request: `call`, `query`, `deploy`, `delete` and `lookup`; and `sign`, which stores one.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use serde_json::json;
+use ssc_client::json::convert_to_cbor;
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{Action, Bytes, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, MethodName, ServiceName};
+use ssc_types::{Action, Bytes, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, MethodName, ServiceName, codec};
 
 use crate::cluster::RequestArguments;
-use crate::json::convert_to_cbor;
 use crate::output::{ExitStatus, Printer};
 use crate::reference::Reference;
 use crate::report::Report;
@@ -39,6 +40,15 @@ pub struct QueryArguments {
     /// Do not sign the query, even if there is a key
     #[arg(long)]
     anonymous: bool,
+}
+
+#[derive(Args)]
+pub struct SignArguments {
+    #[command(flatten)]
+    call: CallArguments,
+    /// The file for the encoded request
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
 }
 
 #[derive(Args)]
@@ -109,6 +119,16 @@ pub async fn run_call(arguments: CallArguments, printer: Printer) -> Result<Exit
     let client = arguments.request.create_client()?;
     let request = client.prepare_update(&arguments.request.load_key()?, call);
     Ok(submit_request(&client, request).await?.print(printer, None))
+}
+
+pub fn run_sign(SignArguments { call: arguments, output }: SignArguments, printer: Printer) -> Result<ExitStatus> {
+    let call = arguments.build_call()?;
+    let request = arguments.request.create_client()?.prepare_update(&arguments.request.load_key()?, call);
+    std::fs::write(&output, codec::encode(request.get_request()))
+        .with_context(|| format!("cannot write {}", output.display()))?;
+    let reference = Reference::from(&request).to_string();
+    printer.print_result(&json!({ "reference": reference }), &reference);
+    Ok(ExitStatus::Success)
 }
 
 pub async fn run_query(

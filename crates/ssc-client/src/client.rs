@@ -5,9 +5,9 @@ use std::time::SystemTime;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Bytes, CallOutcome, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce,
-    Registry, Rejection, RejectionReason, ReplicaId, ReplicaStatus, RequestOutcome, RequestReference, ServiceName,
-    Timestamp,
+    Action, Bytes, CallOutcome, CertifiedReplies, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
+    MethodCall, Nonce, Registry, Rejection, RejectionReason, ReplicaId, ReplicaStatus, RequestOutcome,
+    RequestReference, ServiceName, Timestamp,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -121,7 +121,7 @@ impl Client {
         group: GroupId,
         reference: RequestReference,
     ) -> Result<CertifiedOutcome<RequestOutcome>, ClientError> {
-        self.run_operation(self.prepare_request(Some(key), group, Action::Lookup(reference)), Some(key)).await
+        self.run_operation(self.prepare_request(Some(key), group, Action::Lookup(reference)), Some(key), None).await
     }
 
     /// Returns what `replica` reports about itself. This is not certified.
@@ -149,13 +149,21 @@ impl Client {
         self.complete_request(request, None).await
     }
 
+    /// Sends `request` for a third party, and returns its verified outcome as the only reply, with tag 0, of a message
+    /// that [`crate::verify_replies`] accepts. Any certified outcome is a result, `Expired` and `Unknown` included.
+    pub async fn relay(&self, request: PreparedRequest) -> Result<CertifiedReplies, ClientError> {
+        let (proof_responder, proof) = oneshot::channel();
+        self.run_operation(request, None, Some(proof_responder)).await?;
+        proof.await.map_err(build_worker_error)
+    }
+
     async fn complete_request(
         &self,
         request: PreparedRequest,
         signer: Option<&SigningKey>,
     ) -> Result<CertifiedOutcome, ClientError> {
         let reference = request.get_reference();
-        let CertifiedOutcome { outcome, group, height, time } = self.run_operation(request, signer).await?;
+        let CertifiedOutcome { outcome, group, height, time } = self.run_operation(request, signer, None).await?;
         let cause = match outcome {
             RequestOutcome::Completed(outcome) => return Ok(CertifiedOutcome { outcome, group, height, time }),
             RequestOutcome::Expired => return Err(ClientError::Expired { group }),
@@ -166,7 +174,12 @@ impl Client {
     }
 
     /// With `signer`, each attempt after the first is a new request, because a signed read is answered only once.
-    async fn run_operation(&self, request: PreparedRequest, signer: Option<&SigningKey>) -> OperationResult {
+    async fn run_operation(
+        &self,
+        request: PreparedRequest,
+        signer: Option<&SigningKey>,
+        proof_responder: Option<oneshot::Sender<CertifiedReplies>>,
+    ) -> OperationResult {
         validate_request(&self.0.registry, &request).map_err(ClientError::Invalid)?;
         let (group, reference) = (request.get_group(), request.get_reference());
         let permit = self.acquire_permit(request.get_payload_bytes()).await.ok_or_else(|| {
@@ -175,7 +188,7 @@ impl Client {
         })?;
         let (responder, response) = oneshot::channel();
         let signer = signer.cloned().map(Box::new);
-        self.send_command(group, Command::Submit(Submission { request, signer, responder }));
+        self.send_command(group, Command::Submit(Submission { request, signer, responder, proof_responder }));
         let result = response.await.map_err(build_worker_error)?;
         drop(permit);
         result

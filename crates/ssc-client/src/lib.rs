@@ -15,6 +15,8 @@
 //! The client does its I/O on threads of its own, so its futures run on any executor. `docs/client.md` describes the
 //! retry rules and what each error proves.
 
+pub mod json;
+
 mod cbor;
 mod client;
 mod error;

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use ssc_crypto::SigningKey;
 use ssc_transport::Endpoint;
-use ssc_types::{GroupId, Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestTag, Statement};
+use ssc_types::{CertifiedReplies, GroupId, Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestTag, Statement};
 use tokio::sync::oneshot;
 
 use self::member::Member;
@@ -45,6 +45,8 @@ pub(crate) struct Submission {
     /// The key of a signed read, which gets a new nonce and signature for each attempt.
     pub(crate) signer: Option<Box<SigningKey>>,
     pub(crate) responder: oneshot::Sender<OperationResult>,
+    /// Gets the reply with a proof of its own, before `responder` gets the outcome.
+    pub(crate) proof_responder: Option<oneshot::Sender<CertifiedReplies>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

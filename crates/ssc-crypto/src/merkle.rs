@@ -4,6 +4,8 @@
 //! another domain than [`Domain::MerkleNode`], so that an inner node cannot be presented as a leaf. The root does not
 //! commit to the leaf count: a proof shows that the leaves are in the tree, not at which indices.
 
+use std::collections::BTreeMap;
+
 use ssc_types::{Digest, Domain};
 
 /// Returns the parent of the nodes `left` and `right`.
@@ -110,31 +112,62 @@ pub fn compute_root_from_proof(
     leaves: &[(u32, Digest)],
     proof: &[Digest],
 ) -> Result<Digest, ProofError> {
+    walk_proof(leaf_count, leaves, proof, |_, _| {})
+}
+
+/// Turns one `proof` for all of `leaves` into one proof for each, which reveals nothing but digests about the others.
+pub fn split_proof(
+    leaf_count: u32,
+    leaves: &[(u32, Digest)],
+    proof: &[Digest],
+) -> Result<Vec<Vec<Digest>>, ProofError> {
+    let mut children = BTreeMap::new();
+    walk_proof(leaf_count, leaves, proof, |position, pair| _ = children.insert(position, pair.map(|node| *node)))?;
+    let height = u64::from(leaf_count).next_power_of_two().ilog2();
+    let build_proof = |leaf_index: u32| {
+        let path = (0..height).map(|depth| (depth, leaf_index >> depth));
+        path.filter_map(|(depth, index)| Some(children.get(&(depth, index / 2))?[1 - index as usize % 2])).collect()
+    };
+    Ok(leaves.iter().map(|leaf| build_proof(leaf.0)).collect())
+}
+
+/// Returns the root. `visit_pair` gets each pair of siblings, with their depth and the index of their parent.
+fn walk_proof(
+    leaf_count: u32,
+    leaves: &[(u32, Digest)],
+    proof: &[Digest],
+    mut visit_pair: impl FnMut((u32, u32), [&Digest; 2]),
+) -> Result<Digest, ProofError> {
     if !leaves.is_sorted_by(|left, right| left.0 < right.0) || leaves.last().is_none_or(|leaf| leaf.0 >= leaf_count) {
         return Err(ProofError::InvalidIndices(leaf_count));
     }
     let length_error = ProofError::InvalidLength(proof.len());
     let mut proof = proof.iter();
     let mut nodes = leaves.to_vec();
-    let mut level_size = leaf_count;
+    let (mut level_size, mut depth) = (leaf_count, 0);
     while level_size > 1 {
         let (mut read_index, mut parent_count) = (0, 0);
         while let Some(&(index, node)) = nodes.get(read_index) {
             read_index += 1;
+            let mut hash_pair = |left: &Digest, right: &Digest| {
+                visit_pair((depth, index / 2), [left, right]);
+                hash_merkle_node(left, right)
+            };
             let parent = match nodes.get(read_index) {
-                _ if index % 2 == 1 => hash_merkle_node(proof.next().ok_or(length_error)?, &node),
+                _ if index % 2 == 1 => hash_pair(proof.next().ok_or(length_error)?, &node),
                 Some((next_index, right)) if *next_index == index + 1 => {
                     read_index += 1;
-                    hash_merkle_node(&node, right)
+                    hash_pair(&node, right)
                 }
                 _ if index + 1 == level_size => node,
-                _ => hash_merkle_node(&node, proof.next().ok_or(length_error)?),
+                _ => hash_pair(&node, proof.next().ok_or(length_error)?),
             };
             nodes[parent_count] = (index / 2, parent);
             parent_count += 1;
         }
         nodes.truncate(parent_count);
         level_size = level_size.div_ceil(2);
+        depth += 1;
     }
     if proof.next().is_some() { Err(length_error) } else { Ok(nodes[0].1) }
 }
@@ -159,6 +192,8 @@ mod tests {
             let mut leaves: Vec<_> = indices.iter().map(|&index| (index, hash_leaf(index))).collect();
             let mut proof = tree.build_proof(&indices);
             prop_assert_eq!(compute_root_from_proof(leaf_count, &leaves, &proof), Ok(tree.get_root()));
+            let single_proofs = Vec::from_iter(indices.iter().map(|&index| tree.build_proof(&[index])));
+            prop_assert_eq!(split_proof(leaf_count, &leaves, &proof), Ok(single_proofs));
 
             leaves[0].1 = hash_leaf(1000);
             prop_assert_ne!(compute_root_from_proof(leaf_count, &leaves, &proof), Ok(tree.get_root()));

@@ -3,6 +3,7 @@
 mod bad_input;
 mod calls;
 mod commands;
+mod gateway;
 mod harness;
 mod hosts;
 mod restart;

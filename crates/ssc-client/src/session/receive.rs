@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use ssc_crypto::verify_signature;
+use ssc_crypto::{split_proof, verify_signature};
 use ssc_transport::{Endpoint, EventKind};
 use ssc_types::{
-    Bytes, CertifiedReplies, DeclineReason, RequestOutcome, RequestTag, ServerMessage, UnknownReason, codec,
+    Bytes, CertifiedReplies, DeclineReason, Digest, Reply, RequestOutcome, RequestTag, ServerMessage, UnknownReason,
+    codec,
 };
 
 use super::member::{Attempt, Member};
@@ -116,7 +117,9 @@ impl Session {
         let is_slow = self.is_latency_slow(latency);
         self.members[member].record_reply(now, latency, is_slow);
         let (height, time) = (replies.header.height, replies.header.time);
+        let mut single_proofs = self.split_reply_proof(member, &replies).into_iter();
         for reply in replies.replies {
+            let single_proof = single_proofs.next();
             // A block may hold several leaves for one request, and a faulty replica may give them the same tag.
             let Some(attempt) = self.members[member].attempts.remove(&reply.tag) else { continue };
             let Some(is_newest) = self.close_attempt(member, reply.tag, &attempt) else { continue };
@@ -135,10 +138,31 @@ impl Session {
                 outcome => {
                     self.latency.record_sample(now - attempt.send_time);
                     self.budget.record_completion();
+                    if let Some(responder) = self.get_operation(id).submission.proof_responder.take() {
+                        let _ = responder.send(CertifiedReplies {
+                            replies: vec![Reply { tag: 0, leaf_index: reply.leaf_index, outcome: outcome.clone() }],
+                            proof: single_proof.expect("the proof is split if an operation needs its part"),
+                            ..replies
+                        });
+                    }
                     self.finish_operation(id, Ok(CertifiedOutcome { outcome, group: self.group, height, time }));
                 }
             }
         }
+    }
+
+    /// Returns a proof for each of the verified `replies`, or none if no operation needs one.
+    fn split_reply_proof(&self, member: usize, replies: &CertifiedReplies) -> Vec<Vec<Digest>> {
+        let mut attempts = replies.replies.iter().map(|reply| (reply, &self.members[member].attempts[&reply.tag]));
+        let leaves = attempts
+            .clone()
+            .map(|(reply, attempt)| (reply.leaf_index, reply.outcome.compute_leaf(&attempt.id, &attempt.nonce)));
+        let needs_proof =
+            |id| self.operations.get(&id).is_some_and(|operation| operation.submission.proof_responder.is_some());
+        if !attempts.any(|(_, attempt)| needs_proof(attempt.operation)) {
+            return Vec::new();
+        }
+        split_proof(replies.leaf_count, &Vec::from_iter(leaves), &replies.proof).expect("the proof is verified")
     }
 
     /// Returns whether `latency` is far above the last latency of most members.

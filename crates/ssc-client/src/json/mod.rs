@@ -9,9 +9,11 @@
 //! | Any other tag, simple value or float, or malformed CBOR | `{"$cbor": "HEX"}` |
 
 mod from_cbor;
+mod outcome;
 mod to_cbor;
 
 pub use from_cbor::convert_to_json;
+pub use outcome::Outcome;
 pub use to_cbor::convert_to_cbor;
 
 /// Bounds the recursion over input from users and services.

@@ -1,0 +1,248 @@
+//! `ssc gateway` and the gateway of `ssc dev`, through a minimal HTTP client.
+
+use std::io::{BufRead, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+use ssc_client::{PreparedRequest, build_call, verify_replies};
+use ssc_types::{Action, CertifiedReplies, GroupId, Nonce, Registry, RequestOutcome, Timestamp, codec};
+
+use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
+
+struct Gateway {
+    address: String,
+    _process: Option<Process>,
+}
+
+#[derive(Debug)]
+struct Response {
+    status: u16,
+    /// The status line and the headers, in lower case.
+    head: String,
+    body: Vec<u8>,
+}
+
+impl Response {
+    #[track_caller]
+    fn parse_json(&self, expected_status: u16) -> Value {
+        assert_eq!(self.status, expected_status, "{}", String::from_utf8_lossy(&self.body));
+        serde_json::from_slice(&self.body).unwrap()
+    }
+
+    fn find_header(&self, name: &str) -> Option<&str> {
+        self.head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+}
+
+impl Gateway {
+    fn open_dev(cluster: &Cluster) -> Self {
+        let url = std::fs::read_to_string(cluster.get_path(".ssc/gateway.url")).unwrap();
+        Self { address: url.trim().strip_prefix("http://").unwrap().into(), _process: None }
+    }
+
+    fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        let mut process =
+            Process::spawn(cluster.build_command().args(["gateway", "--listen=127.0.0.1:0"]).args(options));
+        let line = process.take_stdout().lines().next().unwrap().unwrap();
+        Self { address: line.strip_prefix("ready: gateway=http://").unwrap().into(), _process: Some(process) }
+    }
+
+    fn connect(&self) -> TcpStream {
+        let stream = TcpStream::connect(&self.address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        stream
+    }
+
+    fn send_raw(&self, route: &str, headers: &str, body: &[u8]) -> Response {
+        let head = format!("{route} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n{headers}\r\n");
+        let (mut stream, mut bytes) = (self.connect(), Vec::new());
+        stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+        stream.read_to_end(&mut bytes).unwrap();
+        let body = bytes.split_off(bytes.windows(4).position(|window| window == b"\r\n\r\n").unwrap() + 4);
+        let head = String::from_utf8(bytes).unwrap().to_lowercase();
+        Response { status: head[9..12].parse().unwrap(), head, body }
+    }
+
+    fn send_request(&self, route: &str, headers: &str, body: impl AsRef<[u8]>) -> Response {
+        self.send_raw(route, &format!("{headers}Content-Length: {}\r\n", body.as_ref().len()), body.as_ref())
+    }
+
+    /// Retries as a client does, and returns the verified outcome.
+    fn relay_request(&self, registry: &Registry, request: &PreparedRequest) -> RequestOutcome {
+        let (route, mut body) = (format!("POST /v1/requests?group={}", request.get_group()), Vec::new());
+        wait_until("the outcome is certified", || {
+            let accept = "Accept: application/octet-stream\r\n";
+            let response = self.send_request(&route, accept, codec::encode(request.get_request()));
+            assert!([200, 503, 504].contains(&response.status), "{response:?}");
+            body = response.body;
+            response.status == 200
+        });
+        verify_proof(registry, request, &body)
+    }
+}
+
+fn verify_proof(registry: &Registry, request: &PreparedRequest, proof: &[u8]) -> RequestOutcome {
+    let mut replies: CertifiedReplies = codec::decode(proof).unwrap();
+    let find_request = |_| Some((request.get_id(), request.get_request().nonce));
+    verify_replies(registry, request.get_group(), &replies, find_request).unwrap();
+    assert_eq!(replies.replies.len(), 1);
+    replies.replies.remove(0).outcome
+}
+
+#[test]
+fn concurrent_updates_run_once_and_each_gets_its_own_proof() {
+    let cluster = Cluster::start(2, 4);
+    let (service, gateway) = (cluster.deploy("counter", 1, COUNTER_MODULE), Gateway::open_dev(&cluster));
+    let (client, key, registry) = (cluster.create_client(), cluster.load_key(), cluster.load_registry());
+    let call = build_call(&service.name, "add", &(1,)).unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..64 {
+            scope.spawn(|| {
+                let request = client.prepare_update(&key, call.clone());
+                let outcome = gateway.relay_request(&registry, &request);
+                assert!(matches!(outcome, RequestOutcome::Completed(_)), "{outcome:?}");
+                assert_eq!(gateway.relay_request(&registry, &request), outcome);
+                let lookup = client.prepare_request(Some(&key), GroupId(1), Action::Lookup(request.get_reference()));
+                let status = gateway.relay_request(&registry, &lookup);
+                // The gateway cannot sign a lookup again when it retries one.
+                assert!(status == outcome || matches!(status, RequestOutcome::Unknown(_)), "{status:?}");
+            });
+        }
+    });
+    assert_eq!(service.query("get_count", json!([])), 64);
+
+    let expiry = Timestamp(Timestamp::from(std::time::SystemTime::now()).0 - 30_000);
+    let expired =
+        PreparedRequest::new(registry.cluster, GroupId(1), Some(&key), Action::Update(call), Nonce([1; 16]), expiry);
+    assert_eq!(gateway.relay_request(&registry, &expired), RequestOutcome::Expired);
+}
+
+#[test]
+fn a_json_query_keeps_every_value_and_is_verifiable() {
+    let cluster = Cluster::start(1, 1);
+    let (service, gateway) = (cluster.deploy("test", 0, TEST_MODULE), Gateway::open_dev(&cluster));
+    let sample = concat!(
+        r#"{"unsigned":18446744073709551615,"signed":-9223372036854775808,"wide":18446744073709551616,"float":0.1,"#,
+        r#""text":"TEXT","bytes":{"$bytes":"00ff"},"by_number":{"$map":[[-1,null]]}}"#
+    )
+    .replace("TEXT", &"é".repeat(20_000));
+    let route = format!("POST /v1/query/{}/echo", service.name.replace('/', "%2F"));
+    let response = gateway.send_request(&route, "", format!("[{sample}]"));
+    let (text, value) = (String::from_utf8_lossy(&response.body), response.parse_json(200));
+    assert!(text.starts_with(&format!(r#"{{"outcome":"replied","reply":{sample},"#)), "{text}");
+    assert_eq!(response.find_header("cache-control"), Some("no-store"));
+
+    let [request, proof] = ["request", "proof"].map(|field| hex::decode(value[field].as_str().unwrap()).unwrap());
+    let registry = cluster.load_registry();
+    verify_proof(
+        &registry,
+        &PreparedRequest::from_request(registry.cluster, GroupId(0), codec::decode(&request).unwrap()),
+        &proof,
+    );
+
+    let description = gateway.send_request("GET /v1/openapi.json", "", "").parse_json(200);
+    let fields = &description["components"]["schemas"]["Outcome"]["properties"];
+    assert!(value.as_object().unwrap().keys().all(|field| fields[field].is_object()), "{value}");
+    for (path, operations) in description["paths"].as_object().unwrap() {
+        for method in ["get", "post"] {
+            let path = path.replace("{service}", &service.name).replace("{method}", "get_count");
+            let status = gateway.send_request(&format!("{} {path}", method.to_uppercase()), "", "").status;
+            let is_described = operations[method]["responses"][status.to_string()].is_object();
+            assert_eq!(is_described, status != 405, "{method} {path}: {status}");
+        }
+    }
+}
+
+#[test]
+fn invalid_requests_get_an_error_that_names_the_cause() {
+    let cluster = Cluster::start(1, 1);
+    let gateway = Gateway::start(&cluster, &["--max-body-bytes=200", "--timeout-s=2"]);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    let update = client.prepare_update(&key, build_call("dev/counter", "add", &(1,)).unwrap());
+    let encode_changed = |change: &dyn Fn(&mut ssc_types::Request)| {
+        let mut request = update.get_request().clone();
+        change(&mut request);
+        codec::encode(&request).to_vec()
+    };
+    let lookup = encode_changed(&|request| request.action = Action::Lookup(update.get_reference()));
+    let query = client.prepare_request(None, GroupId(0), Action::Query(build_call("dev/a", "b", &()).unwrap()));
+    for (route, body, expected_status, expected_text) in [
+        ("GET /", vec![], 404, "no such route"),
+        ("GET /v1/query/counter", vec![], 400, "NAMESPACE/PATH/METHOD"),
+        ("GET /v1/query/Dev/counter/get", vec![], 400, "invalid service name"),
+        ("GET /v1/query/dev/%ff/get", vec![], 400, "UTF-8"),
+        ("POST /v1/query/dev/counter/get", b"[1,".to_vec(), 400, "invalid JSON argument"),
+        ("POST /v1/query/dev/counter/get", vec![0xff], 400, "utf-8"),
+        ("POST /v1/requests", b"{}".to_vec(), 400, "not a request"),
+        ("POST /v1/requests", encode_changed(&|request| request.expiry.0 += 1), 400, "signature is invalid"),
+        ("POST /v1/requests", encode_changed(&|request| request.authentication = None), 400, "only a query"),
+        ("POST /v1/requests", lookup, 400, "?group=N"),
+        ("POST /v1/requests?group=x", vec![], 400, "group"),
+        ("POST /v1/requests?group=9", codec::encode(query.get_request()).to_vec(), 400, "group 9"),
+        ("POST /v1/requests", vec![0; 201], 413, "200 bytes"),
+    ] {
+        let error = gateway.send_request(route, "", body).parse_json(expected_status);
+        assert!(error["message"].as_str().unwrap().contains(expected_text), "{route}: {error}");
+    }
+    let chunks = format!("80\r\n{0}\r\n80\r\n{0}\r\n0\r\n\r\n", "1".repeat(128));
+    assert_eq!(gateway.send_raw("POST /v1/requests", "Transfer-Encoding: chunked\r\n", chunks.as_bytes()).status, 413);
+
+    let mut silent_stream = gateway.connect();
+    assert_eq!(gateway.send_raw("POST /v1/requests", "Content-Length: 10\r\n", b"1").status, 408);
+    assert_eq!(silent_stream.read(&mut [0]).unwrap(), 0);
+
+    cluster.run(&["gateway", "--allow-origin=https://app.example/"]).assert_error(1, "invalid origin");
+    cluster.run(&["gateway", "--listen", &gateway.address]).assert_error(1, "cannot listen");
+    cluster.run(&["gateway", "--tls-key=dev.log", "--tls-certificate=dev.log"]).assert_error(1, "no PEM certificate");
+}
+
+#[test]
+fn origins_rates_and_connections_are_limited() {
+    let cluster = Cluster::start(1, 1);
+    let options = ["--allow-origin=https://app.example", "--rate-limit=1", "--trusted-proxy=127.0.0.1"];
+    let (gateway, dev_gateway) = (Gateway::start(&cluster, &options), Gateway::open_dev(&cluster));
+    for (gateway, origin, is_allowed) in [
+        (&gateway, "https://app.example", true),
+        (&gateway, "http://localhost:5173", false),
+        (&dev_gateway, "http://localhost:5173", true),
+        (&dev_gateway, "http://localhost.example", false),
+    ] {
+        let headers = format!("Origin: {origin}\r\nAccess-Control-Request-Method: POST\r\n");
+        let response = gateway.send_request("OPTIONS /v1/requests", &headers, "");
+        assert_eq!(response.find_header("access-control-allow-origin"), is_allowed.then_some(origin), "{response:?}");
+    }
+
+    let send_as = |address: &str| {
+        gateway.send_request(
+            "GET /v1/cluster",
+            &format!("Origin: https://app.example\r\nX-Forwarded-For: {address}\r\n"),
+            "",
+        )
+    };
+    let response = (0..1000).map(|_| send_as("192.0.2.1")).find(|response| response.status == 429).unwrap();
+    assert!(response.find_header("retry-after").is_some_and(|seconds| seconds != "0"), "{response:?}");
+    assert_eq!(response.find_header("access-control-expose-headers"), Some("retry-after"));
+    assert!(send_as("192.0.2.2").status == 200 || send_as("192.0.2.3").status == 200);
+    wait_until("the limit admits the client again", || send_as("192.0.2.1").status == 200);
+
+    let gateway = Gateway::start(&cluster, &["--max-client-connections=1", "--timeout-s=3600"]);
+    let (_first_stream, mut second_stream) = (gateway.connect(), gateway.connect());
+    assert_eq!(second_stream.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_group_without_quorum_gets_503_and_other_groups_serve() {
+    let cluster = Cluster::start(2, 4);
+    let gateway = Gateway::open_dev(&cluster);
+    let send_query =
+        |group| gateway.send_request(&format!("GET /v1/query/{}/get", cluster.find_name("a", group)), "", "");
+    cluster.replica_pids[..2].iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
+    wait_until("the gateway responds with 503", || {
+        let response = send_query(0);
+        assert_eq!(response.find_header("retry-after"), Some("1"), "{response:?}");
+        response.status == 503
+    });
+    assert_eq!(send_query(1).parse_json(200)["reason"], "NoSuchService");
+}

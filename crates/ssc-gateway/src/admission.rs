@@ -1,0 +1,130 @@
+//! Limits per client address, in constant memory.
+//!
+//! An address hashes to one of a fixed number of slots, with a key that clients cannot learn. Addresses that collide
+//! share their limits. An IPv6 address counts as its /64 prefix, which one subscriber usually controls.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+const SLOT_COUNT: usize = 1 << 18;
+/// An idle client may send the requests of this period at once.
+const BURST_NS: u64 = 1_000_000_000;
+
+#[derive(Default)]
+struct Slot {
+    /// The time at which all admitted requests are paid for, as in the generic cell rate algorithm.
+    paid_time_ns: AtomicU64,
+    connection_count: AtomicU32,
+}
+
+pub(crate) struct ClientTable {
+    hasher: RandomState,
+    slots: Box<[Slot]>,
+}
+
+/// Counts one connection until it is dropped.
+pub(crate) struct ConnectionPermit(Arc<ClientTable>, IpAddr);
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.0.get_slot(self.1).connection_count.fetch_sub(1, Relaxed);
+    }
+}
+
+impl ClientTable {
+    pub(crate) fn new() -> Self {
+        Self { hasher: RandomState::new(), slots: std::iter::repeat_with(Slot::default).take(SLOT_COUNT).collect() }
+    }
+
+    fn get_slot(&self, address: IpAddr) -> &Slot {
+        let hash = match address.to_canonical() {
+            IpAddr::V4(address) => self.hasher.hash_one(address),
+            IpAddr::V6(address) => self.hasher.hash_one(address.to_bits() >> 64),
+        };
+        &self.slots[hash as usize % SLOT_COUNT]
+    }
+
+    /// Counts a request at the monotonic time `now`, or returns how long the client must wait.
+    pub(crate) fn admit_request(&self, address: IpAddr, rate: NonZeroU32, now: Duration) -> Result<(), Duration> {
+        let (now_ns, cost_ns) = (now.as_nanos() as u64, BURST_NS / u64::from(rate.get()));
+        let compute_paid_time = |paid_time_ns: u64| paid_time_ns.max(now_ns) + cost_ns;
+        let charge = |paid_time_ns| Some(compute_paid_time(paid_time_ns)).filter(|time| *time <= now_ns + BURST_NS);
+        match self.get_slot(address).paid_time_ns.fetch_update(Relaxed, Relaxed, charge) {
+            Ok(_) => Ok(()),
+            Err(paid_time_ns) => Err(Duration::from_nanos(compute_paid_time(paid_time_ns) - now_ns - BURST_NS)),
+        }
+    }
+
+    /// Returns `None` if `address` has `max_count` connections.
+    pub(crate) fn admit_connection(self: &Arc<Self>, address: IpAddr, max_count: u32) -> Option<ConnectionPermit> {
+        let count = &self.get_slot(address).connection_count;
+        count.fetch_update(Relaxed, Relaxed, |count| (count < max_count).then_some(count + 1)).ok()?;
+        Some(ConnectionPermit(self.clone(), address))
+    }
+}
+
+/// Returns the last address of the chain `forwarded_for`, `peer` that is not a trusted proxy. A client can forge the
+/// addresses before it.
+pub(crate) fn find_client_address<'a>(
+    peer: IpAddr,
+    forwarded_for: impl DoubleEndedIterator<Item = &'a str>,
+    trusted_proxies: &[IpAddr],
+) -> IpAddr {
+    let mut hops = forwarded_for.flat_map(|header| header.split(',')).rev().map(|hop| hop.trim().parse::<IpAddr>());
+    let mut address = peer;
+    while trusted_proxies.contains(&address.to_canonical())
+        && let Some(Ok(hop)) = hops.next()
+    {
+        address = hop;
+    }
+    address
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_address(text: &str) -> IpAddr {
+        text.parse().unwrap()
+    }
+
+    #[test]
+    fn a_client_gets_one_burst_and_then_its_rate() {
+        let (table, rate) = (ClientTable::new(), NonZeroU32::new(4).unwrap());
+        let admit =
+            |address, time_ms| table.admit_request(parse_address(address), rate, Duration::from_millis(time_ms));
+        assert!((0..4).all(|_| admit("2001:db8::1", 5000).is_ok()));
+        assert_eq!(admit("2001:db8::2", 5000), Err(Duration::from_millis(250)));
+        assert_eq!(admit("2001:db8::1", 5250), Ok(()));
+        assert_eq!(admit("2001:db8::1", 5400), Err(Duration::from_millis(100)));
+        // One of them may share the slot.
+        assert!(admit("192.0.2.1", 5400).is_ok() || admit("192.0.2.2", 5400).is_ok());
+    }
+
+    #[test]
+    fn a_closed_connection_frees_its_permit() {
+        let (table, address) = (Arc::new(ClientTable::new()), parse_address("192.0.2.1"));
+        let permit = table.admit_connection(address, 1);
+        assert!(permit.is_some() && table.admit_connection(parse_address("::ffff:192.0.2.1"), 1).is_none());
+        drop(permit);
+        assert!(table.admit_connection(address, 1).is_some());
+    }
+
+    #[test]
+    fn only_a_trusted_proxy_names_the_client() {
+        let proxies = ["192.0.2.1", "192.0.2.2"].map(parse_address);
+        for (peer, header, expected) in [
+            ("192.0.2.9", "192.0.2.7", "192.0.2.9"),
+            ("192.0.2.1", "192.0.2.6, 192.0.2.7, 192.0.2.2", "192.0.2.7"),
+            ("192.0.2.1", "192.0.2.6, text", "192.0.2.1"),
+        ] {
+            let actual = find_client_address(parse_address(peer), [header].into_iter(), &proxies);
+            assert_eq!(actual, parse_address(expected), "{peer} {header}");
+        }
+    }
+}

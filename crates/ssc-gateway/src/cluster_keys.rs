@@ -1,0 +1,32 @@
+//! The part of the registry that a client of a gateway needs.
+
+use serde::Serialize;
+use ssc_types::{ClusterId, Epoch, PublicKey, Registry, Slot};
+
+/// What routes, signs and verifies requests. It omits the addresses of the replicas.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterKeys {
+    cluster: ClusterId,
+    max_request_lifetime_ms: u64,
+    groups: Vec<GroupKey>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct GroupKey {
+    first_slot: Slot,
+    epoch: Epoch,
+    key: PublicKey,
+}
+
+impl From<&Registry> for ClusterKeys {
+    fn from(registry: &Registry) -> Self {
+        let groups = registry.groups.iter();
+        Self {
+            cluster: registry.cluster,
+            max_request_lifetime_ms: registry.limits.max_request_lifetime_ms,
+            groups: groups
+                .map(|group| GroupKey { first_slot: group.first_slot, epoch: group.epoch, key: group.key })
+                .collect(),
+        }
+    }
+}

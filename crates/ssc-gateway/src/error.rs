@@ -1,0 +1,91 @@
+//! Errors at startup, and the responses that carry no certified outcome.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde_json::json;
+use ssc_client::ClientError;
+
+/// Why a gateway cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// The address is in use or not local.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// A certificate or key file is unreadable or invalid.
+    #[error("cannot use the TLS file {}: {}", .0.display(), .1)]
+    Tls(PathBuf, String),
+    /// An allowed origin is malformed.
+    #[error("invalid origin {0:?}: expected SCHEME://HOST[:PORT] without a path, or *")]
+    Origin(String),
+    /// The client of the cluster cannot start.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+/// A response with a status other than 200. It is the word of the gateway, and proves nothing.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HttpError {
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("no such route; see /v1/openapi.json")]
+    NotFound,
+    #[error("the route does not support this HTTP method; see /v1/openapi.json")]
+    MethodNotAllowed,
+    #[error("the body did not arrive within {0:?}")]
+    BodyTimeout(Duration),
+    #[error("the body exceeds the limit of {0} bytes")]
+    BodyTooLarge(usize),
+    #[error("the client address exceeds its rate limit")]
+    RateLimited(Duration),
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    OutcomeUnknown(String),
+}
+
+impl From<ClientError> for HttpError {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Invalid(_) => Self::InvalidRequest(error.to_string()),
+            // The cause may name the address of a replica.
+            ClientError::Unavailable { group, .. } => {
+                tracing::debug!(%error, "responding with 503");
+                Self::Unavailable(format!("group {group} is overloaded, unreachable or has no quorum"))
+            }
+            _ => {
+                tracing::debug!(%error, "responding with 504");
+                Self::OutcomeUnknown("the group certified no outcome; send the same request again, and check that its expiry is within the maximum lifetime".into())
+            }
+        }
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let (status, code, retry_after_s) = match self {
+            Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", None),
+            Self::NotFound => (StatusCode::NOT_FOUND, "not_found", None),
+            Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", None),
+            Self::BodyTimeout(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", None),
+            Self::BodyTooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", None),
+            Self::RateLimited(delay) => (StatusCode::TOO_MANY_REQUESTS, "rate_limited", Some(delay.as_secs() + 1)),
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
+            Self::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", Some(1)),
+        };
+        let retry_after = retry_after_s.map(|seconds| [(header::RETRY_AFTER, seconds)]);
+        let body = build_json_response(&json!({ "error": code, "message": self.to_string() }));
+        (status, retry_after, body).into_response()
+    }
+}
+
+/// Returns a response with `value` as one line of JSON.
+pub(crate) fn build_json_response(value: &impl Serialize) -> Response {
+    let text = serde_json::to_string(value).expect("response types have string keys") + "\n";
+    ([(header::CONTENT_TYPE, "application/json")], text).into_response()
+}

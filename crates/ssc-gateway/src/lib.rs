@@ -1,0 +1,19 @@
+//! The HTTP gateway. It relays requests to the group of their service, and returns each outcome with its certificate
+//! and proof.
+//!
+//! The gateway holds no key of a user and keeps nothing between requests but rate counters. A client that verifies
+//! the proofs need not trust it: it can delay or drop a request, but not forge, alter or repeat one. `docs/gateway.md`
+//! describes the routes.
+
+mod admission;
+mod body;
+mod cluster_keys;
+mod error;
+mod routes;
+mod server;
+mod settings;
+
+pub use cluster_keys::ClusterKeys;
+pub use error::GatewayError;
+pub use server::Gateway;
+pub use settings::{AllowedOrigins, GatewaySettings, TlsFiles};

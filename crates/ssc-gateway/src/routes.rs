@@ -1,0 +1,207 @@
+//! The routes. Status 200 means that the group certified the outcome in the body, whichever it is.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use serde::{Deserialize, Serialize};
+use ssc_client::json::{Outcome, convert_to_cbor};
+use ssc_client::{Client, PreparedRequest};
+use ssc_types::{Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, codec};
+use tokio::sync::Semaphore;
+use tower_http::cors::{AllowOrigin, CorsLayer};
+
+use crate::admission::{ClientTable, find_client_address};
+use crate::body::{BODY_BUDGET_BYTES, read_body};
+use crate::error::{HttpError, build_json_response};
+use crate::{ClusterKeys, GatewaySettings};
+
+const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
+const BINARY_TYPE: &str = "application/octet-stream";
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+/// Converting more bytes between JSON and CBOR would delay the other connections of the thread.
+const MAX_INLINE_CONVERSION_BYTES: usize = 16 << 10;
+
+/// The address at the other end of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerAddress(pub(crate) IpAddr);
+
+pub(crate) struct Context {
+    pub(crate) settings: GatewaySettings,
+    pub(crate) clients: Arc<ClientTable>,
+    client: Client,
+    body_budget: Arc<Semaphore>,
+    start_time: Instant,
+}
+
+impl Context {
+    pub(crate) fn new(client: Client, settings: GatewaySettings) -> Self {
+        let (clients, body_budget) = (Arc::new(ClientTable::new()), Arc::new(Semaphore::new(BODY_BUDGET_BYTES)));
+        Self { settings, clients, client, body_budget, start_time: Instant::now() }
+    }
+}
+
+pub(crate) fn build_router(context: Arc<Context>) -> Router {
+    let origins = context.settings.allowed_origins.clone();
+    let is_allowed = move |origin: &HeaderValue| origin.to_str().is_ok_and(|origin| origins.contains_origin(origin));
+    let cors = CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| is_allowed(origin)))
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([header::CONTENT_TYPE])
+        .expose_headers([header::RETRY_AFTER])
+        .max_age(PREFLIGHT_MAX_AGE);
+    Router::new()
+        .route("/v1/query/{*path}", get(run_query).post(run_query))
+        .route("/v1/requests", post(relay_request))
+        .route("/v1/cluster", get(get_cluster_keys))
+        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
+        .fallback(async || HttpError::NotFound)
+        .method_not_allowed_fallback(async || HttpError::MethodNotAllowed)
+        .layer(middleware::from_fn_with_state(context.clone(), limit_rate))
+        // A load balancer's checks must not depend on the rate limit.
+        .route("/v1/health", get("ok\n"))
+        .layer(middleware::map_response(add_common_headers))
+        .layer(cors)
+        .with_state(context)
+}
+
+/// A cached read would be stale, and a reply holds text of users, which a browser must not take for HTML.
+async fn add_common_headers(response: Response) -> impl IntoResponse {
+    ([(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
+}
+
+async fn limit_rate(
+    State(context): State<Arc<Context>>,
+    Extension(PeerAddress(peer)): Extension<PeerAddress>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    if let Some(rate) = context.settings.rate_limit {
+        let hops = request.headers().get_all("x-forwarded-for").iter().map(|value| value.to_str().unwrap_or_default());
+        let address = find_client_address(peer, hops, &context.settings.trusted_proxies);
+        context.clients.admit_request(address, rate, context.start_time.elapsed()).map_err(HttpError::RateLimited)?;
+    }
+    Ok(next.run(request).await)
+}
+
+async fn get_cluster_keys(State(context): State<Arc<Context>>) -> Response {
+    build_json_response(&ClusterKeys::from(&**context.client.get_registry()))
+}
+
+fn build_invalid_error(cause: impl ToString) -> HttpError {
+    HttpError::InvalidRequest(cause.to_string())
+}
+
+async fn run_conversion<T: Send + 'static>(input_bytes: usize, convert: impl FnOnce() -> T + Send + 'static) -> T {
+    if input_bytes <= MAX_INLINE_CONVERSION_BYTES {
+        return convert();
+    }
+    tokio::task::spawn_blocking(convert).await.expect("a conversion does not panic")
+}
+
+/// Runs a public query whose argument is the JSON body.
+async fn run_query(
+    State(context): State<Arc<Context>>,
+    path: Result<Path<String>, PathRejection>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let Path(path) = path.map_err(build_invalid_error)?;
+    let (service, method) =
+        path.rsplit_once('/').ok_or_else(|| build_invalid_error("expected /v1/query/NAMESPACE/PATH/METHOD"))?;
+    let (service, method) =
+        (service.parse().map_err(build_invalid_error)?, method.parse().map_err(build_invalid_error)?);
+    let body = read_body(body, &context.settings, &context.body_budget).await?;
+    let (argument, _body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
+    let group = context.client.get_registry().route_service(&service);
+    let action = Action::Query(MethodCall { service, method, argument: argument?.into() });
+    let request = context.client.prepare_request(None, group, action);
+    let encoded_request = hex::encode(codec::encode(request.get_request()));
+    Ok(describe_replies(group, context.client.relay(request).await?, Some(encoded_request)).await)
+}
+
+fn encode_argument(json: &[u8]) -> Result<Vec<u8>, HttpError> {
+    let text = if json.is_empty() { Ok("[]") } else { str::from_utf8(json) };
+    let argument = text.map_err(Into::into).and_then(convert_to_cbor);
+    argument.map_err(|error| build_invalid_error(format!("invalid JSON argument: {error:#}")))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RelayParameters {
+    group: Option<u16>,
+}
+
+/// Relays a request that its sender has encoded and, unless it is a public query, signed.
+async fn relay_request(
+    State(context): State<Arc<Context>>,
+    parameters: Result<Query<RelayParameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let body = read_body(body, &context.settings, &context.body_budget).await?;
+    let group = parameters.map_err(build_invalid_error)?.group.map(GroupId);
+    let request = decode_request(context.client.get_registry(), group, &body.bytes)?;
+    let group = request.get_group();
+    let replies = context.client.relay(request).await?;
+    Ok(if headers.get(header::ACCEPT).is_some_and(|value| value == BINARY_TYPE) {
+        ([(header::CONTENT_TYPE, BINARY_TYPE)], codec::encode(&replies)).into_response()
+    } else {
+        describe_replies(group, replies, None).await
+    })
+}
+
+/// Checks the signature here, because f + 1 replicas would each have to find it invalid.
+fn decode_request(registry: &Registry, group: Option<GroupId>, bytes: &[u8]) -> Result<PreparedRequest, HttpError> {
+    let request: ssc_types::Request =
+        codec::decode(bytes).map_err(|error| build_invalid_error(format!("the body is not a request: {error}")))?;
+    let group = match &request.action {
+        Action::Update(MethodCall { service, .. })
+        | Action::Query(MethodCall { service, .. })
+        | Action::Deploy { service, .. }
+        | Action::Delete(service) => group.unwrap_or_else(|| registry.route_service(service)),
+        _ => group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?,
+    };
+    let prepared = PreparedRequest::from_request(registry.cluster, group, request);
+    let request = prepared.get_request();
+    match request.get_signed_statement(registry.cluster, group, &prepared.get_id()) {
+        Some(statement) if !ssc_crypto::verify_signature(&statement) => Err(build_invalid_error(format!(
+            "the signature is invalid for group {group} of cluster {}",
+            registry.cluster
+        ))),
+        None if !matches!(request.action, Action::Query(_)) => Err(build_invalid_error("only a query may be unsigned")),
+        _ => Ok(prepared),
+    }
+}
+
+#[derive(Serialize)]
+struct CertifiedResponse {
+    #[serde(flatten)]
+    outcome: Outcome,
+    group: GroupId,
+    height: Height,
+    time_ms: u64,
+    /// The request that the gateway built, in hexadecimal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request: Option<String>,
+    /// The encoded [`CertifiedReplies`], in hexadecimal.
+    proof: String,
+}
+
+async fn describe_replies(group: GroupId, mut replies: CertifiedReplies, request: Option<String>) -> Response {
+    let encoded_replies = codec::encode(&replies);
+    let outcome: RequestOutcome = replies.replies.pop().expect("a relayed request has one reply").outcome;
+    let (height, time_ms) = (replies.header.height, replies.header.time.0);
+    run_conversion(encoded_replies.len(), move || {
+        let proof = hex::encode(encoded_replies);
+        build_json_response(&CertifiedResponse { outcome: outcome.into(), group, height, time_ms, request, proof })
+    })
+    .await
+}

@@ -1,0 +1,140 @@
+//! The listener and its HTTP/1.1 connections.
+
+use std::convert::Infallible;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ServerConfig, crypto};
+use ssc_client::{Client, ClientSettings};
+use ssc_types::Registry;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tower_http::add_extension::AddExtension;
+
+use crate::routes::{Context, PeerAddress, build_router};
+use crate::{GatewayError, GatewaySettings, TlsFiles};
+
+/// A connection is closed after its next response once it is this old, which also ends one that never reads.
+const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
+/// It bounds the request line and headers.
+const MAX_READ_BUFFER_BYTES: usize = 32 << 10;
+/// The delay after `accept` has failed, usually for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A gateway that is listening.
+pub struct Gateway {
+    listener: TcpListener,
+    address: SocketAddr,
+    tls_acceptor: Option<TlsAcceptor>,
+    context: Arc<Context>,
+}
+
+impl Gateway {
+    /// Opens the listener. The gateway connects to a group when it first gets a request for it.
+    pub async fn bind(registry: Arc<Registry>, settings: GatewaySettings) -> Result<Self, GatewayError> {
+        if let Some(origin) = settings.allowed_origins.find_invalid_origin() {
+            return Err(GatewayError::Origin(origin.clone()));
+        }
+        let tls_acceptor = settings.tls.as_ref().map(load_tls_acceptor).transpose()?;
+        let build_listen_error = |error| GatewayError::Listen(settings.address, error);
+        let listener = TcpListener::bind(settings.address).await.map_err(build_listen_error)?;
+        let address = listener.local_addr().map_err(build_listen_error)?;
+        // With fail_fast the backlog of an unavailable group waits in the clients, which get 503.
+        let client_settings = ClientSettings { timeout: settings.timeout, fail_fast: true, ..Default::default() };
+        let context = Arc::new(Context::new(Client::new(registry, client_settings)?, settings));
+        Ok(Self { listener, address, tls_acceptor, context })
+    }
+
+    /// Returns the URL of the listener, without a trailing slash.
+    pub fn get_url(&self) -> String {
+        format!("{}://{}", if self.tls_acceptor.is_some() { "https" } else { "http" }, self.address)
+    }
+
+    /// Accepts connections until the future is dropped.
+    pub async fn serve_connections(self) -> Infallible {
+        let router = build_router(self.context.clone());
+        self.serve_router(router).await
+    }
+
+    /// Serves `router` instead of the routes of the gateway, within the same limits of connections.
+    pub async fn serve_router(self, router: Router) -> Infallible {
+        let settings = &self.context.settings;
+        let capacity = Arc::new(Semaphore::new(settings.max_connection_count));
+        loop {
+            let permit = capacity.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let (stream, peer) = match self.listener.accept().await {
+                Ok((stream, peer)) => (stream, peer.ip().to_canonical()),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let is_proxy = settings.trusted_proxies.contains(&peer);
+            let max_count = if is_proxy { u32::MAX } else { settings.max_client_connection_count };
+            let Some(client_permit) = self.context.clients.admit_connection(peer, max_count) else { continue };
+            let connection = Connection { router: router.clone(), peer, timeout: settings.timeout };
+            let tls_acceptor = self.tls_acceptor.clone();
+            tokio::spawn(async move {
+                connection.serve_stream(stream, tls_acceptor).await;
+                drop((permit, client_permit));
+            });
+        }
+    }
+}
+
+/// An error of a connection is the client's, so it only closes the connection.
+struct Connection {
+    router: Router,
+    peer: IpAddr,
+    timeout: Duration,
+}
+
+impl Connection {
+    async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
+        let _ = stream.set_nodelay(true);
+        let Some(tls_acceptor) = tls_acceptor else { return self.serve_http(stream).await };
+        if let Ok(Ok(stream)) = timeout(self.timeout, tls_acceptor.accept(stream)).await {
+            self.serve_http(stream).await;
+        }
+    }
+
+    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
+        let service = TowerToHyperService::new(AddExtension::new(self.router, PeerAddress(self.peer)));
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(self.timeout).max_buf_size(MAX_READ_BUFFER_BYTES);
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        if timeout(MAX_CONNECTION_AGE, connection.as_mut()).await.is_err() {
+            connection.as_mut().graceful_shutdown();
+            // The request in progress gets time for its body, its outcome and its response.
+            let _ = timeout(3 * self.timeout, connection).await;
+        }
+    }
+}
+
+fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
+    let build_error = |path: &Path, cause: &dyn ToString| GatewayError::Tls(path.into(), cause.to_string());
+    let chain = (CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect::<Result<Vec<_>, _>>))
+        .map_err(|error| build_error(&files.certificate, &error))?;
+    if chain.is_empty() {
+        return Err(build_error(&files.certificate, &"it contains no PEM certificate"));
+    }
+    let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| build_error(&files.key, &error))?;
+    let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| build_error(&files.key, &error))?;
+    Ok(Arc::new(config).into())
+}
