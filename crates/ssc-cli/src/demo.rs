@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -14,17 +15,28 @@ use ssc_sdk::{Bytes, PublicKey, cbor};
 use ssc_types::{GroupId, Limits, ReplicaId, ServiceName};
 use tokio::task::JoinSet;
 
+use crate::demo_app::serve_app;
 use crate::dev::start_cluster;
 use crate::output::{ExitStatus, Printer};
 use crate::signal::StopSignals;
 
 const GROUP_SIZES: [usize; 3] = [7; 3];
-const TIMELINE_CAPACITY: u32 = 1000;
-const INITIAL_BALANCE: u64 = 1000;
+pub const TIMELINE_CAPACITY: u32 = 1000;
+pub const INITIAL_BALANCE: u64 = 1000;
 const FIRST_AMOUNT: u64 = 250;
 /// The transfers of amount 1 during which the leader is killed, and how many of them are in flight at once.
 const LOAD_TRANSFER_COUNT: u64 = 200;
 const CONCURRENT_TRANSFER_COUNT: usize = 20;
+
+#[derive(Args)]
+pub struct DemoArguments {
+    /// Serve the Beryl web app until SIGINT or SIGTERM instead
+    #[arg(long)]
+    serve: bool,
+    /// The loopback port of the web app; 0 for any free port
+    #[arg(long, value_name = "P", default_value_t = 8480, requires = "serve")]
+    port: u16,
+}
 
 /// Beryl's `Delivery` of a call that succeeded. Any other variant fails to decode.
 #[derive(Deserialize)]
@@ -46,9 +58,9 @@ struct TransferReceipt {
 type Entry = (u64, u64, PublicKey, Option<(u32, u64)>, u32, Bytes);
 
 #[derive(Clone)]
-struct Service {
-    name: ServiceName,
-    index: u32,
+pub struct Service {
+    pub name: ServiceName,
+    pub index: u32,
     group: GroupId,
 }
 
@@ -74,11 +86,19 @@ struct Demo {
     payments: Service,
 }
 
-pub async fn run_demo(printer: Printer) -> Result<ExitStatus> {
+pub async fn run_demo(arguments: DemoArguments, printer: Printer) -> Result<ExitStatus> {
     let mut signals = StopSignals::install()?;
     let temporary_directory =
         tempfile::Builder::new().prefix("ssc-demo-").tempdir().context("cannot create a temporary directory")?;
     let directory = ClusterDirectory::create(temporary_directory.path(), &GROUP_SIZES, 0, Limits::default())?;
+    if arguments.serve {
+        tokio::select! {
+            result = serve_app(directory, arguments.port, printer) => result?,
+            () = signals.wait_for_signal() => {}
+        }
+        printer.print_result(&json!({ "event": "stopped" }), "stopped");
+        return Ok(ExitStatus::Success);
+    }
     tokio::select! {
         result = run_steps(directory, printer) => result.map(|()| ExitStatus::Success),
         () = signals.wait_for_signal() => bail!("interrupted by a signal"),
@@ -118,7 +138,7 @@ async fn run_steps(directory: ClusterDirectory, printer: Printer) -> Result<()> 
 }
 
 /// Returns the first service of `role` that `group` hosts.
-fn find_service(client: &Client, role: &str, group: GroupId) -> Service {
+pub fn find_service(client: &Client, role: &str, group: GroupId) -> Service {
     let mut services = (0..).map(|index| {
         let name = format!("beryl/{role}/{index}").parse().expect("the name has valid segments");
         Service { group: client.get_registry().route_service(&name), name, index }
@@ -126,7 +146,7 @@ fn find_service(client: &Client, role: &str, group: GroupId) -> Service {
     services.find(|service| service.group == group).expect("every group hosts some names")
 }
 
-fn decode_reply<T: DeserializeOwned>(outcome: &CertifiedOutcome) -> Result<T> {
+pub fn decode_reply<T: DeserializeOwned>(outcome: &CertifiedOutcome) -> Result<T> {
     Ok(cbor::decode(outcome.get_reply()?)?)
 }
 

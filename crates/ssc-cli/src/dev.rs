@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use serde_json::json;
+use serde_json::{Value, json};
 use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_types::{Limits, Registry};
 
@@ -105,7 +105,7 @@ pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitSt
     Ok(ExitStatus::Success)
 }
 
-/// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.
+/// Returns only an error.
 async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, printer: Printer) -> Result<()> {
     let cluster = start_cluster(directory).await?;
     // The replicas listen first, so that the gateway cannot take one of their ports.
@@ -114,6 +114,11 @@ async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, pr
     fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
     tokio::spawn(gateway.serve_connections());
     print_ready(&cluster, &gateway_url, printer);
+    report_exits(&cluster).await
+}
+
+/// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.
+pub async fn report_exits(cluster: &LocalCluster) -> Result<()> {
     loop {
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
         while let Err(error) = cluster.check_processes() {
@@ -129,26 +134,30 @@ async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, pr
     }
 }
 
-fn print_ready(cluster: &LocalCluster, gateway_url: &str, printer: Printer) {
+pub fn describe_ready_event(cluster: &LocalCluster, gateway_url: &str) -> Value {
     let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
     let replicas = Vec::from_iter(registry.iter_replicas().map(|(id, member)| {
         json!({ "replica": id.to_string(), "address": member.address, "pid": cluster.get_process_id(id) })
     }));
+    json!({
+        "event": "ready",
+        "cluster": directory.get_cluster_path().to_string_lossy(),
+        "key": directory.get_developer_key_path().to_string_lossy(),
+        "gateway": gateway_url,
+        "group_count": registry.groups.len(),
+        "replicas": replicas,
+    })
+}
+
+fn print_ready(cluster: &LocalCluster, gateway_url: &str, printer: Printer) {
+    let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
     let (cluster_path, group_count) = (directory.get_cluster_path(), registry.groups.len());
     let text = format!(
         "ready: groups={group_count} replicas={} cluster={}",
         registry.groups[0].members.len(),
         cluster_path.display()
     );
-    let event = json!({
-        "event": "ready",
-        "cluster": cluster_path.to_string_lossy(),
-        "key": directory.get_developer_key_path().to_string_lossy(),
-        "gateway": gateway_url,
-        "group_count": group_count,
-        "replicas": replicas,
-    });
-    printer.print_result(&event, &text);
+    printer.print_result(&describe_ready_event(cluster, gateway_url), &text);
     if printer.is_json {
         print_diagnostic(text);
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod demo;
+mod demo_app;
 mod dev;
 mod fleet;
 mod gateway;
@@ -12,6 +13,7 @@ mod report;
 mod request;
 mod signal;
 mod status;
+mod typescript;
 
 use std::process::ExitCode;
 
@@ -39,7 +41,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run Beryl on a temporary cluster, kill a leader, and show that nothing is lost
-    Demo,
+    Demo(demo::DemoArguments),
     /// Run a local cluster until SIGINT or SIGTERM, and resume it if its directory exists
     Dev(dev::DevArguments),
     /// Create a service, or replace its module and keep its state
@@ -61,6 +63,9 @@ enum Command {
     Key(key::KeyCommand),
     /// Serve HTTP clients until SIGINT or SIGTERM
     Gateway(gateway::GatewayArguments),
+    /// Write bindings for the methods of a module
+    #[command(subcommand)]
+    Generate(GenerateCommand),
     /// Operate a cluster on several hosts
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -73,6 +78,12 @@ enum Command {
     Check(ssc_bench::CheckArguments),
     /// Run seeded simulations of clusters under faults, and check all promises
     Sim(ssc_sim::SimArguments),
+}
+
+#[derive(Subcommand)]
+enum GenerateCommand {
+    /// Write typed bindings for the TypeScript client
+    Typescript(typescript::TypescriptArguments),
 }
 
 #[derive(Subcommand)]
@@ -110,7 +121,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
     match command {
-        Command::Demo => block_on(demo::run_demo(printer)),
+        Command::Demo(arguments) => block_on(demo::run_demo(arguments, printer)),
         Command::Dev(arguments) => block_on(dev::run_dev(arguments, printer)),
         Command::Deploy(arguments) => block_on(request::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
@@ -120,6 +131,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
         Command::Key(command) => key::run_key_command(command, printer),
+        Command::Generate(GenerateCommand::Typescript(arguments)) => typescript::run_generate(arguments, printer),
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => fleet::run_cluster_init(arguments, printer),

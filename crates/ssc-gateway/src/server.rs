@@ -65,11 +65,6 @@ impl Gateway {
     /// Accepts connections until the future is dropped.
     pub async fn serve_connections(self) -> Infallible {
         let router = build_router(self.context.clone());
-        self.serve_router(router).await
-    }
-
-    /// Serves `router` instead of the routes of the gateway, within the same limits of connections.
-    pub async fn serve_router(self, router: Router) -> Infallible {
         let settings = &self.context.settings;
         let capacity = Arc::new(Semaphore::new(settings.max_connection_count));
         loop {

@@ -33,8 +33,13 @@ fn describe_method(method: &Method) -> Value {
         "is_async": method.is_async,
         "parameters": parameters,
         "reply": format_type(&method.reply_type),
-        "documentation": method.doc_attributes.iter().filter_map(get_doc_line).collect::<Vec<_>>().join("\n"),
+        "documentation": format_documentation(&method.doc_attributes),
     })
+}
+
+pub fn format_documentation(attributes: &[Attribute]) -> String {
+    let doc_attributes = attributes.iter().filter(|attribute| attribute.path().is_ident("doc"));
+    doc_attributes.filter_map(get_doc_line).collect::<Vec<_>>().join("\n")
 }
 
 fn get_doc_line(attribute: &Attribute) -> Option<String> {
@@ -45,13 +50,16 @@ fn get_doc_line(attribute: &Attribute) -> Option<String> {
 }
 
 /// Returns the type as it is written, with spaces only after commas and semicolons.
-fn format_type(value_type: &Type) -> String {
+pub fn format_type(value_type: &Type) -> String {
     let text: String = value_type.to_token_stream().to_string().split_whitespace().collect();
     text.replace(',', ", ").replace(';', "; ")
 }
 
 fn embed_section(name: &str, content: &Value) -> TokenStream {
-    let content = content.to_string();
+    embed_text(name, &content.to_string())
+}
+
+pub fn embed_text(name: &str, content: &str) -> TokenStream {
     let (length, bytes) = (content.len(), Literal::byte_string(content.as_bytes()));
     quote! {
         #[cfg(target_arch = "wasm32")]

@@ -7,6 +7,7 @@ mod key;
 mod method;
 mod service;
 mod storage;
+mod type_description;
 
 use proc_macro::TokenStream;
 use syn::{Error, Item, parse_macro_input};
@@ -46,6 +47,15 @@ pub fn service(arguments: TokenStream, item: TokenStream) -> TokenStream {
 pub fn interface(arguments: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as syn::parse::Nothing);
     interface::expand_interface(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Describes a struct, enum or type alias in the module, so that `ssc generate typescript` can give it a type.
+///
+/// Put it above `#[derive(Serialize, Deserialize)]`. It changes nothing about the type.
+#[proc_macro_attribute]
+pub fn describe(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(arguments as syn::parse::Nothing);
+    type_description::expand_describe(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
 /// Derives `Key` for a struct. Keys are ordered by their fields, in the order of declaration.

@@ -59,7 +59,7 @@ pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all
 pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
 pub use context::{get_caller, get_service_name, get_time_ms, write_log};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
-pub use ssc_sdk_macros::{Key, interface, service};
+pub use ssc_sdk_macros::{Key, describe, interface, service};
 pub use storage::{Cell, Key, Log, Map};
 pub use timer::{Wait, set_timer, sleep};
 pub use types::{Bytes, Caller, PublicKey, ServiceName};

@@ -1,6 +1,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{CallError, Caller, Cell, Log, ServiceName, get_caller, get_time_ms};
 
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct Addition {
     caller: Caller,
@@ -8,6 +9,7 @@ pub struct Addition {
     time_ms: u64,
 }
 
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub enum MoveError {
     InsufficientCount { count: u64 },

@@ -27,6 +27,7 @@ pub trait Peer {
     fn get_context() -> Context;
 }
 
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct Context {
     caller: Caller,
@@ -34,6 +35,7 @@ pub struct Context {
     time_ms: u64,
 }
 
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct Sample {
     unsigned: u64,
@@ -45,6 +47,7 @@ pub struct Sample {
     by_number: BTreeMap<i32, Option<()>>,
 }
 
+#[ssc_sdk::describe]
 #[derive(Key, Serialize, Deserialize)]
 pub struct Score(i32);
 
@@ -53,6 +56,7 @@ pub struct OldRecord {
     count: u32,
 }
 
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct NewRecord {
     count: u32,

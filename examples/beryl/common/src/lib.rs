@@ -10,6 +10,7 @@ use ssc_sdk::{Bytes, CallError, PublicKey};
 pub use timeline::*;
 
 /// Why a method changed nothing.
+#[ssc_sdk::describe]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Error {
     /// The caller may not use the method.
@@ -25,6 +26,7 @@ pub enum Error {
 }
 
 /// What happened to a call from one service to another. Only `Applied` and `Unknown` can have had an effect.
+#[ssc_sdk::describe]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Delivery {
     /// The callee applied it with this sequence number.
@@ -61,6 +63,7 @@ impl From<Result<Result<u64, Error>, CallError>> for Delivery {
 }
 
 /// Numbers the updates of a service and sums them up, so that a client can audit them with one read.
+#[ssc_sdk::describe]
 #[derive(Clone, Copy, Debug, Default, Serialize_tuple, Deserialize_tuple)]
 pub struct Head {
     /// The number of the latest update. The first has number 1.
@@ -80,6 +83,7 @@ impl Head {
 }
 
 /// A payment from one user to another.
+#[ssc_sdk::describe]
 #[derive(Clone, Debug, Serialize_tuple, Deserialize_tuple)]
 pub struct Transfer {
     /// Chosen by the sender.

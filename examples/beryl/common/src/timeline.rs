@@ -14,6 +14,7 @@ pub const PREVIEW_BYTES: usize = 64;
 const MAX_INLINE_TEXT_BYTES: usize = 1024;
 
 /// A message, a post or a payment record. It is encoded as an array, because it is the most frequent value.
+#[ssc_sdk::describe]
 #[derive(Clone, Debug, Serialize_tuple, Deserialize_tuple)]
 pub struct Entry {
     pub sequence: u64,

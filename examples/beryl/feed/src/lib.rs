@@ -27,6 +27,7 @@ pub struct Feed {
 }
 
 /// The result of `post`. Each target is in one of the two lists.
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct PostReceipt {
     sequence: u64,

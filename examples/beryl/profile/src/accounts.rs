@@ -25,6 +25,7 @@ pub struct Credit {
 }
 
 /// The result of `transfer`.
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct TransferReceipt {
     sequence: u64,
@@ -33,6 +34,7 @@ pub struct TransferReceipt {
 }
 
 /// The result of `sum_balances`.
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct BalanceSum {
     balance: u64,

@@ -25,6 +25,7 @@ pub struct Profile {
 }
 
 /// A public part of a user's profile.
+#[ssc_sdk::describe]
 #[derive(Serialize_tuple, Deserialize_tuple)]
 pub struct Page {
     /// The number of the update that wrote it, or 0 if it was imported.
@@ -34,6 +35,7 @@ pub struct Page {
 }
 
 /// The result of `send_chat`.
+#[ssc_sdk::describe]
 #[derive(Serialize, Deserialize)]
 pub struct ChatReceipt {
     sequence: u64,

@@ -1,0 +1,86 @@
+// Written by `ssc generate typescript`. Do not edit.
+
+import * as ssc from "ssc-client";
+
+/** A message, a post or a payment record. It is encoded as an array, because it is the most frequent value. */
+export type Entry = { sequence: bigint, id: bigint, author: Uint8Array, origin: [number, bigint] | null, text_bytes: number, text: Uint8Array };
+export const EntryCodec: ssc.Codec<Entry> = ssc.codec.defer<Entry>(() => ssc.codec.defineTupleStruct({ sequence: ssc.codec.u64, id: ssc.codec.u64, author: ssc.codec.publicKey, origin: ssc.codec.defineOption(ssc.codec.defineTuple(ssc.codec.u32, ssc.codec.u64)), text_bytes: ssc.codec.u32, text: ssc.codec.bytes }));
+
+/** Why a method changed nothing. */
+export type Error = "NotAuthorized" | "InvalidArgument" | "InsufficientFunds" | "Cancelled" | "Busy";
+export const ErrorCodec: ssc.Codec<Error> = ssc.codec.defer<Error>(() => ssc.codec.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+
+/** Numbers the updates of a service and sums them up, so that a client can audit them with one read. */
+export type Head = { sequence: bigint, checksum: bigint };
+export const HeadCodec: ssc.Codec<Head> = ssc.codec.defer<Head>(() => ssc.codec.defineTupleStruct({ sequence: ssc.codec.u64, checksum: ssc.codec.u64 }));
+
+/** Builds calls of a `Room` service, for `Client.update` and `Client.query`. */
+export class RoomCalls {
+  readonly #service: string;
+
+  constructor(service: string) {
+    this.#service = service;
+  }
+
+  /** Appends a message of the calling user, and returns its sequence number. */
+  sendMessage(id: bigint, text: Uint8Array): ssc.Call<"update", ssc.Result<bigint, Error>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_message",
+      argument: [ssc.codec.u64.encode(id), ssc.codec.bytes.encode(text)],
+      reply: ssc.codec.defineResult(ssc.codec.u64, ErrorCodec),
+    };
+  }
+
+  appendMessage(id: bigint, author: Uint8Array, text: Uint8Array): ssc.Call<"update", ssc.Result<bigint, Error>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "append_message",
+      argument: [ssc.codec.u64.encode(id), ssc.codec.publicKey.encode(author), ssc.codec.bytes.encode(text)],
+      reply: ssc.codec.defineResult(ssc.codec.u64, ErrorCodec),
+    };
+  }
+
+  /** Appends entries from an earlier system. Only the administrator may call it. */
+  importEntries(entries: Array<[bigint, Uint8Array]>): ssc.Call<"update", ssc.Result<null, Error>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "import_entries",
+      argument: [ssc.codec.defineArray(ssc.codec.defineTuple(ssc.codec.u64, ssc.codec.bytes)).encode(entries)],
+      reply: ssc.codec.defineResult(ssc.codec.unit, ErrorCodec),
+    };
+  }
+
+  getLatest(): ssc.Call<"query", [bigint, Array<Entry>]> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_latest",
+      argument: [],
+      reply: ssc.codec.defineTuple(ssc.codec.u64, ssc.codec.defineArray(EntryCodec)),
+    };
+  }
+
+  getEntry(sequence: bigint): ssc.Call<"query", Entry | null> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_entry",
+      argument: [ssc.codec.u64.encode(sequence)],
+      reply: ssc.codec.defineOption(EntryCodec),
+    };
+  }
+
+  getHead(): ssc.Call<"query", Head> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_head",
+      argument: [],
+      reply: HeadCodec,
+    };
+  }
+}

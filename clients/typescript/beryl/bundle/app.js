@@ -1,0 +1,1278 @@
+// Written by scripts/build-web. Do not edit.
+var __defProp = Object.defineProperty;
+var __export = (target, all) => {
+  for (var name in all)
+    __defProp(target, name, { get: all[name], enumerable: true });
+};
+
+// src/bytes.ts
+var DecodeError = class extends Error {
+  name = "DecodeError";
+};
+var textEncoder = new TextEncoder();
+var textDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+function encodeText(text2) {
+  return textEncoder.encode(text2);
+}
+function decodeText(bytes2) {
+  try {
+    return textDecoder.decode(bytes2);
+  } catch {
+    throw new DecodeError("the text is not valid UTF-8");
+  }
+}
+function encodeHex(bytes2) {
+  return Array.from(bytes2, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+function decodeHex(text2, expectedLength) {
+  const length = expectedLength ?? Math.ceil(text2.length / 2);
+  if (text2.length !== 2 * length || /[^0-9a-f]/i.test(text2)) {
+    throw new DecodeError(`expected ${2 * length} hexadecimal digits`);
+  }
+  return Uint8Array.from({ length }, (_, index) => parseInt(text2.slice(2 * index, 2 * index + 2), 16));
+}
+function joinBytes(parts) {
+  const bytes2 = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes2.set(part, offset);
+    offset += part.length;
+  }
+  return bytes2;
+}
+function encodeUint(value) {
+  if (!Number.isSafeInteger(value) || value < 0) throw new RangeError(`${value} is not an unsigned integer`);
+  const bytes2 = [];
+  for (; value >= 128; value = Math.floor(value / 128)) bytes2.push(value % 128 + 128);
+  return [...bytes2, value];
+}
+function prefixLength(bytes2) {
+  return joinBytes([encodeUint(bytes2.length), bytes2]);
+}
+var Reader = class {
+  constructor(bytes2) {
+    this.bytes = bytes2;
+  }
+  bytes;
+  offset = 0;
+  readFixed(length) {
+    if (length > this.bytes.length - this.offset) {
+      throw new DecodeError(`expected ${length} bytes at offset ${this.offset} of ${this.bytes.length}`);
+    }
+    return new Uint8Array(this.bytes.subarray(this.offset, this.offset += length));
+  }
+  readByte() {
+    const byte = this.bytes[this.offset++];
+    if (byte === void 0) throw new DecodeError(`unexpected end after ${this.bytes.length} bytes`);
+    return byte;
+  }
+  /** Heights, times and lengths all stay far below 2^53. */
+  readUint() {
+    for (let value = 0, index = 0; index < 8; index++) {
+      const byte = this.readByte();
+      value += byte % 128 * 128 ** index;
+      if (byte < 128 && Number.isSafeInteger(value)) return value;
+    }
+    throw new DecodeError(`the integer before offset ${this.offset} exceeds 2^53`);
+  }
+  readBytes() {
+    return this.readFixed(this.readUint());
+  }
+  readVariant(variants) {
+    const index = this.readUint();
+    const variant = variants[index];
+    if (variant === void 0) throw new DecodeError(`unknown variant ${index} before offset ${this.offset}`);
+    return variant;
+  }
+  expectEnd() {
+    if (this.offset !== this.bytes.length) throw new DecodeError(`${this.bytes.length - this.offset} trailing bytes`);
+  }
+};
+
+// src/cbor.ts
+var MAX_DEPTH = 128;
+var [UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE] = [0, 1, 2, 3, 4, 5, 6, 7];
+var [FALSE, TRUE, NULL, FLOAT16, FLOAT32, FLOAT64, BREAK] = [244, 245, 246, 249, 250, 251, 255];
+var [POSITIVE_BIGNUM, NEGATIVE_BIGNUM] = [2n, 3n];
+var INDEFINITE_LENGTH = 31;
+function encodeCbor(value) {
+  const parts = [];
+  writeItem(value, 0, parts);
+  return joinBytes(parts);
+}
+function encodeBigEndian(value, length) {
+  return decodeHex(value.toString(16).padStart(2 * length, "0"));
+}
+function encodeHead(major, argument) {
+  if (argument < 24) return [major << 5 | Number(argument)];
+  const sizeIndex = [2 ** 8, 2 ** 16, 2 ** 32, Infinity].findIndex((limit) => argument < limit);
+  return [major << 5 | 24 + sizeIndex, ...encodeBigEndian(BigInt(argument), 1 << sizeIndex)];
+}
+function encodeInteger(value) {
+  const magnitude = value < 0n ? -1n - value : value;
+  if (magnitude < 1n << 64n) return encodeHead(value < 0n ? NEGATIVE : UNSIGNED, magnitude);
+  const bytes2 = encodeBigEndian(magnitude, Math.ceil(magnitude.toString(16).length / 2));
+  const tag = value < 0n ? NEGATIVE_BIGNUM : POSITIVE_BIGNUM;
+  return [...encodeHead(TAG, tag), ...encodeHead(BYTES, bytes2.length), ...bytes2];
+}
+function encodeNumber(value) {
+  if (Number.isSafeInteger(value) && !Object.is(value, -0)) return encodeInteger(BigInt(value));
+  const bytes2 = new Uint8Array(9).fill(FLOAT64);
+  new DataView(bytes2.buffer).setFloat64(1, value);
+  return bytes2;
+}
+function writeItem(value, depth, parts) {
+  if (depth > MAX_DEPTH) throw new RangeError(`the value is nested more than ${MAX_DEPTH} levels deep`);
+  if (value === null || value === void 0) {
+    parts.push([NULL]);
+  } else if (typeof value === "boolean") {
+    parts.push([value ? TRUE : FALSE]);
+  } else if (typeof value === "bigint") {
+    parts.push(encodeInteger(value));
+  } else if (typeof value === "number") {
+    parts.push(encodeNumber(value));
+  } else if (typeof value === "string") {
+    const bytes2 = encodeText(value);
+    parts.push(encodeHead(TEXT, bytes2.length), bytes2);
+  } else if (value instanceof Uint8Array) {
+    parts.push(encodeHead(BYTES, value.length), value);
+  } else if (Array.isArray(value)) {
+    parts.push(encodeHead(ARRAY, value.length));
+    for (const element of value) writeItem(element, depth + 1, parts);
+  } else {
+    const entries = listEntries(value);
+    parts.push(encodeHead(MAP, entries.length));
+    for (const item of entries.flat()) writeItem(item, depth + 1, parts);
+  }
+}
+function listEntries(value) {
+  if (value instanceof Map) return [...value];
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === Object.prototype || prototype === null) return Object.entries(value);
+  throw new TypeError(`${Object.prototype.toString.call(value)} has no CBOR encoding`);
+}
+function decodeCbor(bytes2) {
+  const reader = new Reader(bytes2);
+  const value = readItem(reader, 0);
+  reader.expectEnd();
+  return value;
+}
+function decodeBigEndian(bytes2) {
+  return BigInt(`0x0${encodeHex(bytes2)}`);
+}
+function readArgument(reader, info) {
+  if (info > 27) throw new DecodeError(`unsupported CBOR length form ${info}`);
+  return info < 24 ? BigInt(info) : decodeBigEndian(reader.readFixed(1 << info - 24));
+}
+function readItem(reader, depth) {
+  if (depth > MAX_DEPTH) throw new DecodeError(`the CBOR item is nested more than ${MAX_DEPTH} levels deep`);
+  const head = reader.readByte();
+  const info = head & 31;
+  switch (head >> 5) {
+    case UNSIGNED:
+      return readArgument(reader, info);
+    case NEGATIVE:
+      return -1n - readArgument(reader, info);
+    case BYTES:
+      return reader.readFixed(Number(readArgument(reader, info)));
+    case TEXT:
+      return decodeText(reader.readFixed(Number(readArgument(reader, info))));
+    case ARRAY:
+      return readElements(reader, info, () => readItem(reader, depth + 1));
+    case MAP:
+      return new Map(readElements(reader, info, () => [readItem(reader, depth + 1), readItem(reader, depth + 1)]));
+    case SIMPLE:
+      return readSimple(reader, head);
+    default:
+      return decodeBignum(readArgument(reader, info), readItem(reader, depth + 1));
+  }
+}
+function readElements(reader, info, readElement) {
+  const count = info === INDEFINITE_LENGTH ? void 0 : readArgument(reader, info);
+  const elements = [];
+  while (count === void 0 ? reader.bytes[reader.offset] !== BREAK : elements.length < count) {
+    elements.push(readElement());
+  }
+  if (count === void 0) reader.readByte();
+  return elements;
+}
+function decodeBignum(tag, content) {
+  if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || !(content instanceof Uint8Array)) {
+    throw new DecodeError(`unsupported CBOR tag ${tag}`);
+  }
+  return tag === POSITIVE_BIGNUM ? decodeBigEndian(content) : -1n - decodeBigEndian(content);
+}
+function readSimple(reader, head) {
+  const readView = (length) => new DataView(reader.readFixed(length).buffer);
+  if (head === FALSE || head === TRUE) return head === TRUE;
+  if (head === NULL) return null;
+  if (head === FLOAT16) return decodeFloat16(readView(2).getUint16(0));
+  if (head === FLOAT32) return readView(4).getFloat32(0);
+  if (head === FLOAT64) return readView(8).getFloat64(0);
+  throw new DecodeError(`unsupported CBOR item 0x${head.toString(16)}`);
+}
+function decodeFloat16(bits) {
+  const [sign, exponent, fraction] = [bits >> 15 ? -1 : 1, bits >> 10 & 31, bits & 1023];
+  if (exponent === 31) return fraction === 0 ? sign * Infinity : NaN;
+  return sign * (exponent === 0 ? fraction * 2 ** -24 : (1024 + fraction) * 2 ** (exponent - 25));
+}
+
+// src/errors.ts
+var RejectedError = class extends Error {
+  constructor(reason, message) {
+    super(message);
+    this.reason = reason;
+  }
+  reason;
+  name = "RejectedError";
+};
+var FailedError = class extends Error {
+  constructor(reason, hasCommitted, message) {
+    super(message);
+    this.reason = reason;
+    this.hasCommitted = hasCommitted;
+  }
+  reason;
+  hasCommitted;
+  name = "FailedError";
+};
+var ExpiredError = class extends Error {
+  /** @param groupTimeMs The group's clock. If a new request expires at once, the local clock is behind it. */
+  constructor(groupTimeMs) {
+    super(`the request expired and was not executed; the group's time is ${new Date(groupTimeMs).toISOString()}`);
+    this.groupTimeMs = groupTimeMs;
+  }
+  groupTimeMs;
+  name = "ExpiredError";
+};
+var UnknownOutcomeError = class extends Error {
+  constructor(request, cause) {
+    super(`the outcome of the request to group ${request.group} is unknown: ${cause.message}`);
+    this.request = request;
+    this.cause = cause;
+  }
+  request;
+  cause;
+  name = "UnknownOutcomeError";
+};
+var VerificationError = class extends Error {
+  name = "VerificationError";
+};
+var GatewayError = class extends Error {
+  constructor(status, retryAfterMs, detail) {
+    super(`the gateway responded with status ${status}: ${detail}`);
+    this.status = status;
+    this.retryAfterMs = retryAfterMs;
+  }
+  status;
+  retryAfterMs;
+  name = "GatewayError";
+};
+
+// src/keys.ts
+var PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420");
+var SigningKey = class _SigningKey {
+  constructor(keyPair, publicKey2) {
+    this.keyPair = keyPair;
+    this.publicKey = publicKey2;
+  }
+  keyPair;
+  publicKey;
+  static async generateKey() {
+    return _SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  }
+  static async fromKeyPair(keyPair) {
+    return new _SigningKey(keyPair, new Uint8Array(await crypto.subtle.exportKey("raw", keyPair.publicKey)));
+  }
+  /** `seed` is the 32 bytes of `secret_key` in a key file. */
+  static async fromSeed(seed) {
+    if (seed.length !== 32) throw new RangeError(`the seed has ${seed.length} bytes; expected 32`);
+    const importSecret = (isExtractable) => crypto.subtle.importKey("pkcs8", joinBytes([PKCS8_PREFIX, seed]), "Ed25519", isExtractable, ["sign"]);
+    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importSecret(true));
+    const publicKey2 = await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]);
+    return _SigningKey.fromKeyPair({ publicKey: publicKey2, privateKey: await importSecret(false) });
+  }
+  async signStatement(statement) {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.keyPair.privateKey, joinBytes([statement])));
+  }
+};
+function validateClusterKeys(keys) {
+  decodeHex(keys.cluster, 16);
+  if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
+  if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
+  for (const [index, group] of keys.groups.entries()) {
+    decodeHex(group.key, 32);
+    if (!(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
+      throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
+    }
+  }
+}
+
+// src/request.ts
+var Domain = { MerkleNode: 1, Name: 2, Action: 3, Request: 4, Reply: 5, Body: 7, Header: 8, Outcome: 14 };
+var Purpose = { Request: 1, Header: 2 };
+var ActionKind = { Update: 0, Query: 1, Lookup: 2 };
+var MAX_ARGUMENT_BYTES = 1 << 20;
+var MAX_SERVICE_NAME_BYTES = 128;
+async function computeHash(domain, ...parts) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
+}
+function buildStatement(keys, purpose, group, epoch, digest) {
+  const scope = new DataView(new ArrayBuffer(6));
+  scope.setUint16(0, group, true);
+  scope.setUint32(2, epoch, true);
+  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
+}
+async function computeSlot(service) {
+  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
+}
+async function routeService(keys, service) {
+  const slot = await computeSlot(service);
+  return keys.groups.findLastIndex((group) => group.first_slot <= slot);
+}
+function encodeCall(kind, service, method, argument) {
+  const segments = service.split("/");
+  const isSegment = (text2) => /^[a-z0-9_.-]+$/.test(text2) && text2 !== "." && text2 !== "..";
+  if (service.length > MAX_SERVICE_NAME_BYTES || segments.length < 2 || !segments.every(isSegment)) {
+    throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
+  }
+  if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
+  if (argument.length > MAX_ARGUMENT_BYTES) {
+    throw new RangeError(`the argument has ${argument.length} bytes; the limit is ${MAX_ARGUMENT_BYTES} bytes`);
+  }
+  return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
+}
+async function prepareRequest(keys, group, signer, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
+  const expiry = encodeUint(expiryMs);
+  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action)]);
+  const sender = signer ? [1, ...signer.publicKey] : [0];
+  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id)) ?? [];
+  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, sender, signature]) };
+}
+
+// src/transport.ts
+var MAX_RESPONSE_BYTES = (1 << 20) + (16 << 10);
+var MAX_DETAIL_BYTES = 300;
+var BINARY_TYPE = "application/octet-stream";
+async function postRequest(gateway, request, timeoutMs, signal) {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+  const forwardAbort = () => controller.abort(signal?.reason);
+  signal?.addEventListener("abort", forwardAbort);
+  try {
+    signal?.throwIfAborted();
+    const response = await fetch(`${gateway.replace(/\/+$/, "")}/v1/requests?group=${request.group}`, {
+      method: "POST",
+      headers: { Accept: BINARY_TYPE },
+      body: joinBytes([request.body]),
+      credentials: "omit",
+      redirect: "error",
+      signal: controller.signal
+    });
+    const body = await readBody(response);
+    if (response.status === 200) return body;
+    const detail = new TextDecoder().decode(body.subarray(0, MAX_DETAIL_BYTES)).replace(/\p{C}/gu, "");
+    throw new GatewayError(response.status, 1e3 * Number(response.headers.get("Retry-After")) || 0, detail);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", forwardAbort);
+  }
+}
+async function readBody(response) {
+  const reader = response.body?.getReader();
+  const chunks = [];
+  for (let size = 0; size <= MAX_RESPONSE_BYTES; ) {
+    const chunk = (await reader?.read())?.value;
+    if (!chunk) return joinBytes(chunks);
+    chunks.push(chunk);
+    size += chunk.length;
+  }
+  await reader?.cancel();
+  throw new VerificationError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+}
+function waitForDelay(delayMs, signal) {
+  return new Promise((resolve) => {
+    const finishWait = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", finishWait);
+      resolve();
+    };
+    const timer = setTimeout(finishWait, signal?.aborted ? 0 : delayMs);
+    signal?.addEventListener("abort", finishWait);
+  });
+}
+
+// src/outcome.ts
+var REJECTION_REASONS = [
+  "NoSuchService",
+  "NoSuchMethod",
+  "DeadlinePassed",
+  "NotAuthorized",
+  "InvalidModule",
+  "NoSuchModule",
+  "InvalidRequest"
+];
+var FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"];
+var UNKNOWN_REASONS = [
+  "NotReceived",
+  "RetentionPassed",
+  "ExpiryTooLate",
+  "Replayed",
+  "Overloaded",
+  "LookupExpired"
+];
+function readOutcome(reader) {
+  const kind = reader.readVariant(["completed", "expired", "pending", "unknown"]);
+  if (kind === "completed") return readCallOutcome(reader);
+  return kind === "unknown" ? { kind, reason: reader.readVariant(UNKNOWN_REASONS) } : { kind };
+}
+function readCallOutcome(reader) {
+  const kind = reader.readVariant(["replied", "rejected", "failed"]);
+  switch (kind) {
+    case "replied":
+      return { kind, value: reader.readBytes() };
+    case "rejected":
+      return { kind, reason: reader.readVariant(REJECTION_REASONS), message: decodeText(reader.readBytes()) };
+    case "failed": {
+      const [reason, hasCommitted] = [reader.readVariant(FAILURE_REASONS), reader.readVariant([false, true])];
+      return { kind, reason, hasCommitted, message: decodeText(reader.readBytes()) };
+    }
+  }
+}
+
+// src/verification.ts
+async function verifyResponse(keys, request, response) {
+  const { group } = request;
+  const trusted = keys.groups[group];
+  if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
+  try {
+    const reader = new Reader(response);
+    const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
+    const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
+    if (epoch !== trusted.epoch) {
+      throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
+    }
+    const [leafCount, replyCount, tag] = [reader.readUint(), reader.readUint(), reader.readUint()];
+    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
+    const leafIndex = reader.readUint();
+    const outcomeOffset = reader.offset;
+    const outcome = readOutcome(reader);
+    const outcomeDigest = await computeHash(Domain.Outcome, reader.bytes.subarray(outcomeOffset, reader.offset));
+    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
+    const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
+    reader.expectEnd();
+    const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+    const header = await computeHash(Domain.Header, body, streamRoot);
+    const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
+    const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
+    if (!await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement)) {
+      throw new VerificationError(`the signature of group ${group} does not cover the response`);
+    }
+    return { ...outcome, group, height, timeMs };
+  } catch (error) {
+    throw error instanceof DecodeError ? new VerificationError(`malformed response: ${error.message}`) : error;
+  }
+}
+async function computeRoot(node, index, size, reader) {
+  if (index >= size) throw new VerificationError(`leaf index ${index} is not below the leaf count ${size}`);
+  const proofLength = reader.readUint();
+  let siblingCount = 0;
+  for (; size > 1; index = Math.floor(index / 2), size = Math.ceil(size / 2)) {
+    const isRightChild = index % 2 === 1;
+    if (!isRightChild && index + 1 === size) continue;
+    const sibling = reader.readFixed(32);
+    node = await computeHash(Domain.MerkleNode, ...isRightChild ? [sibling, node] : [node, sibling]);
+    siblingCount++;
+  }
+  if (siblingCount !== proofLength) {
+    throw new VerificationError(`the proof has ${proofLength} nodes; expected ${siblingCount}`);
+  }
+  return node;
+}
+
+// src/client.ts
+var INITIAL_BACKOFF_MS = 50;
+var MAX_BACKOFF_MS = 2e3;
+var MAX_RETRY_AFTER_MS = 5e3;
+var TRANSIENT_CLIENT_STATUSES = [408, 429];
+function decodeReply(request, outcome, reply) {
+  switch (outcome.kind) {
+    case "replied":
+      return reply.decode(decodeCbor(outcome.value));
+    case "rejected":
+      throw new RejectedError(outcome.reason, outcome.message);
+    case "failed":
+      throw new FailedError(outcome.reason, outcome.hasCommitted, outcome.message);
+    case "expired":
+      throw new ExpiredError(outcome.timeMs);
+    case "pending":
+      throw new UnknownOutcomeError(request, new Error("the request is accepted and has not finished"));
+    case "unknown":
+      throw new UnknownOutcomeError(request, new Error(`the group answered ${outcome.reason}`));
+  }
+}
+var Client = class {
+  constructor(options) {
+    this.options = options;
+    validateClusterKeys(options.clusterKeys);
+    if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+    if (!globalThis.crypto?.subtle)
+      throw new Error("WebCrypto is unavailable; serve the page with HTTPS or on localhost");
+  }
+  options;
+  gatewayIndex = 0;
+  /** Runs an update method at most once, and returns its certified reply. */
+  async update(call, options = {}) {
+    const request = await this.prepareUpdate(call);
+    await options.onPrepared?.(request);
+    return decodeReply(request, await this.submit(request, options), call.reply);
+  }
+  /** Runs a query method as a certified read, which reflects every update that was acknowledged before it. */
+  async query(call, options = {}) {
+    const action = encodeCall(ActionKind.Query, call.service, call.method, encodeCbor(call.argument));
+    const group = await routeService(this.options.clusterKeys, call.service);
+    const signer = options.isAnonymous ? void 0 : this.options.signer;
+    const { request, outcome } = await this.runRead(group, signer, action, options);
+    return decodeReply(request, outcome, call.reply);
+  }
+  /** Signs an update for `submit`. */
+  async prepareUpdate(call) {
+    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
+    return this.prepareAction(await routeService(this.options.clusterKeys, call.service), this.getSigner(), action);
+  }
+  /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
+  async submit(request, options = {}) {
+    return (await this.runAttempts(request, void 0, options.signal)).outcome;
+  }
+  /** Returns the certified status of an earlier update of the same signer, without running it. */
+  async lookup(request, options = {}) {
+    const action = joinBytes([[ActionKind.Lookup], request.reference]);
+    try {
+      return (await this.runRead(request.group, this.getSigner(), action, options)).outcome;
+    } catch (error) {
+      throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
+    }
+  }
+  getSigner() {
+    if (!this.options.signer) throw new TypeError("the operation needs the client option signer");
+    return this.options.signer;
+  }
+  prepareAction(group, signer, action) {
+    const { clusterKeys, requestLifetimeMs = 3e4 } = this.options;
+    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
+    return prepareRequest(clusterKeys, group, signer, action, Math.floor(Date.now() + lifetimeMs));
+  }
+  /** A group answers a signed read only once, so each attempt is a new request. */
+  async runRead(group, signer, action, { signal }) {
+    const prepareRead = () => this.prepareAction(group, signer, action);
+    return this.runAttempts(await prepareRead(), prepareRead, signal);
+  }
+  /** Without `prepareRead`, every attempt sends the same bytes, which is why an update runs at most once. */
+  async runAttempts(request, prepareRead, signal) {
+    const { clusterKeys, gateways, timeoutMs = 6e4, attemptTimeoutMs = 15e3, onAttemptError } = this.options;
+    const deadlineMs = performance.now() + timeoutMs;
+    const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
+    const refusingIndices = /* @__PURE__ */ new Set();
+    let retryAfterMs = 0;
+    for (let attemptCount = 1, index = this.gatewayIndex; ; attemptCount++) {
+      const gateway = gateways[index];
+      let error;
+      try {
+        const response = await postRequest(gateway, request, Math.min(attemptTimeoutMs, getRemainingMs()), signal);
+        const outcome = await verifyResponse(clusterKeys, request, response);
+        const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
+        if (!isTransient) return { request, outcome };
+        error = new Error(`the group answered ${outcome.reason}`);
+      } catch (cause) {
+        error = cause instanceof Error ? cause : new Error(String(cause));
+      }
+      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
+      reportAttemptError(() => onAttemptError?.(error, gateway));
+      if (error instanceof GatewayError) {
+        retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
+        const isRefusal = error.status >= 400 && error.status < 500;
+        if (isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(error.status)) refusingIndices.add(index);
+      }
+      this.gatewayIndex = index = (index + 1) % gateways.length;
+      const roundCount = attemptCount / gateways.length;
+      const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
+      const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
+      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+        throw new UnknownOutcomeError(request, error);
+      }
+      await waitForDelay(delayMs, signal);
+      if (delayMs > 0) retryAfterMs = 0;
+      request = await prepareRead?.() ?? request;
+    }
+  }
+};
+function reportAttemptError(report) {
+  try {
+    report();
+  } catch (error) {
+    console.error("onAttemptError has thrown:", error);
+  }
+}
+
+// src/codec.ts
+var codec_exports = {};
+__export(codec_exports, {
+  any: () => any,
+  bool: () => bool,
+  bytes: () => bytes,
+  defer: () => defer,
+  defineArray: () => defineArray,
+  defineEnum: () => defineEnum,
+  defineMap: () => defineMap,
+  defineOption: () => defineOption,
+  defineResult: () => defineResult,
+  defineStruct: () => defineStruct,
+  defineTuple: () => defineTuple,
+  defineTupleStruct: () => defineTupleStruct,
+  float: () => float,
+  i128: () => i128,
+  i16: () => i16,
+  i32: () => i32,
+  i64: () => i64,
+  i8: () => i8,
+  publicKey: () => publicKey,
+  text: () => text,
+  u128: () => u128,
+  u16: () => u16,
+  u32: () => u32,
+  u64: () => u64,
+  u8: () => u8,
+  unit: () => unit
+});
+function describeMismatch(expected, actual) {
+  const isNumeric = typeof actual === "number" || typeof actual === "bigint";
+  const kind = Object.prototype.toString.call(actual).slice(8, -1);
+  return `expected ${expected}, found ${kind}${isNumeric ? ` ${actual}` : ""}`;
+}
+function definePrimitive(expected, isValid) {
+  return {
+    encode(value) {
+      if (!isValid(value)) throw new TypeError(describeMismatch(expected, value));
+      return value;
+    },
+    decode(item) {
+      if (!isValid(item)) throw new DecodeError(describeMismatch(expected, item));
+      return item;
+    }
+  };
+}
+function defineBigInteger(sign, bitCount) {
+  const wrap = (value) => sign === "u" ? BigInt.asUintN(bitCount, value) : BigInt.asIntN(bitCount, value);
+  return definePrimitive(`${sign}${bitCount}`, (value) => typeof value === "bigint" && wrap(value) === value);
+}
+function defineSmallInteger(sign, bitCount) {
+  const integer = defineBigInteger(sign, bitCount);
+  return {
+    encode(value) {
+      if (!Number.isInteger(value)) throw new TypeError(describeMismatch(`${sign}${bitCount}`, value));
+      return integer.encode(BigInt(value));
+    },
+    decode: (item) => Number(integer.decode(item))
+  };
+}
+var u8 = defineSmallInteger("u", 8);
+var u16 = defineSmallInteger("u", 16);
+var u32 = defineSmallInteger("u", 32);
+var u64 = defineBigInteger("u", 64);
+var u128 = defineBigInteger("u", 128);
+var i8 = defineSmallInteger("i", 8);
+var i16 = defineSmallInteger("i", 16);
+var i32 = defineSmallInteger("i", 32);
+var i64 = defineBigInteger("i", 64);
+var i128 = defineBigInteger("i", 128);
+var float = definePrimitive("a float", (value) => typeof value === "number");
+var bool = definePrimitive("a boolean", (value) => typeof value === "boolean");
+var text = definePrimitive("a string", (value) => typeof value === "string");
+var unit = definePrimitive("null", (value) => value === null);
+var bytes = definePrimitive("a byte string", (value) => value instanceof Uint8Array);
+var publicKey = definePrimitive(
+  "a byte string of 32 bytes",
+  (value) => value instanceof Uint8Array && value.length === 32
+);
+var any = definePrimitive("any item", () => true);
+var anyArray = definePrimitive("an array", Array.isArray);
+var anyMap = definePrimitive("a map", (value) => value instanceof Map);
+function defer(getCodec) {
+  let codec;
+  return {
+    encode: (value) => (codec ??= getCodec()).encode(value),
+    decode: (item) => (codec ??= getCodec()).decode(item)
+  };
+}
+function defineOption(content) {
+  return {
+    encode: (value) => value === null || value === void 0 ? null : content.encode(value),
+    decode: (item) => item === null ? null : content.decode(item)
+  };
+}
+function defineArray(element) {
+  return {
+    encode: (values) => values.map((value) => element.encode(value)),
+    decode: (item) => anyArray.decode(item).map((value) => element.decode(value))
+  };
+}
+function defineMap(keys, values) {
+  return {
+    encode: (map) => new Map([...map].map(([key, value]) => [keys.encode(key), values.encode(value)])),
+    decode: (item) => new Map([...anyMap.decode(item)].map(([key, value]) => [keys.decode(key), values.decode(value)]))
+  };
+}
+function defineTuple(...elements) {
+  return {
+    encode: (values) => elements.map((element, index) => element.encode(values[index])),
+    decode(item) {
+      const items = anyArray.decode(item);
+      if (items.length !== elements.length) {
+        throw new DecodeError(`expected ${elements.length} elements, found ${items.length}`);
+      }
+      return elements.map((element, index) => element.decode(items[index] ?? null));
+    }
+  };
+}
+function defineStruct(fields) {
+  const entries = Object.entries(fields);
+  return {
+    encode: (value) => new Map(entries.map(([name, field]) => [name, field.encode(value[name])])),
+    decode(item) {
+      const items = anyMap.decode(item);
+      return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)]));
+    }
+  };
+}
+function defineTupleStruct(fields) {
+  const names = Object.keys(fields);
+  const tuple = defineTuple(...Object.values(fields));
+  return {
+    encode: (value) => tuple.encode(names.map((name) => value[name])),
+    decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value]))
+  };
+}
+function defineEnum(variants) {
+  const codecs = new Map(Object.entries(variants));
+  const expected = `one of the variants ${Object.keys(variants).join(", ")}`;
+  return {
+    encode(value) {
+      if (codecs.get(value) === null) return value;
+      const [entry, extraEntry] = Object.entries(value);
+      const content = codecs.get(entry?.[0]);
+      if (!entry || extraEntry || !content) throw new TypeError(describeMismatch(expected, value));
+      return /* @__PURE__ */ new Map([[entry[0], content.encode(entry[1])]]);
+    },
+    decode(item) {
+      if (codecs.get(item) === null) return item;
+      const [entry, extraEntry] = item instanceof Map ? item : [];
+      const content = codecs.get(entry?.[0]);
+      if (!entry || extraEntry || !content) throw new DecodeError(describeMismatch(expected, item));
+      return { [entry[0]]: content.decode(entry[1]) };
+    }
+  };
+}
+function defineResult(value, error) {
+  return defineEnum({ Ok: value, Err: error });
+}
+
+// beryl/bindings/profile.ts
+var BalanceSumCodec = codec_exports.defer(() => codec_exports.defineStruct({ balance: codec_exports.u64, unsettled_amount: codec_exports.u64, next_user: codec_exports.defineOption(codec_exports.publicKey) }));
+var ChatReceiptCodec = codec_exports.defer(() => codec_exports.defineStruct({ sequence: codec_exports.u64, room: DeliveryCodec }));
+var DeliveryCodec = codec_exports.defer(() => codec_exports.defineEnum({ Applied: codec_exports.u64, Refused: null, Rejected: null, Failed: null, Denied: null, NotSent: null, Unknown: null }));
+var ErrorCodec = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+var HeadCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, checksum: codec_exports.u64 }));
+var PageCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, id: codec_exports.u64, data: codec_exports.bytes }));
+var TransferCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ id: codec_exports.u64, sequence: codec_exports.u64, sender: codec_exports.publicKey, recipient_profile: codec_exports.u32, recipient: codec_exports.publicKey, amount: codec_exports.u64 }));
+var TransferReceiptCodec = codec_exports.defer(() => codec_exports.defineStruct({ sequence: codec_exports.u64, payments: DeliveryCodec, recipient: DeliveryCodec }));
+var ProfileCalls = class {
+  #service;
+  constructor(service) {
+    this.#service = service;
+  }
+  /** Overwrites a page of the calling user, and returns the sequence number of the update. */
+  setProfile(id, page, data) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "set_profile",
+      argument: [codec_exports.u64.encode(id), codec_exports.u32.encode(page), codec_exports.bytes.encode(data)],
+      reply: codec_exports.defineResult(codec_exports.u64, ErrorCodec)
+    };
+  }
+  /** Sends a message of the calling user to the room with the index `room`, and waits for it. */
+  sendChat(id, room, text2) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_chat",
+      argument: [codec_exports.u64.encode(id), codec_exports.u32.encode(room), codec_exports.bytes.encode(text2)],
+      reply: codec_exports.defineResult(ChatReceiptCodec, ErrorCodec)
+    };
+  }
+  /** Moves `amount` from the calling user to `recipient`, through the payments service with the index `payments`.
+   * The money has moved if the receipt's `recipient` is `Applied`, is unsettled if it is `Unknown`, and is refunded
+   * otherwise. */
+  transfer(id, payments, recipientProfile, recipient, amount, memo) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "transfer",
+      argument: [codec_exports.u64.encode(id), codec_exports.u32.encode(payments), codec_exports.u32.encode(recipientProfile), codec_exports.publicKey.encode(recipient), codec_exports.u64.encode(amount), codec_exports.bytes.encode(memo)],
+      reply: codec_exports.defineResult(TransferReceiptCodec, ErrorCodec)
+    };
+  }
+  /** Completes or refunds an unsettled transfer of the calling user. */
+  settleTransfer(sequence) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "settle_transfer",
+      argument: [codec_exports.u64.encode(sequence)],
+      reply: codec_exports.defineResult(DeliveryCodec, ErrorCodec)
+    };
+  }
+  creditTransfer(senderProfile, transfer, memo) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "credit_transfer",
+      argument: [codec_exports.u32.encode(senderProfile), TransferCodec.encode(transfer), codec_exports.bytes.encode(memo)],
+      reply: codec_exports.defineResult(codec_exports.u64, ErrorCodec)
+    };
+  }
+  cancelTransfer(sequence) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "cancel_transfer",
+      argument: [codec_exports.u64.encode(sequence)],
+      reply: codec_exports.defineResult(codec_exports.defineOption(codec_exports.u64), ErrorCodec)
+    };
+  }
+  /** Creates `amount` for each of `users`. Only the administrator may call it. */
+  mint(users, amount) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "mint",
+      argument: [codec_exports.defineArray(codec_exports.publicKey).encode(users), codec_exports.u64.encode(amount)],
+      reply: codec_exports.defineResult(codec_exports.unit, ErrorCodec)
+    };
+  }
+  /** Stores pages (user, page index, ID, data) from an earlier system. Only the administrator may call it. */
+  importPages(pages) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "import_pages",
+      argument: [codec_exports.defineArray(codec_exports.defineTuple(codec_exports.publicKey, codec_exports.u32, codec_exports.u64, codec_exports.bytes)).encode(pages)],
+      reply: codec_exports.defineResult(codec_exports.unit, ErrorCodec)
+    };
+  }
+  /** Returns the sequence number of the service's latest update, and the page. */
+  getProfile(user, page) {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_profile",
+      argument: [codec_exports.publicKey.encode(user), codec_exports.u32.encode(page)],
+      reply: codec_exports.defineTuple(codec_exports.u64, codec_exports.defineOption(PageCodec))
+    };
+  }
+  getBalance(user) {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_balance",
+      argument: [codec_exports.publicKey.encode(user)],
+      reply: codec_exports.u64
+    };
+  }
+  /** Sums a bounded number of balances, from `first_user` on. */
+  sumBalances(firstUser) {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "sum_balances",
+      argument: [codec_exports.defineOption(codec_exports.publicKey).encode(firstUser)],
+      reply: BalanceSumCodec
+    };
+  }
+  getHead() {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_head",
+      argument: [],
+      reply: HeadCodec
+    };
+  }
+};
+
+// beryl/bindings/room.ts
+var EntryCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, id: codec_exports.u64, author: codec_exports.publicKey, origin: codec_exports.defineOption(codec_exports.defineTuple(codec_exports.u32, codec_exports.u64)), text_bytes: codec_exports.u32, text: codec_exports.bytes }));
+var ErrorCodec2 = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+var HeadCodec2 = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, checksum: codec_exports.u64 }));
+var RoomCalls = class {
+  #service;
+  constructor(service) {
+    this.#service = service;
+  }
+  /** Appends a message of the calling user, and returns its sequence number. */
+  sendMessage(id, text2) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_message",
+      argument: [codec_exports.u64.encode(id), codec_exports.bytes.encode(text2)],
+      reply: codec_exports.defineResult(codec_exports.u64, ErrorCodec2)
+    };
+  }
+  appendMessage(id, author, text2) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "append_message",
+      argument: [codec_exports.u64.encode(id), codec_exports.publicKey.encode(author), codec_exports.bytes.encode(text2)],
+      reply: codec_exports.defineResult(codec_exports.u64, ErrorCodec2)
+    };
+  }
+  /** Appends entries from an earlier system. Only the administrator may call it. */
+  importEntries(entries) {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "import_entries",
+      argument: [codec_exports.defineArray(codec_exports.defineTuple(codec_exports.u64, codec_exports.bytes)).encode(entries)],
+      reply: codec_exports.defineResult(codec_exports.unit, ErrorCodec2)
+    };
+  }
+  getLatest() {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_latest",
+      argument: [],
+      reply: codec_exports.defineTuple(codec_exports.u64, codec_exports.defineArray(EntryCodec))
+    };
+  }
+  getEntry(sequence) {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_entry",
+      argument: [codec_exports.u64.encode(sequence)],
+      reply: codec_exports.defineOption(EntryCodec)
+    };
+  }
+  getHead() {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_head",
+      argument: [],
+      reply: HeadCodec2
+    };
+  }
+};
+
+// beryl/beryl.ts
+var NAME_PAGE = 0;
+var PUBLIC_READ = { isAnonymous: true };
+var MAX_MESSAGE_COUNT = 100;
+var textDecoder2 = new TextDecoder();
+function generateId() {
+  return crypto.getRandomValues(new BigUint64Array(1))[0];
+}
+function unwrapResult(result) {
+  if ("Ok" in result) return result.Ok;
+  throw new Error(
+    result.Err === "InsufficientFunds" ? "The balance is too low." : `The service returned ${result.Err}.`
+  );
+}
+var Beryl = class {
+  constructor(configuration, client, storage, user) {
+    this.configuration = configuration;
+    this.client = client;
+    this.storage = storage;
+    this.user = user;
+    this.room = new RoomCalls(`beryl/room/${configuration.room}`);
+  }
+  configuration;
+  client;
+  storage;
+  user;
+  room;
+  /** The first byte of a key selects the profile service that holds its account. */
+  findProfileIndex(user) {
+    return this.configuration.profiles[user[0] % this.configuration.profiles.length];
+  }
+  findProfile(user) {
+    return new ProfileCalls(`beryl/profile/${this.findProfileIndex(user)}`);
+  }
+  async readName(user) {
+    const [, page] = await this.client.query(this.findProfile(user).getProfile(user, NAME_PAGE), PUBLIC_READ);
+    return textDecoder2.decode(page?.data.subarray(0, 160));
+  }
+  async saveName(name) {
+    const call = this.findProfile(this.user).setProfile(generateId(), NAME_PAGE, encodeText(name));
+    unwrapResult(await this.client.update(call));
+  }
+  readBalance() {
+    return this.client.query(this.findProfile(this.user).getBalance(this.user), PUBLIC_READ);
+  }
+  /** Returns the latest messages with a sequence number above `lastSequence`, oldest first. */
+  async readMessages(lastSequence) {
+    const { sequence } = await this.client.query(this.room.getHead(), PUBLIC_READ);
+    const length = Math.min(Number(sequence - lastSequence), MAX_MESSAGE_COUNT);
+    const calls = Array.from({ length }, (_, index) => this.room.getEntry(sequence - BigInt(length - 1 - index)));
+    const entries = await Promise.all(calls.map((call) => this.client.query(call, PUBLIC_READ)));
+    return entries.flatMap(
+      (entry) => entry ? { ...entry, text: textDecoder2.decode(entry.text.subarray(0, 4e3)) } : []
+    );
+  }
+  async sendMessage(text2) {
+    const call = this.findProfile(this.user).sendChat(generateId(), this.configuration.room, encodeText(text2));
+    const { room } = unwrapResult(await this.client.update(call));
+    if (typeof room === "string") throw new Error(`The room did not confirm the message: ${room}.`);
+  }
+  buildTransfer(recipient, amount) {
+    const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
+    return this.findProfile(this.user).transfer(generateId(), payments, profile, recipient, amount, new Uint8Array());
+  }
+  /** Stores the signed transfer before it is sent, so that a reload repeats the request and not the payment. */
+  async sendTransfer(recipient, amount, reportDelay) {
+    const transfer = { request: await this.client.prepareUpdate(this.buildTransfer(recipient, amount)), amount };
+    return this.lockTransfers(async () => {
+      if (await this.storage.readValue("pendingTransfer")) {
+        throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
+      }
+      await this.storage.addValue("pendingTransfer", transfer);
+      return this.finishTransfer(transfer, reportDelay);
+    });
+  }
+  /** Finishes the transfer that an earlier page left, if there is one. */
+  resumeTransfer(reportDelay) {
+    return this.lockTransfers(async () => {
+      const transfer = await this.storage.readValue("pendingTransfer");
+      return transfer ? this.finishTransfer(transfer, reportDelay) : "";
+    });
+  }
+  /** All tabs share the stored transfer, so only one of them works on it at a time. */
+  async lockTransfers(run) {
+    return await navigator.locks.request("beryl-transfer", run);
+  }
+  async finishTransfer({ request, amount }, reportDelay) {
+    let outcome;
+    while (!(outcome = await this.client.submit(request).catch(() => void 0))) {
+      reportDelay();
+      await new Promise((resolve) => setTimeout(resolve, 1e3));
+    }
+    await this.storage.deleteValue("pendingTransfer");
+    if (outcome.kind === "unknown") {
+      throw new Error(`The outcome of the transfer of ${amount} is unknown (${outcome.reason}). Check your balance.`);
+    }
+    const { recipient } = unwrapResult(decodeReply(request, outcome, this.buildTransfer(this.user, amount).reply));
+    if (recipient === "Unknown") throw new Error(`${amount} is debited, but the credit is not settled.`);
+    if (typeof recipient === "string") throw new Error(`The transfer was refunded: ${recipient}.`);
+    return `Transferred ${amount}, certified in block ${outcome.height} of group ${outcome.group}.`;
+  }
+};
+
+// beryl/storage.ts
+var STORE_NAME = "values";
+var Storage = class _Storage {
+  constructor(database) {
+    this.database = database;
+  }
+  database;
+  /** Each cluster has its own database. */
+  static openStorage(cluster) {
+    const request = indexedDB.open(`beryl-${cluster}`);
+    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
+    return new Promise((resolve, reject) => {
+      request.onsuccess = () => resolve(new _Storage(request.result));
+      request.onerror = () => reject(new Error(`cannot open IndexedDB: ${request.error?.message}`));
+    });
+  }
+  readValue(name) {
+    return this.runTransaction("readonly", (store) => store.get(name));
+  }
+  /** Fails if `name` has a value, which another tab may have added. */
+  async addValue(name, value) {
+    await this.runTransaction("readwrite", (store) => store.add(value, name));
+  }
+  async deleteValue(name) {
+    await this.runTransaction("readwrite", (store) => store.delete(name));
+  }
+  runTransaction(mode, createRequest) {
+    const transaction = this.database.transaction(STORE_NAME, mode, { durability: "strict" });
+    const request = createRequest(transaction.objectStore(STORE_NAME));
+    return new Promise((resolve, reject) => {
+      transaction.oncomplete = () => resolve(request.result);
+      transaction.onabort = () => reject(new Error(`IndexedDB failed: ${transaction.error?.message}`));
+    });
+  }
+};
+
+// beryl/main.ts
+var POLL_INTERVAL_MS = 700;
+var NAME_POLL_PERIOD = 10;
+function findElement(selector) {
+  return document.querySelector(selector);
+}
+var findInput = (name) => findElement(`input[name="${name}"]`);
+function describeError(error) {
+  if (error instanceof UnknownOutcomeError) return "No certified answer arrived. It may still take effect.";
+  return error instanceof Error ? error.message : String(error);
+}
+function showConnection(isCurrent, text2) {
+  const element = findElement("#connection");
+  element.classList.toggle("is-current", isCurrent);
+  if (element.textContent !== text2) element.textContent = text2;
+}
+function showWarning(text2) {
+  Object.assign(findElement("#warning"), { hidden: false, textContent: text2 });
+}
+function handleAttemptError(error) {
+  showConnection(false, "Retrying\u2026");
+  if (error instanceof VerificationError) {
+    showWarning("The gateway sent a reply that the cluster did not certify. It was discarded.");
+  }
+}
+async function runFormAction(form, action) {
+  const [fieldset, output] = [findElement(`${form} fieldset`), findElement(`${form} output`)];
+  const focusedElement = document.activeElement;
+  fieldset.disabled = true;
+  Object.assign(output, { className: "", textContent: "Waiting for the certificate\u2026" });
+  try {
+    output.textContent = await action();
+  } catch (error) {
+    Object.assign(output, { className: "is-error", textContent: describeError(error) });
+  }
+  fieldset.disabled = false;
+  if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
+}
+var View = class {
+  constructor(beryl) {
+    this.beryl = beryl;
+  }
+  beryl;
+  lastSequence = 0n;
+  pollCount = 0;
+  endPollDelay = () => {
+  };
+  isPollRequested = false;
+  bindForm(form, action) {
+    findElement(form).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void runFormAction(form, action).then(() => this.requestPoll());
+    });
+    findElement(`${form} fieldset`).disabled = false;
+  }
+  requestPoll() {
+    this.isPollRequested = true;
+    this.endPollDelay();
+  }
+  /** Polls run one after another, so an older value never replaces a newer one. */
+  async pollForever() {
+    for (; ; ) {
+      this.isPollRequested = false;
+      try {
+        await this.refreshPage();
+        showConnection(true, "Every reply is verified in this browser");
+      } catch (error) {
+        showConnection(
+          false,
+          `Not up to date: ${error instanceof UnknownOutcomeError ? error.cause.message : describeError(error)}`
+        );
+      }
+      await new Promise((resolve) => {
+        this.endPollDelay = resolve;
+        setTimeout(resolve, this.isPollRequested ? 0 : POLL_INTERVAL_MS);
+      });
+    }
+  }
+  async refreshPage() {
+    const [balance, messages] = await Promise.all([
+      this.beryl.readBalance(),
+      this.beryl.readMessages(this.lastSequence)
+    ]);
+    findElement("#balance").textContent = balance.toLocaleString("en");
+    const list = findElement("#messages");
+    const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
+    list.append(...messages.map((message) => this.createItem(message)));
+    while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
+    if (isAtEnd) list.scrollTop = list.scrollHeight;
+    this.lastSequence = messages.at(-1)?.sequence ?? this.lastSequence;
+    await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
+  }
+  async refreshNames(selector) {
+    const elements = [...document.querySelectorAll(`#messages ${selector}`)];
+    const refreshName = async (author) => {
+      const name = await this.beryl.readName(decodeHex(author)) || "Unnamed";
+      for (const element of elements) {
+        if (element.dataset.author === author && element.textContent !== name) element.textContent = name;
+      }
+    };
+    await Promise.all([...new Set(elements.map((element) => element.dataset.author))].map(refreshName));
+  }
+  createItem({ author, text: text2 }) {
+    const authorHex = encodeHex(author);
+    const name = document.createElement("bdi");
+    name.dataset.author = authorHex;
+    const keyPrefix = Object.assign(document.createElement("small"), { textContent: authorHex.slice(0, 8) });
+    const button = Object.assign(document.createElement("button"), { title: "Transfer to this user" });
+    button.append(name, keyPrefix);
+    button.addEventListener("click", () => {
+      findInput("recipient").value = authorHex;
+      findInput("amount").focus();
+    });
+    const item = document.createElement("li");
+    item.classList.toggle("is-own", authorHex === encodeHex(this.beryl.user));
+    item.append(button, Object.assign(document.createElement("p"), { dir: "auto", textContent: text2 }));
+    return item;
+  }
+};
+function loadKey(storage) {
+  const loadOrGenerateKey = async () => {
+    const keyPair = await storage.readValue("keyPair");
+    if (keyPair) return SigningKey.fromKeyPair(keyPair);
+    const key = await SigningKey.generateKey();
+    await storage.addValue("keyPair", key.keyPair);
+    return key;
+  };
+  return navigator.locks.request("beryl-key", loadOrGenerateKey).then((key) => key);
+}
+async function startApp() {
+  const configuration = await (await fetch("configuration.json")).json();
+  const { cluster_keys: clusterKeys, gateway } = configuration;
+  const storage = await Storage.openStorage(clusterKeys.cluster);
+  const signer = await loadKey(storage);
+  const client = new Client({ clusterKeys, gateways: [gateway], signer, onAttemptError: handleAttemptError });
+  const beryl = new Beryl(configuration, client, storage, signer.publicKey);
+  const publicKey2 = encodeHex(signer.publicKey);
+  findElement("#public-key").textContent = publicKey2;
+  const grant = await fetch(`grants/${publicKey2}`, { method: "PUT" });
+  if (!grant.ok) showWarning(`No initial balance was granted: ${await grant.text()}`);
+  findInput("display-name").value = await beryl.readName(signer.publicKey);
+  const view = new View(beryl);
+  const reportDelay = () => {
+    findElement("#transfer-form output").textContent = "Not confirmed yet. The same request is being sent again\u2026";
+  };
+  view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
+  view.bindForm("#chat-form", async () => {
+    await beryl.sendMessage(findInput("text").value);
+    return findInput("text").value = "";
+  });
+  view.bindForm("#transfer-form", async () => {
+    const [recipient, amount] = [decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
+    findInput("amount").value = "";
+    return beryl.sendTransfer(recipient, amount, reportDelay);
+  });
+  void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
+  await view.pollForever();
+}
+startApp().catch((error) => showWarning(`Beryl cannot start: ${describeError(error)}`));

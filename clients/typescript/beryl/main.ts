@@ -1,0 +1,183 @@
+/** The page. It shows only verified values, and sets the text of users only as `textContent`. */
+
+import * as ssc from "ssc-client";
+
+import { Beryl, type Configuration, MAX_MESSAGE_COUNT, type Message } from "./beryl.js";
+import { Storage } from "./storage.js";
+
+const POLL_INTERVAL_MS = 700;
+/** Names change rarely, so only every tenth poll reads them again. */
+const NAME_POLL_PERIOD = 10;
+
+function findElement<T extends HTMLElement = HTMLElement>(selector: string): T {
+  return document.querySelector<T>(selector)!;
+}
+
+const findInput = (name: string) => findElement<HTMLInputElement>(`input[name="${name}"]`);
+
+function describeError(error: unknown): string {
+  if (error instanceof ssc.UnknownOutcomeError) return "No certified answer arrived. It may still take effect.";
+  return error instanceof Error ? error.message : String(error);
+}
+
+function showConnection(isCurrent: boolean, text: string): void {
+  const element = findElement("#connection");
+  element.classList.toggle("is-current", isCurrent);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function showWarning(text: string): void {
+  Object.assign(findElement("#warning"), { hidden: false, textContent: text });
+}
+
+function handleAttemptError(error: Error): void {
+  showConnection(false, "Retrying…");
+  if (error instanceof ssc.VerificationError) {
+    showWarning("The gateway sent a reply that the cluster did not certify. It was discarded.");
+  }
+}
+
+/** Disables `form` while `action` runs, and shows its result. */
+async function runFormAction(form: string, action: () => Promise<string>): Promise<void> {
+  const [fieldset, output] = [findElement<HTMLFieldSetElement>(`${form} fieldset`), findElement(`${form} output`)];
+  const focusedElement = document.activeElement;
+  fieldset.disabled = true;
+  Object.assign(output, { className: "", textContent: "Waiting for the certificate…" });
+  try {
+    output.textContent = await action();
+  } catch (error) {
+    Object.assign(output, { className: "is-error", textContent: describeError(error) });
+  }
+  fieldset.disabled = false;
+  if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
+}
+
+class View {
+  private lastSequence = 0n;
+  private pollCount = 0;
+  private endPollDelay = () => {};
+  private isPollRequested = false;
+
+  constructor(private readonly beryl: Beryl) {}
+
+  bindForm(form: string, action: () => Promise<string>): void {
+    findElement(form).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void runFormAction(form, action).then(() => this.requestPoll());
+    });
+    findElement<HTMLFieldSetElement>(`${form} fieldset`).disabled = false;
+  }
+
+  private requestPoll(): void {
+    this.isPollRequested = true;
+    this.endPollDelay();
+  }
+
+  /** Polls run one after another, so an older value never replaces a newer one. */
+  async pollForever(): Promise<never> {
+    for (;;) {
+      this.isPollRequested = false;
+      try {
+        await this.refreshPage();
+        showConnection(true, "Every reply is verified in this browser");
+      } catch (error) {
+        showConnection(
+          false,
+          `Not up to date: ${error instanceof ssc.UnknownOutcomeError ? error.cause.message : describeError(error)}`,
+        );
+      }
+      await new Promise<void>((resolve) => {
+        this.endPollDelay = resolve;
+        setTimeout(resolve, this.isPollRequested ? 0 : POLL_INTERVAL_MS);
+      });
+    }
+  }
+
+  private async refreshPage(): Promise<void> {
+    const [balance, messages] = await Promise.all([
+      this.beryl.readBalance(),
+      this.beryl.readMessages(this.lastSequence),
+    ]);
+    findElement("#balance").textContent = balance.toLocaleString("en");
+    const list = findElement("#messages");
+    const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
+    list.append(...messages.map((message) => this.createItem(message)));
+    while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
+    if (isAtEnd) list.scrollTop = list.scrollHeight;
+    this.lastSequence = messages.at(-1)?.sequence ?? this.lastSequence;
+    await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
+  }
+
+  private async refreshNames(selector: string): Promise<void> {
+    const elements = [...document.querySelectorAll<HTMLElement>(`#messages ${selector}`)];
+    const refreshName = async (author: string) => {
+      const name = (await this.beryl.readName(ssc.decodeHex(author))) || "Unnamed";
+      for (const element of elements) {
+        if (element.dataset.author === author && element.textContent !== name) element.textContent = name;
+      }
+    };
+    await Promise.all([...new Set(elements.map((element) => element.dataset.author!))].map(refreshName));
+  }
+
+  private createItem({ author, text }: Message): HTMLElement {
+    const authorHex = ssc.encodeHex(author);
+    const name = document.createElement("bdi");
+    name.dataset.author = authorHex;
+    // Names are not unique, so the start of the key stands beside each.
+    const keyPrefix = Object.assign(document.createElement("small"), { textContent: authorHex.slice(0, 8) });
+    const button = Object.assign(document.createElement("button"), { title: "Transfer to this user" });
+    button.append(name, keyPrefix);
+    button.addEventListener("click", () => {
+      findInput("recipient").value = authorHex;
+      findInput("amount").focus();
+    });
+    const item = document.createElement("li");
+    item.classList.toggle("is-own", authorHex === ssc.encodeHex(this.beryl.user));
+    item.append(button, Object.assign(document.createElement("p"), { dir: "auto", textContent: text }));
+    return item;
+  }
+}
+
+function loadKey(storage: Storage): Promise<ssc.SigningKey> {
+  const loadOrGenerateKey = async () => {
+    const keyPair = await storage.readValue("keyPair");
+    if (keyPair) return ssc.SigningKey.fromKeyPair(keyPair);
+    const key = await ssc.SigningKey.generateKey();
+    await storage.addValue("keyPair", key.keyPair);
+    return key;
+  };
+  return navigator.locks.request("beryl-key", loadOrGenerateKey).then((key) => key);
+}
+
+async function startApp(): Promise<void> {
+  const configuration = (await (await fetch("configuration.json")).json()) as Configuration;
+  const { cluster_keys: clusterKeys, gateway } = configuration;
+  const storage = await Storage.openStorage(clusterKeys.cluster);
+  const signer = await loadKey(storage);
+  const client = new ssc.Client({ clusterKeys, gateways: [gateway], signer, onAttemptError: handleAttemptError });
+  const beryl = new Beryl(configuration, client, storage, signer.publicKey);
+  const publicKey = ssc.encodeHex(signer.publicKey);
+  findElement("#public-key").textContent = publicKey;
+  const grant = await fetch(`grants/${publicKey}`, { method: "PUT" });
+  if (!grant.ok) showWarning(`No initial balance was granted: ${await grant.text()}`);
+  findInput("display-name").value = await beryl.readName(signer.publicKey);
+
+  const view = new View(beryl);
+  const reportDelay = () => {
+    findElement("#transfer-form output").textContent = "Not confirmed yet. The same request is being sent again…";
+  };
+  view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
+  view.bindForm("#chat-form", async () => {
+    await beryl.sendMessage(findInput("text").value);
+    return (findInput("text").value = "");
+  });
+  view.bindForm("#transfer-form", async () => {
+    const [recipient, amount] = [ssc.decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
+    findInput("amount").value = "";
+    return beryl.sendTransfer(recipient, amount, reportDelay);
+  });
+  void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
+  await view.pollForever();
+}
+
+startApp().catch((error: unknown) => showWarning(`Beryl cannot start: ${describeError(error)}`));

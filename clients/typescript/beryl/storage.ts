@@ -1,0 +1,54 @@
+/** What survives a reload: the user's key, and a transfer whose outcome is not known yet. */
+
+import type { PreparedRequest } from "ssc-client";
+
+const STORE_NAME = "values";
+
+export interface PendingTransfer {
+  request: PreparedRequest;
+  amount: bigint;
+}
+
+interface Values {
+  keyPair: CryptoKeyPair;
+  pendingTransfer: PendingTransfer;
+}
+
+export class Storage {
+  private constructor(private readonly database: IDBDatabase) {}
+
+  /** Each cluster has its own database. */
+  static openStorage(cluster: string): Promise<Storage> {
+    const request = indexedDB.open(`beryl-${cluster}`);
+    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
+    return new Promise((resolve, reject) => {
+      request.onsuccess = () => resolve(new Storage(request.result));
+      request.onerror = () => reject(new Error(`cannot open IndexedDB: ${request.error?.message}`));
+    });
+  }
+
+  readValue<Name extends keyof Values>(name: Name): Promise<Values[Name] | undefined> {
+    return this.runTransaction("readonly", (store) => store.get(name) as IDBRequest<Values[Name] | undefined>);
+  }
+
+  /** Fails if `name` has a value, which another tab may have added. */
+  async addValue<Name extends keyof Values>(name: Name, value: Values[Name]): Promise<void> {
+    await this.runTransaction("readwrite", (store) => store.add(value, name));
+  }
+
+  async deleteValue(name: keyof Values): Promise<void> {
+    await this.runTransaction("readwrite", (store) => store.delete(name));
+  }
+
+  private runTransaction<T>(
+    mode: IDBTransactionMode,
+    createRequest: (store: IDBObjectStore) => IDBRequest<T>,
+  ): Promise<T> {
+    const transaction = this.database.transaction(STORE_NAME, mode, { durability: "strict" });
+    const request = createRequest(transaction.objectStore(STORE_NAME));
+    return new Promise((resolve, reject) => {
+      transaction.oncomplete = () => resolve(request.result);
+      transaction.onabort = () => reject(new Error(`IndexedDB failed: ${transaction.error?.message}`));
+    });
+  }
+}

@@ -1,0 +1,168 @@
+/** Converts between TypeScript values and the CBOR items of Rust types. Generated bindings are made of these. */
+
+import { DecodeError } from "./bytes.js";
+import type { CborValue } from "./cbor.js";
+
+/** `encode` throws a `TypeError`, and `decode` a `DecodeError`, for a value of another type. */
+export interface Codec<T> {
+  encode(value: T): unknown;
+  decode(item: CborValue): T;
+}
+
+/** Rust's `Result`. */
+export type Result<T, E> = { Ok: T } | { Err: E };
+
+type CodecFields<T> = { [Name in keyof T]: Codec<T[Name]> };
+type Variants<T> = { [Name in keyof T]: T[Name] extends Codec<infer V> ? Record<Name, V> : Name }[keyof T];
+
+function describeMismatch(expected: string, actual: unknown): string {
+  const isNumeric = typeof actual === "number" || typeof actual === "bigint";
+  const kind = Object.prototype.toString.call(actual).slice(8, -1);
+  return `expected ${expected}, found ${kind}${isNumeric ? ` ${actual}` : ""}`;
+}
+
+/** Returns the codec of a type that is its own CBOR item. */
+function definePrimitive<T extends CborValue>(expected: string, isValid: (value: unknown) => boolean): Codec<T> {
+  return {
+    encode(value) {
+      if (!isValid(value)) throw new TypeError(describeMismatch(expected, value));
+      return value;
+    },
+    decode(item) {
+      if (!isValid(item)) throw new DecodeError(describeMismatch(expected, item));
+      return item as T;
+    },
+  };
+}
+
+function defineBigInteger(sign: "u" | "i", bitCount: number): Codec<bigint> {
+  const wrap = (value: bigint) => (sign === "u" ? BigInt.asUintN(bitCount, value) : BigInt.asIntN(bitCount, value));
+  return definePrimitive(`${sign}${bitCount}`, (value) => typeof value === "bigint" && wrap(value) === value);
+}
+
+function defineSmallInteger(sign: "u" | "i", bitCount: number): Codec<number> {
+  const integer = defineBigInteger(sign, bitCount);
+  return {
+    encode(value) {
+      if (!Number.isInteger(value)) throw new TypeError(describeMismatch(`${sign}${bitCount}`, value));
+      return integer.encode(BigInt(value));
+    },
+    decode: (item) => Number(integer.decode(item)),
+  };
+}
+
+export const u8 = defineSmallInteger("u", 8);
+export const u16 = defineSmallInteger("u", 16);
+export const u32 = defineSmallInteger("u", 32);
+export const u64 = defineBigInteger("u", 64);
+export const u128 = defineBigInteger("u", 128);
+export const i8 = defineSmallInteger("i", 8);
+export const i16 = defineSmallInteger("i", 16);
+export const i32 = defineSmallInteger("i", 32);
+export const i64 = defineBigInteger("i", 64);
+export const i128 = defineBigInteger("i", 128);
+export const float = definePrimitive<number>("a float", (value) => typeof value === "number");
+export const bool = definePrimitive<boolean>("a boolean", (value) => typeof value === "boolean");
+export const text = definePrimitive<string>("a string", (value) => typeof value === "string");
+export const unit = definePrimitive<null>("null", (value) => value === null);
+export const bytes = definePrimitive<Uint8Array>("a byte string", (value) => value instanceof Uint8Array);
+export const publicKey = definePrimitive<Uint8Array>(
+  "a byte string of 32 bytes",
+  (value) => value instanceof Uint8Array && value.length === 32,
+);
+/** For a type that the module does not describe. */
+export const any = definePrimitive<CborValue>("any item", () => true);
+
+const anyArray = definePrimitive<CborValue[]>("an array", Array.isArray);
+const anyMap = definePrimitive<Map<CborValue, CborValue>>("a map", (value) => value instanceof Map);
+
+/** Defers `getCodec`, so that types can refer to each other in any order. */
+export function defer<T>(getCodec: () => Codec<T>): Codec<T> {
+  let codec: Codec<T> | undefined;
+  return {
+    encode: (value) => (codec ??= getCodec()).encode(value),
+    decode: (item) => (codec ??= getCodec()).decode(item),
+  };
+}
+
+export function defineOption<T>(content: Codec<T>): Codec<T | null> {
+  return {
+    encode: (value) => (value === null || value === undefined ? null : content.encode(value)),
+    decode: (item) => (item === null ? null : content.decode(item)),
+  };
+}
+
+export function defineArray<T>(element: Codec<T>): Codec<T[]> {
+  return {
+    encode: (values) => values.map((value) => element.encode(value)),
+    decode: (item) => anyArray.decode(item).map((value) => element.decode(value)),
+  };
+}
+
+export function defineMap<K, V>(keys: Codec<K>, values: Codec<V>): Codec<Map<K, V>> {
+  return {
+    encode: (map) => new Map([...map].map(([key, value]) => [keys.encode(key), values.encode(value)])),
+    decode: (item) => new Map([...anyMap.decode(item)].map(([key, value]) => [keys.decode(key), values.decode(value)])),
+  };
+}
+
+export function defineTuple<T extends unknown[]>(...elements: CodecFields<T>): Codec<T> {
+  return {
+    encode: (values) => elements.map((element, index) => element.encode(values[index])),
+    decode(item) {
+      const items = anyArray.decode(item);
+      if (items.length !== elements.length) {
+        throw new DecodeError(`expected ${elements.length} elements, found ${items.length}`);
+      }
+      return elements.map((element, index) => element.decode(items[index] ?? null)) as T;
+    },
+  };
+}
+
+/** A struct as a map by field name. It ignores unknown fields, and reads a missing one as null. */
+export function defineStruct<T extends object>(fields: CodecFields<T>): Codec<T> {
+  const entries = Object.entries<Codec<unknown>>(fields);
+  return {
+    encode: (value) => new Map(entries.map(([name, field]) => [name, field.encode(value[name as keyof T])])),
+    decode(item) {
+      const items = anyMap.decode(item);
+      return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)])) as T;
+    },
+  };
+}
+
+/** A struct as an array of its fields, as `serde_tuple` encodes it. */
+export function defineTupleStruct<T extends object>(fields: CodecFields<T>): Codec<T> {
+  const names = Object.keys(fields) as (keyof T)[];
+  const tuple = defineTuple<unknown[]>(...Object.values<Codec<unknown>>(fields));
+  return {
+    encode: (value) => tuple.encode(names.map((name) => value[name])),
+    decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value])) as T,
+  };
+}
+
+/** A variant without content, marked with null, is its name. Any other is an object with one property. */
+export function defineEnum<T extends Record<string, Codec<unknown> | null>>(variants: T): Codec<Variants<T>> {
+  const codecs = new Map<unknown, Codec<unknown> | null>(Object.entries(variants));
+  const expected = `one of the variants ${Object.keys(variants).join(", ")}`;
+  return {
+    encode(value) {
+      if (codecs.get(value) === null) return value;
+      const [entry, extraEntry] = Object.entries(value as object);
+      const content = codecs.get(entry?.[0]);
+      if (!entry || extraEntry || !content) throw new TypeError(describeMismatch(expected, value));
+      return new Map([[entry[0], content.encode(entry[1])]]);
+    },
+    decode(item) {
+      if (codecs.get(item) === null) return item as Variants<T>;
+      const [entry, extraEntry] = item instanceof Map ? item : [];
+      const content = codecs.get(entry?.[0]);
+      if (!entry || extraEntry || !content) throw new DecodeError(describeMismatch(expected, item));
+      return { [entry[0] as string]: content.decode(entry[1]) } as Variants<T>;
+    },
+  };
+}
+
+export function defineResult<T, E>(value: Codec<T>, error: Codec<E>): Codec<Result<T, E>> {
+  return defineEnum({ Ok: value, Err: error });
+}

@@ -1,0 +1,69 @@
+/** The verification of a gateway's response (docs/protocol.md, "Verifying replies"). */
+
+import { DecodeError, Reader, decodeHex, encodeUint, joinBytes } from "./bytes.js";
+import { VerificationError } from "./errors.js";
+import type { ClusterKeys } from "./keys.js";
+import { type CertifiedOutcome, readOutcome } from "./outcome.js";
+import { Domain, type PreparedRequest, Purpose, buildStatement, computeHash } from "./request.js";
+
+/**
+ * Returns the outcome in `response` if the group of `request` certified it for that request.
+ *
+ * @param response The fields of a `Replies` message with one reply.
+ * @throws VerificationError
+ */
+export async function verifyResponse(
+  keys: ClusterKeys,
+  request: Pick<PreparedRequest, "group" | "id" | "nonce">,
+  response: Uint8Array,
+): Promise<CertifiedOutcome> {
+  const { group } = request;
+  const trusted = keys.groups[group];
+  if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
+  try {
+    const reader = new Reader(response);
+    const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
+    const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
+    if (epoch !== trusted.epoch) {
+      throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
+    }
+    const [leafCount, replyCount, tag] = [reader.readUint(), reader.readUint(), reader.readUint()];
+    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
+    const leafIndex = reader.readUint();
+    const outcomeOffset = reader.offset;
+    const outcome = readOutcome(reader);
+    const outcomeDigest = await computeHash(Domain.Outcome, reader.bytes.subarray(outcomeOffset, reader.offset));
+    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
+    const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
+    reader.expectEnd();
+
+    const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+    const header = await computeHash(Domain.Header, body, streamRoot);
+    const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
+    const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
+    if (!(await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement))) {
+      throw new VerificationError(`the signature of group ${group} does not cover the response`);
+    }
+    return { ...outcome, group, height, timeMs };
+  } catch (error) {
+    throw error instanceof DecodeError ? new VerificationError(`malformed response: ${error.message}`) : error;
+  }
+}
+
+/** Reads the Merkle proof of the leaf `node` at `index` of `size` leaves. */
+async function computeRoot(node: Uint8Array, index: number, size: number, reader: Reader): Promise<Uint8Array> {
+  if (index >= size) throw new VerificationError(`leaf index ${index} is not below the leaf count ${size}`);
+  const proofLength = reader.readUint();
+  let siblingCount = 0;
+  for (; size > 1; index = Math.floor(index / 2), size = Math.ceil(size / 2)) {
+    const isRightChild = index % 2 === 1;
+    if (!isRightChild && index + 1 === size) continue;
+    const sibling = reader.readFixed(32);
+    node = await computeHash(Domain.MerkleNode, ...(isRightChild ? [sibling, node] : [node, sibling]));
+    siblingCount++;
+  }
+  if (siblingCount !== proofLength) {
+    throw new VerificationError(`the proof has ${proofLength} nodes; expected ${siblingCount}`);
+  }
+  return node;
+}

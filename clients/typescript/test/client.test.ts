@@ -1,0 +1,164 @@
+/** The client and the generated bindings against a real `ssc dev`. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { CounterCalls } from "./bindings/counter.js";
+import { type Sample, TestServiceCalls } from "./bindings/test-service.js";
+import { Cluster, ROOT, startProxy } from "./harness.js";
+
+const cluster = await Cluster.startCluster("dev", "--groups=2", "--replicas=4");
+after(() => cluster.stopCluster());
+const [clusterKeys, signer, { gateway }] = [
+  await cluster.exportKeys(),
+  await ssc.SigningKey.generateKey(),
+  cluster.ready,
+];
+
+const createClient = (options: Partial<ssc.ClientOptions> = {}) =>
+  new ssc.Client({ clusterKeys, gateways: [gateway], signer, ...options });
+const client = createClient();
+const buildResponse = (bytes: Uint8Array) => new Response(Buffer.from(bytes));
+
+async function deployModule(module: string, name: string): Promise<string> {
+  await cluster.runCommand("deploy", name, `${ROOT}/examples/modules/${module}.wasm`);
+  return name;
+}
+
+const deployCounter = async (name: string) => new CounterCalls(await deployModule("counter", `dev/${name}`));
+
+async function catchUnknown(operation: Promise<unknown>): Promise<ssc.UnknownOutcomeError> {
+  const error = await operation.catch((error: unknown) => error);
+  assert.ok(error instanceof ssc.UnknownOutcomeError, `expected UnknownOutcomeError, found ${String(error)}`);
+  return error;
+}
+
+test("bindings carry every kind of value", async () => {
+  const service = new TestServiceCalls(await deployModule("test-service", "dev/values"));
+  const sample: Sample = {
+    unsigned: 2n ** 64n - 1n,
+    signed: -(2n ** 63n),
+    wide: 2n ** 128n - 1n,
+    float: 2,
+    text: "\ufeffé🙂",
+    bytes: new Uint8Array(900_000).fill(255),
+    by_number: new Map([[-1, null]]),
+  };
+  assert.deepEqual(await client.query(service.echo(sample)), sample);
+  assert.deepEqual((await client.query(service.getContext())).caller, { User: signer.publicKey });
+  assert.equal((await client.query(service.getContext(), { isAnonymous: true })).caller, "Anonymous");
+
+  const developer = await cluster.loadDeveloperKey();
+  const context = await createClient({ signer: developer }).query(service.getContext());
+  assert.deepEqual(context.caller, { User: developer.publicKey });
+});
+
+test("each certified outcome has its own result or error", async () => {
+  const counter = await deployCounter("outcomes");
+  assert.equal(await client.update(ssc.buildCall("update", "dev/outcomes", "add", { amount: 5 })), 5n);
+  assert.deepEqual(await client.update(counter.moveTo("dev/missing", 6n)), {
+    Err: { InsufficientCount: { count: 5n } },
+  });
+  const result = await client.update(counter.moveTo("dev/missing", 1n));
+  assert.ok("Err" in result && "Call" in result.Err && "Rejected" in result.Err.Call);
+  assert.equal(result.Err.Call.Rejected.reason, "NoSuchService");
+
+  await assert.rejects(client.update(new CounterCalls("dev/missing").add(1n)), {
+    name: "RejectedError",
+    reason: "NoSuchService",
+  });
+  await assert.rejects(client.update(counter.add(2n ** 64n - 1n)), { name: "FailedError", hasCommitted: false });
+  await assert.rejects(createClient({ requestLifetimeMs: -30_000 }).update(counter.add(1n)), ssc.ExpiredError);
+  await assert.rejects(client.update(new CounterCalls("Dev").add(1n)), /invalid service name/);
+  await assert.rejects(createClient({ signer: undefined }).update(counter.add(1n)), /signer/);
+  await assert.rejects(
+    client.update(counter.add(1n), { onPrepared: () => Promise.reject(new Error("disk full")) }),
+    /disk full/,
+  );
+  assert.equal(await client.query(counter.getCount()), 5n);
+});
+
+test("an update runs once although responses are lost, late, refused and altered", async (context) => {
+  const counter = await deployCounter("retries");
+  const faults: ((reply: Uint8Array) => Promise<Response | undefined> | Response | undefined)[] = [
+    () => undefined,
+    () => new Response("", { status: 429, headers: { "Retry-After": "0" } }),
+    () => new Response("", { status: 503, headers: { "Retry-After": "text" } }),
+    (reply) => buildResponse(reply.with(reply.length - 2, reply.at(-2)! ^ 1)),
+    () => buildResponse(new Uint8Array(2 << 20)),
+    () => new Promise(() => {}),
+  ];
+  const [bodies, errors] = [new Set<string>(), [] as string[]];
+  const proxy = await startProxy(context, gateway, async (relayRequest, body) => {
+    bodies.add(body.toString("hex"));
+    const reply = await relayRequest();
+    return (faults.shift() ?? buildResponse)(reply);
+  });
+  const onAttemptError = (error: Error) => errors.push(error.name);
+  // With several gateways, only each round of attempts has a backoff.
+  const retryingClient = createClient({ gateways: [proxy, proxy, proxy], attemptTimeoutMs: 2000, onAttemptError });
+  assert.equal(await retryingClient.update(counter.add(1n)), 1n);
+  assert.equal(bodies.size, 1);
+  assert.ok(errors.length >= 6 && errors.includes("VerificationError"), errors.join());
+  assert.equal(await client.query(counter.getCount()), 1n);
+});
+
+test("a gateway's refusal is an unknown outcome, which a stored request resolves", async (context) => {
+  const counter = await deployCounter("refusal");
+  const proxy = await startProxy(context, gateway, async (relayRequest) => {
+    await relayRequest();
+    return new Response("invalid request", { status: 400 });
+  });
+  const call = counter.add(7n);
+  const error = await catchUnknown(createClient({ gateways: [proxy] }).update(call));
+  assert.ok(error.cause instanceof ssc.GatewayError);
+  const request = structuredClone(error.request);
+  assert.equal(ssc.decodeReply(request, await client.lookup(request), call.reply), 7n);
+  assert.equal(ssc.decodeReply(request, await client.submit(request), call.reply), 7n);
+  assert.equal((await catchUnknown(createClient({ gateways: [proxy] }).lookup(request))).request, request);
+  assert.equal(await createClient({ gateways: [proxy, gateway] }).update(call), 14n);
+});
+
+test("a timeout and an abort are unknown outcomes", async (context) => {
+  const counter = await deployCounter("timeout");
+  const controller = new AbortController();
+  const proxy = await startProxy(context, gateway, () => {
+    controller.abort();
+    return new Promise(() => {});
+  });
+  await catchUnknown(createClient({ gateways: [proxy] }).update(counter.add(1n), { signal: controller.signal }));
+  const { request } = await catchUnknown(createClient({ gateways: [proxy], timeoutMs: 100 }).update(counter.add(1n)));
+  const status = await client.lookup(request);
+  assert.equal(status.kind === "unknown" && status.reason, "NotReceived");
+});
+
+test("a replayed read is refused, and a signed read is retried with a new nonce", async (context) => {
+  const counter = await deployCounter("replay");
+  let firstReply: Uint8Array | undefined;
+  const proxy = await startProxy(context, gateway, async (relayRequest) => {
+    const reply = await relayRequest();
+    return buildResponse((firstReply ??= reply));
+  });
+  const errors: Error[] = [];
+  const replayedClient = createClient({ gateways: [proxy, gateway], onAttemptError: (error) => errors.push(error) });
+  assert.equal(await replayedClient.query(counter.getCount()), 0n);
+  await client.update(counter.add(1n));
+  assert.equal(await replayedClient.query(counter.getCount()), 1n);
+  assert.ok(errors[0] instanceof ssc.VerificationError);
+});
+
+test("updates run exactly once while the leader is killed", async () => {
+  const counter = await deployCounter("leader");
+  const leaderPid = await cluster.findLeader(await ssc.routeService(clusterKeys, "dev/leader"));
+  const counts: bigint[] = [];
+  const sendUpdates = async () => {
+    for (let index = 0; index < 10; index++) {
+      if (counts.push(await client.update(counter.add(1n))) === 30) process.kill(leaderPid, "SIGKILL");
+    }
+  };
+  await Promise.all(Array.from({ length: 20 }, sendUpdates));
+  assert.equal(new Set(counts).size, 200);
+  assert.equal(await client.query(counter.getCount()), 200n);
+});

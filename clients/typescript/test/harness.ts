@@ -1,0 +1,116 @@
+/** Runs the `ssc` binary that the variable `SSC` names, and proxies that stand for faulty gateways. */
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { buffer } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+import { promisify } from "node:util";
+
+import { type ClusterKeys, SigningKey, decodeHex } from "ssc-client";
+
+export const ROOT = resolve(import.meta.dirname, "../../../..");
+export const SSC = resolve(process.env.SSC ?? join(ROOT, "target/debug/ssc"));
+export const ENVIRONMENT = { ...process.env, SSC, SSC_CLUSTER: undefined, SSC_KEY: undefined };
+export const runProgram = promisify(execFile);
+
+/** The first line of `ssc dev --json` and of `ssc demo --serve --json`. */
+export interface ReadyEvent {
+  event: string;
+  cluster: string;
+  key: string;
+  gateway: string;
+  app: string;
+  replicas: { replica: string; pid: number }[];
+}
+
+/** Starts `ssc` and returns its first line, and a function that stops it. */
+export async function startServer(directory: string, commandArguments: string[]) {
+  const child = spawn(SSC, commandArguments, {
+    cwd: directory,
+    env: ENVIRONMENT,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exit = once(child, "exit");
+  const [line] = (await Promise.race([once(createInterface(child.stdout), "line"), exit])) as unknown[];
+  assert.equal(typeof line, "string", `ssc ${commandArguments.join(" ")} exited`);
+  const stopServer = async () => {
+    child.kill("SIGTERM");
+    await exit;
+  };
+  return { line: line as string, stopServer };
+}
+
+export class Cluster {
+  private constructor(
+    readonly directory: string,
+    readonly ready: ReadyEvent,
+    private readonly stopServer: () => Promise<void>,
+  ) {}
+
+  static async startCluster(...commandArguments: string[]): Promise<Cluster> {
+    const directory = await mkdtemp(join(tmpdir(), "ssc-typescript-"));
+    const { line, stopServer } = await startServer(directory, [...commandArguments, "--json"]);
+    const ready = JSON.parse(line) as ReadyEvent;
+    assert.equal(ready.event, "ready", line);
+    return new Cluster(directory, ready, stopServer);
+  }
+
+  async stopCluster(): Promise<void> {
+    await this.stopServer();
+    await rm(this.directory, { recursive: true });
+  }
+
+  async runCommand<T>(...commandArguments: string[]): Promise<T> {
+    const options = { cwd: this.directory, env: { ...ENVIRONMENT, SSC_CLUSTER: this.ready.cluster } };
+    return JSON.parse((await runProgram(SSC, [...commandArguments, "--json"], options)).stdout) as T;
+  }
+
+  exportKeys(): Promise<ClusterKeys> {
+    return this.runCommand("cluster", "export");
+  }
+
+  async loadDeveloperKey(): Promise<SigningKey> {
+    const text = await readFile(resolve(this.directory, this.ready.key), "utf8");
+    return SigningKey.fromSeed(decodeHex(/secret_key = "(\w+)"/.exec(text)![1]!));
+  }
+
+  /** Returns the process ID of the leader of `group`. */
+  async findLeader(group: number): Promise<number> {
+    type Report = { groups: { replicas: { status?: { leader: number } | null }[] }[] };
+    const { replicas } = (await this.runCommand<Report>("status")).groups[group]!;
+    const name = `${group}.${replicas.find(({ status }) => status)!.status!.leader}`;
+    return this.ready.replicas.find(({ replica }) => replica === name)!.pid;
+  }
+}
+
+/** What a proxy does with a request: respond, or close the connection with `undefined`. */
+export type ProxyHandler = (relayRequest: () => Promise<Uint8Array>, body: Buffer) => Promise<Response | undefined>;
+
+/** Returns the URL of a proxy in front of `gateway`. */
+export async function startProxy(context: TestContext, gateway: string, handleRequest: ProxyHandler): Promise<string> {
+  const server = createServer((request, response) => {
+    const respond = async () => {
+      const body = await buffer(request);
+      const relayRequest = async (): Promise<Uint8Array> => {
+        const options = { method: "POST", body, headers: { Accept: "application/octet-stream" } };
+        const upstream = await fetch(gateway + request.url, options);
+        const bytes = new Uint8Array(await upstream.arrayBuffer());
+        return upstream.status > 500 ? relayRequest() : bytes;
+      };
+      const result = await handleRequest(relayRequest, body);
+      if (!result) return response.destroy();
+      return response.writeHead(result.status, [...result.headers].flat()).end(Buffer.from(await result.arrayBuffer()));
+    };
+    respond().catch(() => response.destroy());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}

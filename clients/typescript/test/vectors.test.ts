@@ -1,0 +1,116 @@
+/** Checks the bytes against the Rust client, which writes `vectors.jsonl`. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { joinBytes } from "../src/bytes.js";
+import { ActionKind, encodeCall, prepareRequest } from "../src/request.js";
+import { ROOT } from "./harness.js";
+
+interface Vector {
+  vector: string;
+  body: string;
+  id: string;
+  group: number;
+  key: string;
+  epoch: number;
+  outcome: object;
+}
+
+const lines = readFileSync(`${ROOT}/clients/typescript/test/vectors.jsonl`, "utf8").trim().split("\n");
+const vectors = lines.map((line) => JSON.parse(line) as Vector);
+const findVector = (name: string) => vectors.find(({ vector }) => vector === name)!;
+const fillBytes = (length: number, byte: number) => new Uint8Array(length).fill(byte);
+
+const EXPIRY_MS = 1_800_000_030_000;
+const { key, epoch } = findVector("group");
+const keys: ssc.ClusterKeys = {
+  cluster: "11".repeat(16),
+  max_request_lifetime_ms: 300_000,
+  groups: Array.from({ length: 256 }, (_, index) => ({ first_slot: 256 * index, epoch, key })),
+};
+const signer = await ssc.SigningKey.fromSeed(fillBytes(32, 0x22));
+const group = await ssc.routeService(keys, "dev/counter");
+const encodeAdd = (kind: number) => encodeCall(kind, "dev/counter", "add", ssc.encodeCbor([5]));
+const prepareAction = (sender: ssc.Signer | undefined, action: Uint8Array) =>
+  prepareRequest(keys, group, sender, action, EXPIRY_MS, fillBytes(16, 0x44));
+const update = await prepareAction(signer, encodeAdd(ActionKind.Update));
+
+test("requests have the bytes of the Rust client", async () => {
+  for (const [vector, { group, id, body }] of Object.entries({
+    update,
+    public_query: await prepareAction(undefined, encodeAdd(ActionKind.Query)),
+    lookup: await prepareAction(signer, joinBytes([[ActionKind.Lookup], update.reference])),
+  })) {
+    assert.deepEqual({ vector, group, id: ssc.encodeHex(id), body: ssc.encodeHex(body) }, findVector(vector));
+  }
+});
+
+test("every outcome verifies, at every leaf of trees with 1 to 6 leaves", async () => {
+  const responses = vectors.filter(({ vector }) => vector === "response");
+  assert.equal(responses.length, 21);
+  for (const { body, outcome } of responses) {
+    const certified = await ssc.verifyResponse(keys, update, ssc.decodeHex(body));
+    const actual = certified.kind === "replied" ? { ...certified, value: ssc.encodeHex(certified.value) } : certified;
+    assert.deepEqual(actual, { ...outcome, group, height: 2 ** 40, timeMs: EXPIRY_MS });
+  }
+});
+
+test("no change of a response yields another outcome", async () => {
+  const response = ssc.decodeHex(vectors.filter(({ vector }) => vector === "response")[12]!.body);
+  const expected = await ssc.verifyResponse(keys, update, response);
+  const assertRefused = (promise: Promise<unknown>) => assert.rejects(promise, ssc.VerificationError);
+  for (const [index, byte] of response.entries()) {
+    await assertRefused(ssc.verifyResponse(keys, update, response.subarray(0, index)));
+    for (const mask of [0x01, 0x02, 0x80]) {
+      // The tag and the leaf count are not signed, and do not change the outcome.
+      await ssc.verifyResponse(keys, update, response.with(index, byte ^ mask)).then(
+        (actual) => assert.deepEqual(actual, expected),
+        (error) => assert.ok(error instanceof ssc.VerificationError),
+      );
+    }
+  }
+  await assertRefused(ssc.verifyResponse(keys, update, joinBytes([response, [0]])));
+  await assertRefused(ssc.verifyResponse(keys, { ...update, nonce: fillBytes(16, 0) }, response));
+  await assertRefused(ssc.verifyResponse(keys, { ...update, id: fillBytes(32, 0) }, response));
+  await assertRefused(ssc.verifyResponse(keys, { ...update, group: 0 }, response));
+  await assertRefused(ssc.verifyResponse({ ...keys, cluster: "12".repeat(16) }, update, response));
+});
+
+test("CBOR has the bytes of the Rust client", () => {
+  const integers = [23n, 24n, 256n, 65536n, 2n ** 32n, -25n, 2n ** 64n - 1n, -(2n ** 64n) - 1n];
+  const map = new Map<string, unknown>([
+    ["b", []],
+    ["a", new Map([[1n, false]])],
+  ]);
+  const value = [...integers, 0.5, null, true, "é", Uint8Array.of(0, 255), map];
+  assert.equal(ssc.encodeHex(ssc.encodeCbor(value)), findVector("cbor").body);
+  assert.deepEqual(ssc.decodeCbor(ssc.decodeHex(findVector("cbor").body)), value);
+  assert.deepEqual(ssc.decodeCbor(ssc.decodeHex("9ff93e00fa3fc00000bf0102ffff")), [1.5, 1.5, new Map([[1n, 2n]])]);
+});
+
+test("malformed CBOR and values of another type are errors", () => {
+  for (const hex of [
+    "",
+    "8201",
+    "0101",
+    "61ff",
+    "ff",
+    "c101",
+    "9bffffffffffffffff",
+    "5bffffffffffffffff",
+    "81".repeat(9999),
+  ]) {
+    assert.throws(() => ssc.decodeCbor(ssc.decodeHex(hex)), ssc.DecodeError, hex);
+  }
+  const { u8, u32, u64, publicKey, defineResult } = ssc.codec;
+  assert.throws(() => ssc.encodeCbor(new Date()), TypeError);
+  assert.throws(() => u64.encode(-1n), TypeError);
+  assert.throws(() => u32.encode(1.5), TypeError);
+  assert.throws(() => publicKey.encode(fillBytes(31, 0)), TypeError);
+  assert.throws(() => u8.decode(256n), ssc.DecodeError);
+  assert.throws(() => defineResult(u8, u8).decode(new Map([["constructor", 1n]])), ssc.DecodeError);
+});

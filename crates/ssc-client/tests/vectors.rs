@@ -1,0 +1,100 @@
+//! Pins the test vectors that the TypeScript client shares. `SSC_UPDATE_VECTORS=1` rewrites the file.
+
+use serde_json::{Value, json};
+use ssc_client::json::convert_to_cbor;
+use ssc_client::{PreparedRequest, SigningKey, build_call, verify_replies};
+use ssc_crypto::MerkleTree;
+use ssc_types::*;
+
+const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript/test/vectors.jsonl");
+const EPOCH: Epoch = 70_000;
+const EXPIRY: Timestamp = Timestamp(1_800_000_030_000);
+
+fn describe_request(kind: &str, request: &PreparedRequest) -> Value {
+    let body = hex::encode(codec::encode(request.get_request()));
+    json!({ "vector": kind, "group": request.get_group(), "id": request.get_id(), "body": body })
+}
+
+fn list_outcomes() -> Vec<(RequestOutcome, Value)> {
+    use {FailureReason::*, RejectionReason::*, UnknownReason::*};
+    let message = String::from("é");
+    let mut outcomes = vec![
+        (RequestOutcome::Completed(CallOutcome::Replied(vec![5].into())), json!({ "kind": "replied", "value": "05" })),
+        (RequestOutcome::Expired, json!({ "kind": "expired" })),
+        (RequestOutcome::Pending, json!({ "kind": "pending" })),
+    ];
+    for reason in
+        [NoSuchService, NoSuchMethod, DeadlinePassed, NotAuthorized, InvalidModule, NoSuchModule, InvalidRequest]
+    {
+        let outcome = CallOutcome::Rejected(Rejection { reason, message: message.clone() });
+        outcomes.push((
+            RequestOutcome::Completed(outcome),
+            json!({ "kind": "rejected", "reason": reason, "message": message }),
+        ));
+    }
+    for reason in [Trapped, OutOfFuel, LimitExceeded, StorageFull, Aborted] {
+        let has_committed = reason == Aborted;
+        let outcome = CallOutcome::Failed(Failure { reason, has_committed, message: message.clone() });
+        let expected = json!({ "kind": "failed", "reason": reason, "hasCommitted": has_committed, "message": message });
+        outcomes.push((RequestOutcome::Completed(outcome), expected));
+    }
+    for reason in [NotReceived, RetentionPassed, ExpiryTooLate, Replayed, Overloaded, LookupExpired] {
+        outcomes.push((RequestOutcome::Unknown(reason), json!({ "kind": "unknown", "reason": reason })));
+    }
+    outcomes
+}
+
+fn certify_outcome(registry: &Registry, request: &PreparedRequest, reply: Reply, leaf_count: u32) -> CertifiedReplies {
+    let (id, nonce) = (request.get_id(), request.get_request().nonce);
+    let mut leaves = Vec::from_iter((0..leaf_count).map(|index| Digest([index as u8; 32])));
+    leaves[reply.leaf_index as usize] = reply.outcome.compute_leaf(&id, &nonce);
+    let tree = MerkleTree::new(leaves);
+    let header =
+        Header { epoch: EPOCH, height: 1 << 40, time: EXPIRY, reply_root: tree.get_root(), ..Default::default() };
+    let statement = registry.get_scope(request.get_group()).build_statement(Purpose::Header, &header.compute_digest());
+    let (signature, proof) =
+        (SigningKey::from_seed([0x33; 32]).sign(&statement), tree.build_proof(&[reply.leaf_index]));
+    let replies = CertifiedReplies { header: header.summarize(), signature, leaf_count, replies: vec![reply], proof };
+    verify_replies(registry, request.get_group(), &replies, |_| Some((id, nonce))).unwrap();
+    replies
+}
+
+/// The cluster has 256 groups of 256 slots with one key. Seeds, nonce and call are those of `docs/protocol.md`.
+fn build_vectors() -> Vec<Value> {
+    let mut registry = ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]).0;
+    let group =
+        Group { epoch: EPOCH, key: SigningKey::from_seed([0x33; 32]).get_public_key(), ..registry.groups[0].clone() };
+    registry.groups = (0..256).map(|index| Group { first_slot: 256 * index, ..group.clone() }).collect();
+    registry.cluster = ClusterId([0x11; 16]);
+
+    let (key, call) = (SigningKey::from_seed([0x22; 32]), build_call("dev/counter", "add", &(5,)).unwrap());
+    let group_id = registry.route_service(&call.service);
+    let prepare =
+        |key, action| PreparedRequest::new(registry.cluster, group_id, key, action, Nonce([0x44; 16]), EXPIRY);
+    let update = prepare(Some(&key), Action::Update(call.clone()));
+    let mut vectors = vec![
+        json!({ "vector": "group", "key": group.key, "epoch": EPOCH }),
+        describe_request("update", &update),
+        describe_request("public_query", &prepare(None, Action::Query(call))),
+        describe_request("lookup", &prepare(Some(&key), Action::Lookup(update.get_reference()))),
+    ];
+    let positions = (1..).flat_map(|leaf_count| (0..leaf_count).map(move |leaf_index| (leaf_index, leaf_count)));
+    for ((outcome, expected), (leaf_index, leaf_count)) in list_outcomes().into_iter().zip(positions) {
+        let replies = certify_outcome(&registry, &update, Reply { tag: 0, leaf_index, outcome }, leaf_count);
+        vectors
+            .push(json!({ "vector": "response", "outcome": expected, "body": hex::encode(codec::encode(&replies)) }));
+    }
+    let value = r#"[23,24,256,65536,4294967296,-25,18446744073709551615,-18446744073709551617,0.5,null,true,"é",
+        {"$bytes":"00ff"},{"b":[],"a":{"$map":[[1,false]]}}]"#;
+    vectors.push(json!({ "vector": "cbor", "body": hex::encode(convert_to_cbor(value).unwrap()) }));
+    vectors
+}
+
+#[test]
+fn the_shared_vectors_are_current() {
+    let expected = String::from_iter(build_vectors().iter().map(|vector| format!("{vector}\n")));
+    if std::env::var_os("SSC_UPDATE_VECTORS").is_some() {
+        std::fs::write(VECTORS_PATH, &expected).unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(VECTORS_PATH).unwrap(), expected);
+}
