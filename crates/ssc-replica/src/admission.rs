@@ -30,13 +30,20 @@ const MAX_UNCERTIFIED_FULL_BATCH_COUNT: u64 = 3;
 /// No own batch with requests is added once the uncertified ones have this size.
 pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
 
+/// When a request was admitted, and under which limits.
+#[derive(Clone, Copy)]
+pub(crate) struct AdmissionRecord {
+    time: MonotonicTime,
+    scale: u64,
+}
+
 /// The requests of an own batch.
 pub(crate) struct BatchedRequests {
     pub digest: Digest,
     pub cost_us: u64,
     pub size: usize,
-    /// When the oldest one was admitted.
-    pub admission_time: MonotonicTime,
+    /// That of the oldest one.
+    pub record: AdmissionRecord,
     /// Whether further requests had to wait for the next batch.
     pub is_full: bool,
 }
@@ -89,6 +96,10 @@ impl Admission {
             && self.uncertified.iter().map(|batch| batch.cost_us).sum::<u64>() < max_cost_us
     }
 
+    pub fn create_record(&self, now: MonotonicTime) -> AdmissionRecord {
+        AdmissionRecord { time: now, scale: self.scale }
+    }
+
     pub fn insert_batch(&mut self, batch: BatchedRequests) {
         self.uncertified.push(batch);
     }
@@ -102,11 +113,12 @@ impl Admission {
     pub fn remove_certified(&mut self, now: MonotonicTime, is_certified: impl Fn(&Digest) -> bool) {
         while let Some(index) = self.uncertified.iter().position(|batch| is_certified(&batch.digest)) {
             let batch = self.uncertified.remove(index);
-            self.adjust_scale(now, now.saturating_sub(batch.admission_time), batch.is_full);
+            self.adjust_scale(now, batch.record, batch.is_full);
         }
     }
 
-    fn adjust_scale(&mut self, now: MonotonicTime, delay: Duration, is_full: bool) {
+    fn adjust_scale(&mut self, now: MonotonicTime, record: AdmissionRecord, is_full: bool) {
+        let delay = now.saturating_sub(record.time);
         // The delay of a full batch includes queueing, unless the scale cannot shrink any further.
         let base_delay = self.base_delay.unwrap_or(delay).min(delay);
         let may_raise_base = !is_full || self.scale == MIN_SCALE;
@@ -119,10 +131,9 @@ impl Admission {
         } else if now >= *self.late_start_time.get_or_insert(now) + LATE_DURATION
             && (is_full || self.has_execution_backlog)
         {
-            // Several batches are in progress, so each one makes a quarter of the correction.
-            let proportional_scale = self.scale * target_delay.as_micros() as u64 / delay.as_micros().max(1) as u64;
-            let target_scale = proportional_scale.min(self.scale * 7 / 8);
-            self.scale = ((3 * self.scale + target_scale) / 4).max(MIN_SCALE);
+            // The correction applies to the scale that caused the delay, so the batches in progress do not repeat it.
+            let proportional_scale = record.scale * target_delay.as_micros() as u64 / delay.as_micros().max(1) as u64;
+            self.scale = self.scale.min(proportional_scale).min(record.scale * 7 / 8).max(MIN_SCALE);
         }
     }
 }
@@ -133,6 +144,11 @@ mod tests {
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
+    fn certify_batch(admission: &mut Admission, time: Duration, delay: Duration, is_full: bool) {
+        let now = time + Duration::from_secs(60);
+        admission.adjust_scale(now, admission.create_record(now - delay), is_full);
+    }
+
     /// Certifies a batch every 50 ms from `start_s` to `end_s`, and returns the last delay.
     fn run_batches(
         admission: &mut Admission,
@@ -141,7 +157,7 @@ mod tests {
         compute_delay: impl Fn(&Admission) -> Duration,
     ) -> Duration {
         for step in 20 * start_s..20 * end_s {
-            admission.adjust_scale(50 * step * MILLISECOND, compute_delay(admission), is_full);
+            certify_batch(admission, 50 * step * MILLISECOND, compute_delay(admission), is_full);
         }
         compute_delay(admission)
     }
@@ -168,7 +184,7 @@ mod tests {
     fn distance_and_single_stalls_do_not_shrink_the_limits() {
         let mut admission = create_admission(400 * MILLISECOND);
         run_batches(&mut admission, (1, 10), true, |_| 700 * MILLISECOND);
-        (0..6).for_each(|_| admission.adjust_scale(15_000 * MILLISECOND, 5000 * MILLISECOND, true));
+        (0..6).for_each(|_| certify_batch(&mut admission, 15_000 * MILLISECOND, 5000 * MILLISECOND, true));
         assert_eq!(admission.scale, FULL_SCALE);
     }
 

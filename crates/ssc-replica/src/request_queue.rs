@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use ssc_types::{MonotonicTime, Request, RequestId, codec};
+use ssc_types::{Request, RequestId, codec};
 
+use crate::admission::AdmissionRecord;
 use crate::batch::estimate_cost_us;
 use crate::waiters::Waiter;
 
@@ -12,22 +13,15 @@ pub(crate) struct QueuedRequest {
     pub waiter: Waiter,
     pub id: RequestId,
     pub request: Request,
-    pub admission_time: MonotonicTime,
+    pub record: AdmissionRecord,
     pub size: usize,
     pub cost_us: u64,
 }
 
 impl QueuedRequest {
-    pub fn new(admission_time: MonotonicTime, waiter: Waiter, id: RequestId, request: Request) -> Self {
+    pub fn new(record: AdmissionRecord, waiter: Waiter, id: RequestId, request: Request) -> Self {
         let size = codec::compute_encoded_size(&request);
-        Self {
-            waiter,
-            id,
-            admission_time,
-            size,
-            cost_us: estimate_cost_us(request.authentication.is_some(), size),
-            request,
-        }
+        Self { waiter, id, record, size, cost_us: estimate_cost_us(request.authentication.is_some(), size), request }
     }
 }
 
@@ -54,6 +48,12 @@ impl RequestQueue {
     pub fn push(&mut self, queued: QueuedRequest) {
         self.cost_us += queued.cost_us;
         self.requests.push_back(queued);
+    }
+
+    /// Removes the oldest request if the queue would be full even without its newest one.
+    pub fn pop_excess(&mut self, max_cost_us: u64) -> Option<QueuedRequest> {
+        let is_excessive = self.cost_us - self.requests.back()?.cost_us >= max_cost_us;
+        self.requests.pop_front_if(|_| is_excessive).inspect(|queued| self.cost_us -= queued.cost_us)
     }
 
     /// Removes the oldest requests until they reach `max_cost_us` or `max_size`. The last one may exceed both.

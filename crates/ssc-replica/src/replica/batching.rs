@@ -38,7 +38,12 @@ impl Replica {
         match self.admit_request(now, &request) {
             Ok(()) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
-                self.request_queue.push(QueuedRequest::new(now.monotonic, waiter, id, request));
+                self.request_queue.push(QueuedRequest::new(
+                    self.admission.create_record(now.monotonic),
+                    waiter,
+                    id,
+                    request,
+                ));
             }
             Err(reason) => self.decline_request(waiter, reason),
         }
@@ -98,6 +103,9 @@ impl Replica {
     /// are large, requests get a batch of their own, which a block can contain before those slices.
     pub(super) fn send_own_batch(&mut self, now: Now) {
         self.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
+        while let Some(queued) = self.request_queue.pop_excess(self.admission.get_queue_cost_us()) {
+            self.decline_request(queued.waiter, DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
+        }
         let batch_cost_us = self.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
         let has_requests = !self.request_queue.is_empty() && self.admission.has_batch_capacity();
@@ -125,7 +133,7 @@ impl Replica {
     }
 
     fn broadcast_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
-        let admission_time = requests.first().map(|queued| queued.admission_time);
+        let record = requests.first().map(|queued| queued.record);
         let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
         let size = requests.iter().map(|queued| queued.size).sum();
         let payload = self.verify_own_entries(now, requests, slices);
@@ -133,15 +141,9 @@ impl Replica {
             return;
         }
         let batch = Arc::new(Batch::encode(self.random.random(), payload));
-        if let Some(admission_time) = admission_time {
+        if let Some(record) = record {
             let is_full = !self.request_queue.is_empty();
-            self.admission.insert_batch(BatchedRequests {
-                digest: batch.digest,
-                cost_us,
-                size,
-                admission_time,
-                is_full,
-            });
+            self.admission.insert_batch(BatchedRequests { digest: batch.digest, cost_us, size, record, is_full });
         }
         self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
         self.pool.insert(now.monotonic, self.config.id.member, batch);
