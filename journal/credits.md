@@ -44,3 +44,21 @@ among 60 can have only 1,093 calls open to one callee, about 7,000 calls/s at 15
   group with unacknowledged messages makes a block every second until it has marked the peer unavailable.
 - **A successful wait reserves its credit.** A plain wake-up could lose the credit to an invocation that runs first, and
   the order of waiters would mean nothing.
+
+## With real processes
+
+These runs had 59 source groups of one replica on a loaded host, and a hot group of 7 on one core each. The commands are
+in `docs/overload.md`. The windows needed no change: at 400,000 calls/s into one room, the smallest source got 0.84 of the
+mean, and the room's queue peaked at 37,671 calls and 15 MiB. All misses were outside the credits.
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| Beside 1 MiB calls, the neighbours' p99 was 9.5 s, and no request completed for 8 s | Slices went first and filled every batch | Separate limits, batches and turns in a block for slices and requests | 198 ms; the calls fell from 43/s to 31/s and 41/s in two runs |
+| Beside call cycles, the neighbours' p99 was 1.1 s | A suspension's store writes cost no fuel, so blocks were long | 10,000 fuel per suspension | 710 ms, still a miss. The p50 fell from 183 to 132 ms |
+| Memory grew by about 6 MiB/s under the flood | The cache kept the blocks of deleted tables, which held consumed queue segments | Evict them at each checkpoint | The peak cache of the costly-neighbour run fell from 50 to 22 MiB |
+
+A profile of the hot replica under call cycles was flat: no function had more than 8%. Capping one service at half of a
+block's fuel would shorten those blocks further, at the cost of the hot room's capacity. It was not tried.
+
+A wrong first guess in the simulator: a refusal between healthy groups looked like a leak of credits to the dead groups.
+The case's fuel limit was so small that the relay itself was past capacity before the fault began.

@@ -115,6 +115,14 @@ async fn one_faulty_attempt_is_followed_by_the_same_request() {
 }
 
 #[tokio::test]
+async fn expired_wait_is_resumed_and_fails_no_request() {
+    let fixture = Fixture::new(1, ClientSettings { fail_fast: true, ..build_settings() });
+    fixture.group.lock_script().next_behaviours.push(Behaviour::Decline(DeclineReason::WaitExpired));
+    assert!(fixture.spawn_updates(20).join_all().await.iter().all(|result| matches!(result, Ok(true))));
+    assert_eq!(fixture.take_attempts().len(), 21);
+}
+
+#[tokio::test]
 async fn overloaded_service_does_not_divert_other_requests() {
     let fixture = Fixture::new(1, ClientSettings { fail_fast: true, ..build_settings() });
     for value in 0..20 {

@@ -402,7 +402,7 @@ impl Replica {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.wake_at(self.next_tick_time);
         self.pool.remove_expired(now.monotonic);
-        self.decline_waiters(now.monotonic);
+        self.decline_waiters(now.monotonic, ssc_types::DeclineReason::WaitExpired);
         self.monitor_leader(now);
     }
 

@@ -62,6 +62,9 @@ pub enum DeclineReason {
     /// The service has a backlog of requests. The replica still accepts requests for other services.
     #[error("unavailable: the service is overloaded")]
     ServiceOverloaded,
+    /// The request has no outcome yet, for example because it awaits a stalled group. The replica itself is healthy.
+    #[error("the replica has stopped waiting for the outcome; send the request again")]
+    WaitExpired,
 }
 
 /// The outcome of one request and its index in the reply tree.

@@ -196,7 +196,10 @@ impl Session {
                 self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
-            DeclineReason::ServiceOverloaded | DeclineReason::Invalid(_) | DeclineReason::ExpiryTooLate { .. } => {}
+            DeclineReason::ServiceOverloaded
+            | DeclineReason::WaitExpired
+            | DeclineReason::Invalid(_)
+            | DeclineReason::ExpiryTooLate { .. } => {}
         }
         let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
         let (id, witness_count) = (attempt.operation, self.get_witness_count());
@@ -207,6 +210,7 @@ impl Session {
             }
             DeclineReason::Invalid(_) => operation.invalid_members |= 1 << member,
             DeclineReason::ExpiryTooLate { .. } => operation.expiry_members |= 1 << member,
+            DeclineReason::WaitExpired => operation.has_lost_attempt = true,
             DeclineReason::Unavailable => {}
         }
         if operation.invalid_members.count_ones() >= witness_count {

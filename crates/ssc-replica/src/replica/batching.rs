@@ -83,15 +83,15 @@ impl Replica {
         self.outbox.send_client(client, &ServerMessage::Declined { tag, reason });
     }
 
-    /// Sends the clients whose wait is over at `time` to another replica.
-    pub(super) fn decline_waiters(&mut self, time: MonotonicTime) {
+    /// Declines the requests whose wait is over at `time`.
+    pub(super) fn decline_waiters(&mut self, time: MonotonicTime, reason: DeclineReason) {
         for waiter in self.waiters.remove_expired(time) {
-            self.decline_request(waiter, DeclineReason::Unavailable);
+            self.decline_request(waiter, reason.clone());
         }
     }
 
     pub(super) fn decline_all_requests(&mut self) {
-        self.decline_waiters(MonotonicTime::MAX);
+        self.decline_waiters(MonotonicTime::MAX, DeclineReason::Unavailable);
         for queued in self.request_queue.take_requests(u64::MAX, usize::MAX) {
             self.decline_request(queued.waiter, DeclineReason::Unavailable);
         }
@@ -171,7 +171,7 @@ impl Replica {
                 let reason = format!("the signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
             } else if let Some(displaced) = self.waiters.insert(now.monotonic, *id, waiter) {
-                self.decline_request(displaced, DeclineReason::Unavailable);
+                self.decline_request(displaced, DeclineReason::WaitExpired);
             }
             is_valid
         });
