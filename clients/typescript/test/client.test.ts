@@ -1,6 +1,7 @@
 /** The client and the generated bindings against a real `ssc dev`. */
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { after, test } from "node:test";
 
 import * as ssc from "ssc-client";
@@ -134,19 +135,41 @@ test("a timeout and an abort are unknown outcomes", async (context) => {
   assert.equal(status.kind === "unknown" && status.reason, "NotReceived");
 });
 
-test("a replayed read is refused, and a signed read is retried with a new nonce", async (context) => {
+test("the response to an earlier read is refused", async (context) => {
   const counter = await deployCounter("replay");
   let firstReply: Uint8Array | undefined;
-  const proxy = await startProxy(context, gateway, async (relayRequest) => {
-    const reply = await relayRequest();
-    return buildResponse((firstReply ??= reply));
-  });
+  const proxy = await startProxy(context, gateway, async (relayRequest) =>
+    buildResponse((firstReply ??= await relayRequest())),
+  );
   const errors: Error[] = [];
-  const replayedClient = createClient({ gateways: [proxy, gateway], onAttemptError: (error) => errors.push(error) });
-  assert.equal(await replayedClient.query(counter.getCount()), 0n);
+  const onAttemptError = (error: Error) => errors.push(error);
+  const publicClient = createClient({ gateways: [proxy, gateway], signer: undefined, onAttemptError });
+  assert.equal(await publicClient.query(counter.getCount()), 0n);
   await client.update(counter.add(1n));
-  assert.equal(await replayedClient.query(counter.getCount()), 1n);
+  assert.equal(await publicClient.query(counter.getCount()), 1n);
   assert.ok(errors[0] instanceof ssc.VerificationError);
+});
+
+test("a signed read that was already answered is retried with a new nonce", async (context) => {
+  const counter = await deployCounter("nonce");
+  const bodies = new Set<string>();
+  const proxy = await startProxy(context, gateway, async (relayRequest, body) => {
+    if (bodies.add(body.toString("hex")).size === 1) await relayRequest();
+    return buildResponse(await relayRequest());
+  });
+  assert.equal(await createClient({ gateways: [proxy] }).query(counter.getCount()), 0n);
+  assert.ok(bodies.size >= 2);
+});
+
+test("the generator names undescribed types and refuses other files", async () => {
+  const generateBindings = (path: string) =>
+    cluster.runCommand<{ unknown_types: string[] }>("generate", "typescript", path, "--output=bindings.ts");
+  assert.ok(
+    (await generateBindings(`${ROOT}/examples/modules/test-service.wasm`)).unknown_types.includes("Bound<u32>"),
+  );
+  await assert.rejects(generateBindings(`${ROOT}/README.md`), /not a Wasm module/);
+  await writeFile(`${cluster.directory}/empty.wasm`, "\0asm\x01\0\0\0");
+  await assert.rejects(generateBindings("empty.wasm"), /no section ssc_interface/);
 });
 
 test("updates run exactly once while the leader is killed", async () => {
