@@ -1,5 +1,6 @@
 //! The fault schedule. It advances on observed progress, so a slow machine only makes a run longer.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,8 @@ enum Fault {
         is_rollback: bool,
     },
     KillAll,
+    /// Starts and ends interruptions of any replicas in quick succession, so that they overlap with recoveries.
+    Flapping,
 }
 
 pub struct FaultInjector<'a> {
@@ -42,15 +45,18 @@ impl<'a> FaultInjector<'a> {
     pub async fn inject_faults(&mut self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.options.duration_s);
         let mut faults = [INTERRUPTIONS.map(Fault::Minority), INTERRUPTIONS.map(Fault::Outage)].concat();
-        faults.extend([Fault::DataLoss { is_rollback: false }, Fault::DataLoss { is_rollback: true }, Fault::KillAll]);
-        for index in (0..).take_while({
-            let kind_count = faults.len();
-            move |index| *index < kind_count || Instant::now() < deadline
-        }) {
-            if index % faults.len() == 0 {
+        faults.extend([
+            Fault::DataLoss { is_rollback: false },
+            Fault::DataLoss { is_rollback: true },
+            Fault::KillAll,
+            Fault::Flapping,
+        ]);
+        let kind_count = faults.len();
+        for index in (0..).take_while(|index| *index < kind_count || Instant::now() < deadline) {
+            if index % kind_count == 0 {
                 faults.shuffle(&mut self.random);
             }
-            let fault = faults[index % faults.len()];
+            let fault = faults[index % kind_count];
             println!("{:7.1} s: {fault:?}", self.workload.get_time_us() as f64 / 1e6);
             let result = self.inject_fault(fault).await;
             self.cluster.ensure_no_exit().and(result).with_context(|| format!("during {fault:?}"))?;
@@ -80,6 +86,7 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::DataLoss { is_rollback } => self.inject_data_loss(is_rollback).await?,
             Fault::KillAll => self.restart_all_replicas()?,
+            Fault::Flapping => self.inject_flapping().await?,
         }
         self.workload.probe_groups(None).await?;
         self.sleep_randomly(4).await;
@@ -105,6 +112,24 @@ impl<'a> FaultInjector<'a> {
         victims.iter().try_for_each(|id| self.cluster.get_replica(*id).end_interruption(interruption))
     }
 
+    async fn inject_flapping(&mut self) -> Result<()> {
+        let mut interruptions = BTreeMap::new();
+        for _ in 0..self.options.max_hold_ms / 25 {
+            let replica = self.cluster.replicas.choose_mut(&mut self.random).expect("the cluster has replicas");
+            if let Some(interruption) = interruptions.remove(&replica.id) {
+                replica.end_interruption(interruption)?;
+            } else if self.random.random() {
+                let interruption = INTERRUPTIONS[self.random.random_range(0..INTERRUPTIONS.len())];
+                replica.start_interruption(interruption)?;
+                interruptions.insert(replica.id, interruption);
+            }
+            tokio::time::sleep(Duration::from_millis(self.random.random_range(0..50))).await;
+        }
+        interruptions
+            .into_iter()
+            .try_for_each(|(id, interruption)| self.cluster.get_replica(id).end_interruption(interruption))
+    }
+
     async fn inject_data_loss(&mut self, is_rollback: bool) -> Result<()> {
         let victims = self.choose_minorities(&[]).await;
         if is_rollback {
@@ -128,9 +153,13 @@ impl<'a> FaultInjector<'a> {
                 replica.start_process()?;
             }
         }
-        if self.random.random_ratio(1, 3) {
-            self.sleep_randomly(8).await;
-            self.restart_all_replicas()?;
+        match self.random.random_range(0..3) {
+            0 => {
+                self.sleep_randomly(8).await;
+                self.restart_all_replicas()?;
+            }
+            1 => self.inject_flapping().await?,
+            _ => {}
         }
         let serving_heights = self.wait_until_serving(&victims).await?;
         self.workload.lock_record().recoveries.extend(victims.iter().zip(serving_heights).map(
@@ -153,7 +182,8 @@ impl<'a> FaultInjector<'a> {
             for (id, height) in ids.iter().zip(&mut heights).filter(|(_, height)| height.is_none()) {
                 let status = self.workload.get_status(*id).await;
                 ensure!(Instant::now() < deadline, "replica {id} does not recover: {status:?}");
-                *height = status.filter(|status| status.phase == ReplicaPhase::Serving).map(|status| status.height);
+                *height =
+                    status.ok().filter(|status| status.phase == ReplicaPhase::Serving).map(|status| status.height);
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
@@ -176,7 +206,7 @@ impl<'a> FaultInjector<'a> {
             Vec::from_iter((0..self.options.replicas).map(|member| ReplicaId { group: GroupId(group), member }));
         members.shuffle(&mut self.random);
         if self.random.random()
-            && let Some(status) = self.workload.get_status(members[0]).await
+            && let Ok(status) = self.workload.get_status(members[0]).await
         {
             members.sort_by_key(|id| id.member != status.leader);
         }

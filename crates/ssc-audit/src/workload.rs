@@ -104,8 +104,8 @@ impl Workload {
         self.0.start_time.elapsed().as_micros() as u64
     }
 
-    pub async fn get_status(&self, id: ReplicaId) -> Option<ReplicaStatus> {
-        timeout(Duration::from_secs(5), self.0.clients[0].get_status(id)).await.ok()?.ok()
+    pub async fn get_status(&self, id: ReplicaId) -> Result<ReplicaStatus> {
+        Ok(timeout(Duration::from_secs(5), self.0.clients[0].get_status(id)).await??)
     }
 
     /// Starts, for each service, one task that upgrades, two that read and `concurrency` that update.
