@@ -59,6 +59,15 @@ replay that was fixed separately. The script's last step, which reruns the faili
 | A rejoined replica reported that it served before the end of its recovery was durable | After a crash it recovered again. If the next replica had been wiped meanwhile, the group halted | The check that an intact disk never recovers |
 | The wait before fetching a batch followed a latency that includes that wait | An origin that sent different batches to each peer lengthened it with every block, to about 1 s; one seed took 90 s to drain | No check fails; the list of slowest recoveries showed it. The wait is now at most 50 ms |
 | A peer's block height overflowed in a request for batches | A panic in builds with overflow checks | `Fuzzer` |
+| State sync reused a partial file whose `fdatasync` had failed before a restart. Linux marks such pages as clean, so they passed verification, and the next `fdatasync` succeeded without writing them | A power loss corrupted a published state file, which the replica then had to fetch again. Seed 23821 at `8d8f804`, one in 99,840. Reused chunks are now written again, as the tail of the log is | `files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss` |
+
+### Ranges that seemed to hang
+
+A run of 420 ranges of 240 seeds at `8d8f804`, each on its own machine, had no report for four ranges: 4560..4800,
+6960..7200, 12480..12720 and 75120..75360. None of their seeds hangs. On a loaded AMD EPYC host all 960 pass, the slowest
+in 2.0 s, and each range takes 72 to 103 s of CPU. The same binary reproduces the trace digest of a range that had finished.
+The other 416 ranges took 53 to 132 s, with a median of 87 s, and the last of them ended about when the reports were
+collected, so the four were most likely the tail of that distribution.
 
 ## Speed
 

@@ -96,7 +96,7 @@ fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, S
     let partial_name = format_partial_name(digest);
     if let Some(file) = directory.open_file(&format_blob_name(digest))? {
         if let Some(chunks) = ChunkList::read(&file, digest)?
-            && find_missing_chunks(&file, &chunks)?.is_empty()
+            && has_all_chunks(&file, &chunks)?
         {
             return Ok(Output::Verified(digest));
         }
@@ -115,7 +115,6 @@ fn start_partial_blob(directory: &Directory, digest: Digest, chunks: ChunkList) 
     if let Some(file) = directory.open_file(&name)?
         && file.get_length()? <= offset + encoding.len() as u64
     {
-        file.write_at(offset, encoding)?;
         return resume_partial_blob(directory, digest, PartialBlob { file, chunks });
     }
     let file = directory.create_file(&name)?;
@@ -127,8 +126,20 @@ fn start_partial_blob(directory: &Directory, digest: Digest, chunks: ChunkList) 
     })
 }
 
+/// Reuses the valid parts of an existing partial blob.
+///
+/// They are written again because the page cache may hold pages that a failed sync marked as clean. Such pages pass
+/// verification, but the sync in [`install_blob`] would not make them durable.
 fn resume_partial_blob(directory: &Directory, digest: Digest, blob: PartialBlob) -> Result<Output, StoreError> {
-    let indices = find_missing_chunks(&blob.file, &blob.chunks)?;
+    let PartialBlob { file, chunks } = &blob;
+    file.write_at(chunks.get_content_length(), chunks.get_encoding())?;
+    let mut indices = Vec::new();
+    for index in 0..chunks.get_chunk_count() {
+        match chunks.read_chunk(file, index)? {
+            Some(chunk) => file.write_at(chunks.get_chunk_range(index).start, &chunk)?,
+            None => indices.push(index),
+        }
+    }
     if indices.is_empty() {
         install_blob(directory, digest, blob.file)
     } else {
@@ -136,14 +147,13 @@ fn resume_partial_blob(directory: &Directory, digest: Digest, blob: PartialBlob)
     }
 }
 
-fn find_missing_chunks(file: &NamedFile, chunks: &ChunkList) -> Result<Vec<usize>, StoreError> {
-    let mut indices = Vec::new();
+fn has_all_chunks(file: &NamedFile, chunks: &ChunkList) -> Result<bool, StoreError> {
     for index in 0..chunks.get_chunk_count() {
         if chunks.read_chunk(file, index)?.is_none() {
-            indices.push(index);
+            return Ok(false);
         }
     }
-    Ok(indices)
+    Ok(true)
 }
 
 fn install_blob(directory: &Directory, digest: Digest, file: NamedFile) -> Result<Output, StoreError> {

@@ -105,6 +105,30 @@ fn restarted_sync_keeps_what_it_has_fetched() {
 }
 
 #[test]
+fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
+    let mut source = create_large_source(300);
+    for failure_tick in 0.. {
+        let (file_system, mut network) = (MemoryFileSystem::new(), Network::new(&HONEST_PEERS, 0));
+        let mut sync = start_sync(&file_system, &source);
+        for _ in 0..failure_tick {
+            network.run_tick(&mut sync, &mut source).unwrap();
+        }
+        if sync.is_complete() {
+            break;
+        }
+        file_system.set_sync_failing(true);
+        while network.run_tick(&mut sync, &mut source).is_ok() {}
+
+        // The process restarts with the page cache intact, so the partial file passes verification.
+        file_system.set_sync_failing(false);
+        Network::new(&HONEST_PEERS, 0).complete_sync(&mut start_sync(&file_system, &source), &mut source);
+        let expected_files = read_state_files(&file_system);
+        file_system.lose_power(0);
+        assert!(read_state_files(&file_system) == expected_files, "failure_tick {failure_tick}: a state file changed");
+    }
+}
+
+#[test]
 fn slow_sync_converges_under_a_lease_and_fast_sync_follows() {
     for (responses_per_tick, is_following_expected) in [(1, false), (40, true)] {
         let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
