@@ -28,7 +28,8 @@ likes.
 
 Cranelift needs about 1.2 µs per unit of the cost estimate, and saves about 0.06 ns per unit of fuel. A module is hot at
 16,000 fuel per unit, when Winch has lost about as much time as the compilation takes: 170,000 `set_profile` calls for
-Beryl's profile module. The first threshold, 4,000 per unit, assumed a larger gap between the compilers.
+Beryl's profile module. The first threshold, 4,000 per unit, assumed a larger gap between the compilers. It returned once
+compilation ran in idle time; see `execution-speed.md`.
 
 ## Compile bombs
 

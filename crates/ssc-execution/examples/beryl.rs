@@ -6,6 +6,7 @@
 #[expect(dead_code, reason = "the tests use more of the harness")]
 mod harness;
 
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use harness::{Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
@@ -142,6 +143,22 @@ impl Benchmark {
         totals
     }
 
+    /// Measures updates that each scan 10,000 of the 200,000 entries of `service`.
+    fn run_long_scans(&mut self, service: &str) {
+        self.cluster.outcomes.clear();
+        let starts = (0..200_000u32).step_by(10_000);
+        for start in starts.clone() {
+            self.cluster.call_update::<()>(service, "set_numbers", (Vec::from_iter(start..start + 10_000), 1));
+        }
+        let mut totals = Totals::default();
+        for start in starts {
+            let bounds = (Bound::Included(start), Bound::<u32>::Unbounded);
+            self.cluster.submit_update(service, "scan_numbers", (bounds.0, bounds.1, [false], Some(10_000)));
+            self.run_round(&mut totals);
+        }
+        println!("scan of 10,000 entries: {:.1?}, {} fuel", totals.elapsed / 20, totals.fuel / 20);
+    }
+
     /// Measures the blocks that take longest, and a rollback with many suspended invocations.
     fn run_extremes(&mut self) {
         let mut totals = Totals::default();
@@ -158,6 +175,8 @@ impl Benchmark {
         let start = Instant::now();
         self.cluster.run_rounds(1);
         println!("block with a transaction that runs out of fuel: {:.1?}", start.elapsed());
+
+        self.run_long_scans(&burner);
 
         for _ in 0..50 {
             (0..1000).for_each(|_| _ = self.cluster.submit_update(&burner, "append_after_sleep", ("", 1_000_000)));

@@ -1,6 +1,6 @@
 //! One thread per job lane.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -9,7 +9,7 @@ use ssc_replica::{Job, JobResult, Lane};
 use ssc_transport::Waker;
 
 use crate::NodeError;
-use crate::process::{STACK_BYTES, lower_thread_priority};
+use crate::process::{STACK_BYTES, lower_thread_priority, set_idle_thread_priority};
 
 /// The replica bounds its jobs far below this. The limit turns a leak into an error.
 const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
@@ -17,13 +17,24 @@ const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
 pub(crate) const SLOW_STEP_MS: u128 = 30;
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
-/// contended core. Nothing waits for the optimizing compiler.
+/// contended core. The compile lane only waits for [`run_in_idle_time`].
 fn get_nice_value(lane: Lane) -> i32 {
     match lane {
         Lane::Log => 0,
-        Lane::Flush | Lane::Background | Lane::Sync => 5,
-        Lane::Compile => 15,
+        Lane::Flush | Lane::Background | Lane::Sync | Lane::Compile => 5,
     }
+}
+
+/// All replicas of a group compile at the same time, so a compilation that takes CPU time from them delays every block.
+///
+/// Each one gets its own thread: the sockets of a killed process close only after all its threads have run, which a
+/// thread of idle priority may not do for long.
+fn run_in_idle_time(job: Job) -> JobResult {
+    let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+        set_idle_thread_priority();
+        job.run()
+    });
+    thread.expect("cannot start a thread for a compilation").join().unwrap_or_else(|payload| resume_unwind(payload))
 }
 
 pub(crate) struct Lanes {
@@ -43,9 +54,10 @@ impl Lanes {
             let name = format!("ssc-{lane:?}").to_lowercase();
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
+                let run_job = if lane == Lane::Compile { run_in_idle_time } else { Job::run };
                 for job in jobs {
                     let start_time = Instant::now();
-                    let result = catch_unwind(AssertUnwindSafe(|| job.run()));
+                    let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));
                     if let duration @ SLOW_STEP_MS.. = start_time.elapsed().as_millis() {
                         tracing::debug!(target: "ssc_node::slow", "a job of lane {lane:?} took {duration} ms");
                     }

@@ -61,6 +61,20 @@ pub(crate) fn lower_thread_priority(increment: i32) {
     }
 }
 
+/// Runs the current thread only on an otherwise idle core. Unlike with a nice value, any thread that wakes up preempts
+/// it at once.
+pub(crate) fn set_idle_thread_priority() {
+    #[cfg(target_os = "linux")]
+    {
+        // SAFETY: `sched_param` consists of integers, and the call only reads it.
+        let error_code =
+            unsafe { libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed()) };
+        if error_code != 0 {
+            tracing::warn!("cannot set the policy SCHED_IDLE: {}", io::Error::from_raw_os_error(error_code));
+        }
+    }
+}
+
 /// Makes this process end when its parent, whose ID is `parent_pid`, ends.
 pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     let has_parent = move || std::os::unix::process::parent_id() == parent_pid;

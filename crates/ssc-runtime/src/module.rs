@@ -11,8 +11,8 @@ use crate::{Compiler, End, Entry, Host, LoadCost, Method, MethodKind, Runtime, R
 
 const CBOR_NULL: &[u8] = &[0xf6];
 /// A module is hot once it has used this much fuel per unit of [`estimate_optimization_cost`]. By then, running
-/// Winch's code has lost about as much time as Cranelift needs.
-const HOT_FUEL_PER_COST: u64 = 16_000;
+/// Winch's code has lost about a quarter of the time that Cranelift needs, which is otherwise mostly idle time.
+const HOT_FUEL_PER_COST: u64 = 4_000;
 /// Modules above this [`estimate_optimization_cost`] stay on Winch. See `journal/compilers.md`.
 const MAX_OPTIMIZATION_COST: u64 = 600_000;
 

@@ -35,14 +35,14 @@ const SCAN_LOOKAHEAD_COUNT: usize = 6;
 #[derive(Clone, Debug)]
 pub struct KeySpace {
     service_id: u64,
-    is_small: bool,
+    storage_bytes: u64,
     prefix: Key,
 }
 
 impl KeySpace {
     /// `storage_bytes` affects only which pages are loaded.
     pub fn new(service_id: u64, storage_bytes: u64) -> Self {
-        Self { service_id, is_small: storage_bytes <= SMALL_SERVICE_BYTES, prefix: build_storage_prefix(service_id) }
+        Self { service_id, storage_bytes, prefix: build_storage_prefix(service_id) }
     }
 
     /// Returns by how much a key in the state tree is longer than the service's key.
@@ -237,7 +237,7 @@ impl RowCache {
         let start = lower.last().and_then(|page| page.end.as_deref()).unwrap_or_default();
         let end = upper.first().map(|page| &*page.start);
         let range = match missed.direction {
-            _ if space.is_small => KeyRange { start, end, direction: Direction::Forward },
+            _ if space.storage_bytes <= SMALL_SERVICE_BYTES => KeyRange { start, end, direction: Direction::Forward },
             Direction::Forward => KeyRange { end, ..missed },
             Direction::Reverse => KeyRange { start, ..missed },
         };
@@ -275,7 +275,8 @@ impl RowCache {
 
 /// Returns the page at which `range` begins, and the number of bytes that were read for it.
 fn read_page(state: &impl StateRead, space: &KeySpace, range: KeyRange) -> Result<(Page, usize), StateError> {
-    let (mut page, mut read_bytes) = (Page::new(range.start, range.end, PAGE_BYTES), 0);
+    let expected_bytes = space.storage_bytes.min(PAGE_BYTES as u64 * 9 / 8) as usize;
+    let (mut page, mut read_bytes) = (Page::new(range.start, range.end, expected_bytes), 0);
     space.scan_tree(state, range, &mut |key, value| {
         read_bytes += key.len() + value.len();
         page.push_row(key, value);

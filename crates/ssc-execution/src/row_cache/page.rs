@@ -74,7 +74,7 @@ pub struct Page {
 impl Page {
     /// Begins a load of about `expected_bytes`.
     pub fn new(start: &[u8], end: Option<&[u8]>, expected_bytes: usize) -> Self {
-        let data = Vec::with_capacity(expected_bytes + MAX_INLINE_VALUE_BYTES);
+        let data = Vec::with_capacity(expected_bytes);
         Self { start: start.into(), end: end.map(Box::from), data, ..Self::default() }
     }
 
