@@ -73,3 +73,12 @@ collected, so the four were most likely the tail of that distribution.
 
 About 0.3 s of CPU per seed, for about 190 blocks and 9 simulated seconds. The profile is flat, and curve arithmetic is its
 largest part. Signatures stay real so that forgeries meet the production checks.
+
+## A checkpoint without a certificate
+
+Of 99,840 seeds at `8d8f804`, four ended with one member catching up for ever. In the two that were traced (44708 and
+66081), its peers answered that the block was trimmed, but the newest certificate that any of them held named a
+checkpoint below that block. They had made a newer checkpoint durable as soon as they applied the header that named it,
+and a power loss then took that header's certificate from the unsynced end of every log. After the restart they trimmed
+up to a checkpoint that nobody could prove. A new block would have repaired this, but the group needed the lagging
+member for its quorum. The jobs of the state tree now wait until that certificate is durable.

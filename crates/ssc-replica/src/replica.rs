@@ -101,6 +101,8 @@ pub struct Replica {
     log_write_deadline: Option<MonotonicTime>,
     /// The height up to which the log was last trimmed.
     trimmed_height: Height,
+    /// The end of the log when an applied header last named a new checkpoint.
+    checkpoint_certificate_end: LogPosition,
 
     state: State,
     /// The number of running jobs that serve a state sync, by member.
@@ -180,6 +182,7 @@ impl Replica {
             log_job_time: None,
             log_write_deadline: None,
             trimmed_height: 0,
+            checkpoint_certificate_end: LogPosition::default(),
             state,
             serve_job_counts: vec![0; group.members.len()],
             serve_budgets: vec![ServeBudget::default(); group.members.len()],

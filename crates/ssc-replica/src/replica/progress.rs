@@ -80,6 +80,9 @@ impl Replica {
                 let (computed, certified) = (Box::new(header.clone()), Box::new(certified.clone()));
                 return Err(ReplicaError::Diverged { computed, certified });
             }
+            if header.checkpoint != pipeline.get_applied_header().checkpoint {
+                self.checkpoint_certificate_end = self.log.log.get_end();
+            }
             let block = pipeline.apply_block();
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);

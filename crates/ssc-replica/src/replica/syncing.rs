@@ -156,7 +156,10 @@ impl Replica {
             self.outbox.run_job(Work::Compile(job));
         }
         let tree = pipeline.executor.get_tree_mut();
-        while let Some(job) = tree.poll_job() {
+        // A checkpoint replaces the log before it, and a lagging peer can fetch it only with its certificate. So that
+        // certificate is durable first (S4).
+        let is_certificate_durable = self.log.log.get_synced_end() >= self.checkpoint_certificate_end;
+        while is_certificate_durable && let Some(job) = tree.poll_job() {
             self.outbox.run_job(Work::Tree(job));
         }
         let retention_height = tree.get_log_retention_height(now.monotonic);

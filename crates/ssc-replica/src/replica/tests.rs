@@ -4,7 +4,7 @@ use ssc_consensus::Message;
 use ssc_crypto::deal_cluster;
 use ssc_execution::Payload;
 use ssc_store::MemoryFileSystem;
-use ssc_types::{Authentication, ClientMessage, GroupId, MethodCall, Nonce, Request, Timestamp};
+use ssc_types::{Authentication, ClientMessage, GroupId, Limits, MethodCall, Nonce, Registry, Request, Timestamp};
 
 use super::*;
 use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
@@ -32,8 +32,12 @@ fn build_id(index: usize) -> ReplicaId {
 
 impl Group {
     fn start() -> Self {
+        Self::start_with_limits(Limits::default())
+    }
+
+    fn start_with_limits(limits: Limits) -> Self {
         let (registry, mut keys) = deal_cluster(&[4], |_| String::new(), [1; 32]);
-        let registry = Arc::new(registry);
+        let registry = Arc::new(Registry { limits, ..registry });
         let mut group = Self {
             replicas: Vec::new(),
             time: Duration::ZERO,
@@ -239,4 +243,21 @@ fn views_without_a_certificate_leave_no_batches_of_abandoned_blocks_in_memory() 
     assert!(lists.len() <= 1 && lists.iter().all(|list| list.batches.is_empty()), "{lists:?}");
     group.is_dropped = |_, _, _| false;
     assert!(group.run_until(10 * SECOND, |group| group.replicas.iter().all(|replica| replica.pool.is_empty())));
+}
+
+#[test]
+fn a_checkpoint_becomes_durable_only_after_its_certificate() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 8192, ..Limits::default() });
+    let get_checkpoint_height =
+        |group: &Group, index: usize| group.replicas[index].get_status(group.get_now()).checkpoint_height;
+    group.stalled_disk = Some((3, Vec::new()));
+    group.commit_blocks(14, 0);
+    assert!(group.run_until(SECOND, |group| group.get_height(3) == 14 && get_checkpoint_height(group, 1) > 0));
+    assert!(!group.run_until(SECOND / 10, |group| get_checkpoint_height(group, 3) > 0));
+
+    let now = group.get_now();
+    for job in group.stalled_disk.take().unwrap().1 {
+        group.replicas[3].handle_job_result(now, job.run());
+    }
+    assert!(group.run_until(SECOND, |group| get_checkpoint_height(group, 3) > 0));
 }
