@@ -5,14 +5,10 @@ import { type TestContext, after, test } from "node:test";
 
 import { type Page, chromium } from "playwright-core";
 
-import { Cluster, runProgram } from "./harness.js";
+import { Cluster } from "./harness.js";
 
-const findChromium = async () =>
-  (
-    await runProgram("sh", ["-c", "command -v chromium || command -v chromium-browser || command -v google-chrome"])
-  ).stdout.trim();
 const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? (await findChromium()),
+  executablePath: process.env.CHROMIUM!,
   args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"],
 });
 after(() => browser.close());
