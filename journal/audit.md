@@ -18,3 +18,36 @@ partition switch, and none of `ssc-bench`, `ssc-sim` or the protocol code.
 
 `CatchUp` compares with a height that was acknowledged one probe before the last. P7 promises only the newest certificate
 that 2f peers report, and the very last one may still be in transit.
+
+## Runs
+
+All on 22 cores of a shared host at a load average of 20 to 125, with the `quick` profile. Seeds 1 to 3 ran on 8a9eaa8,
+before flapping existed, seed 7 on 0730ade, and the others on 2ecae6f. None found a violation, and each
+caught all 21 planted ones.
+
+| Seed | Groups | Other options | Duration, s | Faults | Outages | Lost directories | Updates | Accepted calls | Reads |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3 of 4 | | 240 | 52 | 18 | 36 | 54,618 | 157,775 | 45,894 |
+| 2 | 3 of 4 | | 240 | 47 | 15 | 30 | 57,983 | 169,403 | 47,341 |
+| 3 | 3 of 7 | | 240 | 40 | 12 | 54 | 49,510 | 145,285 | 35,334 |
+| 4 | 2 of 4 | `--max-hold-ms 3000 --concurrency 32` | 200 | 46 | 12 | 20 | 118,264 | 323,989 | 21,657 |
+| 5 | 2 of 7 | `--max-hold-ms 2000` | 200 | 64 | 20 | 52 | 31,978 | 91,500 | 22,163 |
+| 6 | 3 of 4 | `--max-hold-ms 1500`, `SSC_BROADCAST_VOTES=true` | 200 | 96 | 29 | 57 | 68,382 | 215,579 | 79,407 |
+| 7 | 3 of 4 | | 150 | 37 | 11 | 24 | 75,363 | 228,238 | 121,219 |
+| 8 | 2 of 4 | `--max-hold-ms 800` | 200 | 147 | 44 | 58 | 46,432 | 141,463 | 49,877 |
+
+The options of the short test took 34 s with a debug `ssc` on two of those loaded cores.
+
+As a test of the whole audit, a wrapper around `ssc` rolled back every replica at once, which is outside assumption A1.
+The audit reported 7,618 violations, starting with `Durability`.
+
+These runs are weak evidence about rare states. The simulator failed 5 of about 100,000 seeds at nearly the same commit,
+and the audit met none of those failures in 529 faults.
+
+## Two failures that were not the product's
+
+- "Replica 1.2 does not recover", although its log said `Serving`. The audit and `ssc` came from different commits, and
+  `ReplicaStatus` had gained a field, so no status decoded. The error now includes the cause. The status has no version.
+- "Replica 2.0 exited by itself with SIGHUP", in the first run of seed 6. The shell that had started the audit exited
+  during a pause, and the kernel sent SIGHUP to the stopped members of the orphaned process group. A stopped `sleep`
+  reproduced it. Each replica now has its own process group. The table has the second run of that seed.

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -112,6 +113,8 @@ impl Replica {
             .stdin(OwnedFd::from(child_socket.try_clone()?))
             .stdout(OwnedFd::from(child_socket))
             .stderr(log)
+            // In the audit's process group, a paused replica would get SIGHUP when the shell that started it exits.
+            .process_group(0)
             .spawn()?;
         self.process = Some((child, socket));
         Ok(())
