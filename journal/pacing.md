@@ -48,3 +48,15 @@ Single runs of 2 to 6 s on tmpfs, while compilers used the host's other cores. L
 
 C with G = 0.4. Below capacity it spends spare CPU time on latency: 7 replicas use 3.5 cores at 2,500 updates/s. That
 time is released as load rises, and an idle group still makes no blocks.
+
+## The choice does not hold on a shared disk
+
+All policies above were compared on tmpfs. On a real disk, with 140 replicas on 32 cores, self-clocking is worse than
+the baseline's timer: the median p99 of `transfer` in three alternating runs was 2,421 against 1,345 ms. On tmpfs the
+same case gave 442 against 501 ms at `a30d759`. One run with `--min-block-interval-ms 40` on a disk gave 358 ms, against 1,078 ms
+without. The likely cause is that groups fill the disk's queue with `fdatasync` calls, so that every background write
+becomes a stall. Not yet tried: a minimum interval that follows the measured duration of log writes.
+
+Preparing log segments at random offsets, syncing background writes every 1 MiB instead of 4, and lowering the priority
+of flushes (`8d8f804`) changed nothing measurable: the p99 of `transfer` at 8x on 4 groups was 466, 466 and 666 ms
+against 809, 486 and 506 ms, and on 16 groups 1,005, 899 and 825 ms against 816, 760 and 808 ms.

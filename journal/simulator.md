@@ -82,3 +82,5 @@ checkpoint below that block. They had made a newer checkpoint durable as soon as
 and a power loss then took that header's certificate from the unsynced end of every log. After the restart they trimmed
 up to a checkpoint that nobody could prove. A new block would have repaired this, but the group needed the lagging
 member for its quorum. The jobs of the state tree now wait until that certificate is durable.
+
+With both fixes, seeds 0..100800 at `3e20c68` had no violation.

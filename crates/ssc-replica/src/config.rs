@@ -45,7 +45,7 @@ pub struct ReplicaSettings {
     /// How long work may wait without a certified block before clients are told that the group is unavailable.
     pub stall_timeout: Duration,
     /// The least time between two blocks. A longer one saves CPU time below capacity. It is 0 because it adds latency
-    /// and gains no capacity; set it where idle cores have other uses. See `journal/pacing.md`.
+    /// on a machine of its own; set it where many replicas share cores or a disk. See `journal/pacing.md`.
     pub min_block_interval: Duration,
     /// The settings of consensus.
     pub consensus: ConsensusSettings,
