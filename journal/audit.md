@@ -51,3 +51,6 @@ and the audit met none of those failures in 529 faults.
 - "Replica 2.0 exited by itself with SIGHUP", in the first run of seed 6. The shell that had started the audit exited
   during a pause, and the kernel sent SIGHUP to the stopped members of the orphaned process group. A stopped `sleep`
   reproduced it. Each replica now has its own process group. The table has the second run of that seed.
+
+The audit was repeated after the last fixes, at `dbcbd9d`: seed 9 with groups of 4 and seed 10 with groups of 7, 180 s
+and about 40 faults each. Neither had a violation, and the checker caught all 21 planted ones in both.
