@@ -12,11 +12,15 @@
 //! In a group of one member the threshold is 1, and the share is the Ed25519 secret scalar itself.
 
 mod dealer;
+mod generation;
 mod key_share;
 mod signing;
 #[cfg(test)]
 mod tests;
 
 pub use dealer::{ReplicaKeys, deal_cluster, deal_group_key, sign_with_shares};
+pub use generation::{
+    KeyGeneration, KeyGenerationError, KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret,
+};
 pub use key_share::GroupKeyShare;
 pub use signing::{NonceCommitment, SignatureShare, SigningNonce, SigningPackage, ThresholdError};

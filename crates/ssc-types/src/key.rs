@@ -43,6 +43,8 @@ pub enum Purpose {
     Timeout = 6,
     /// A recovering replica asks to vote again.
     Rejoin = 7,
+    /// A member takes part in a key generation.
+    KeyGeneration = 16,
 }
 
 /// The cluster, group and epoch in which a statement is valid.

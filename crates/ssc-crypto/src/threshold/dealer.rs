@@ -1,4 +1,4 @@
-//! Key generation by a trusted dealer, for local clusters and tests.
+//! Key generation by a trusted dealer, for local clusters, benchmarks and tests.
 
 use std::collections::BTreeMap;
 
@@ -122,14 +122,14 @@ pub fn sign_with_shares<'a>(shares: impl IntoIterator<Item = &'a GroupKeyShare>,
     shares[0].aggregate_shares(&package, &signature_shares).expect("the shares belong to one key")
 }
 
-fn draw_bytes<const LENGTH: usize>(generator: &mut ChaCha20Rng) -> [u8; LENGTH] {
+pub(super) fn draw_bytes<const LENGTH: usize>(generator: &mut ChaCha20Rng) -> [u8; LENGTH] {
     let mut bytes = [0; LENGTH];
     generator.fill_bytes(&mut bytes);
     bytes
 }
 
 /// Adapts a generator to the older `rand_core` that `frost-ed25519` uses.
-struct LibraryGenerator(ChaCha20Rng);
+pub(super) struct LibraryGenerator(pub ChaCha20Rng);
 
 impl frost_ed25519::rand_core::CryptoRng for LibraryGenerator {}
 

@@ -98,8 +98,9 @@ impl TryFrom<EncodedKeyShare> for GroupKeyShare {
     fn try_from(encoded: EncodedKeyShare) -> Result<Self, String> {
         let decode_point = |key: &PublicKey| {
             let point = CompressedEdwardsY(key.0).decompress();
+            // A faulty dealer can make its own share zero, so only the group key must differ from the identity.
             point
-                .filter(|point| point.is_torsion_free() && !point.is_small_order())
+                .filter(|point| point.is_torsion_free() && !(*key == encoded.group_key && point.is_small_order()))
                 .ok_or_else(|| format!("key {key} is not a point of prime order"))
         };
         let member_count = encoded.verifying_shares.len();

@@ -1,0 +1,171 @@
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use ssc_types::codec;
+
+use super::*;
+use crate::{GroupKeyShare, sign_with_shares};
+
+struct TestGroup {
+    generation: KeyGeneration,
+    identities: Vec<SigningKey>,
+    secrets: Vec<KeyGenerationSecret>,
+}
+
+impl TestGroup {
+    fn new(member_count: u8, context: u8) -> Self {
+        let identities = Vec::from_iter((0..member_count).map(|index| SigningKey::from_seed([index; 32])));
+        let members = identities.iter().map(SigningKey::get_public_key).collect();
+        let secrets = (0..member_count).map(|index| KeyGenerationSecret::from_seed([100 + index; 32])).collect();
+        Self { generation: KeyGeneration::new(Scope::default(), Digest([context; 32]), members), identities, secrets }
+    }
+
+    fn build_message(&self, member: MemberIndex) -> KeyGenerationMessage {
+        let index = usize::from(member);
+        self.secrets[index].build_message(&self.generation, &self.identities[index]).unwrap()
+    }
+
+    fn add_messages(&mut self, members: impl IntoIterator<Item = MemberIndex>) {
+        for member in members {
+            self.generation.add_message(&self.build_message(member)).unwrap();
+        }
+    }
+
+    fn add_body(&mut self, sender: MemberIndex, body: Body) -> Result<(), KeyGenerationError> {
+        let message = self.generation.sign_body(sender, body, &self.identities[usize::from(sender)]);
+        self.generation.add_message(&message)
+    }
+
+    fn build_dealing(&self, dealer: MemberIndex) -> Dealing {
+        let Body::Dealing(dealing) = self.build_message(dealer).body else { panic!("the phase is not Dealing") };
+        dealing
+    }
+
+    fn compute_share(&self, member: MemberIndex) -> Option<GroupKeyShare> {
+        self.secrets[usize::from(member)].compute_key_share(&self.generation, member)
+    }
+
+    fn assert_signers(&self, members: impl IntoIterator<Item = MemberIndex>) {
+        let decode_share = |member| codec::decode(&codec::encode(&self.compute_share(member).unwrap())).unwrap();
+        let shares: Vec<GroupKeyShare> = members.into_iter().map(decode_share).collect();
+        let statement = Scope::default().build_statement(Purpose::Header, &Digest([1; 32]));
+        let (key, signature) = (self.generation.get_group_key().unwrap(), sign_with_shares(&shares, &statement));
+        assert!(verify_signature(&SignedStatement { key, statement, signature }));
+    }
+}
+
+#[test]
+fn every_group_size_generates_a_key_across_restarts() {
+    for member_count in GROUP_SIZES.map(|count| count as u8) {
+        let mut group = TestGroup::new(member_count, 0);
+        for member in (0..3).flat_map(|_| 0..member_count) {
+            assert_eq!((group.generation.get_group_key(), group.compute_share(0).is_none()), (None, true));
+            let message = group.build_message(member);
+            assert!(codec::compute_encoded_size(&message) < 1700);
+            (group.generation, group.secrets) =
+                codec::decode(&codec::encode(&(&group.generation, &group.secrets))).unwrap();
+            assert_eq!(group.build_message(member), message);
+            group.generation.add_message(&message).unwrap();
+            assert!(group.generation.add_message(&message).is_err());
+        }
+        group.assert_signers(0..member_count);
+        group.assert_signers(member_count / 3..member_count);
+    }
+}
+
+#[test]
+fn keys_and_messages_belong_to_one_context() {
+    let [mut first, mut second] = [0, 1].map(|context| TestGroup::new(4, context));
+    assert_eq!(second.generation.add_message(&first.build_message(2)), Err(KeyGenerationError::Signature(2)));
+    for group in [&mut first, &mut second] {
+        group.add_messages((0..3).flat_map(|_| 0..4));
+    }
+    assert_ne!(first.generation.get_group_key(), second.generation.get_group_key());
+}
+
+#[test]
+fn a_relay_can_neither_replace_an_encryption_key_nor_split_the_members() {
+    let [mut first, mut second] = [0, 0].map(|context| TestGroup::new(4, context));
+    let mut forged = first.build_message(3);
+    forged.body = first.build_message(0).body;
+    assert_eq!(first.generation.add_message(&forged), Err(KeyGenerationError::Signature(3)));
+    forged.sender = 4;
+    assert_eq!(first.generation.add_message(&forged), Err(KeyGenerationError::UnexpectedSender(4)));
+
+    second.secrets[3] = KeyGenerationSecret::from_seed([9; 32]);
+    first.add_messages(0..4);
+    second.add_messages(0..4);
+    assert_eq!(second.generation.add_message(&first.build_message(0)), Err(KeyGenerationError::Signature(0)));
+    assert_ne!(first.build_dealing(0).commitment, second.build_dealing(0).commitment);
+    assert_eq!(second.secrets[3].build_message(&first.generation, &first.identities[3]), None);
+}
+
+#[test]
+fn a_dealer_with_an_invalid_share_is_named_and_left_out() {
+    for is_decryptable in [false, true] {
+        let mut group = TestGroup::new(4, 0);
+        group.add_messages(0..4);
+        let keys = Vec::from_iter(group.generation.announcements.values().map(|keys| Some(keys[3])));
+        let other = Dealing::generate(&group.generation.session_digest, 3, &keys, ChaCha20Rng::from_seed([5; 32]));
+        let mut dealing = group.build_dealing(3);
+        dealing.shares[1] = if is_decryptable { other.shares[1].clone() } else { Default::default() };
+        group.add_body(3, Body::Dealing(dealing)).unwrap();
+        group.add_messages((0..3).chain(0..4));
+        assert_eq!(group.generation.list_faulty_members(), [3]);
+        group.assert_signers(0..3);
+        group.assert_signers(1..4);
+    }
+}
+
+#[test]
+fn malformed_messages_and_false_complaints_are_refused() {
+    let mut group = TestGroup::new(4, 0);
+    assert_eq!(group.add_body(3, Body::Announcement(Vec::new())), Err(KeyGenerationError::Malformed(3)));
+    group.add_messages(0..4);
+    let edits: [fn(&mut Dealing); 5] = [
+        |dealing| dealing.commitment.truncate(2),
+        |dealing| dealing.commitment.push(dealing.commitment[1]),
+        |dealing| dealing.commitment[1] = [0; 32],
+        |dealing| dealing.commitment.swap(0, 1),
+        |dealing| dealing.shares.truncate(3),
+    ];
+    for edit in edits {
+        let mut dealing = group.build_dealing(3);
+        edit(&mut dealing);
+        assert_eq!(group.add_body(3, Body::Dealing(dealing)), Err(KeyGenerationError::Malformed(3)));
+    }
+    assert_eq!(group.add_body(3, Body::Dealing(group.build_dealing(0))), Err(KeyGenerationError::Malformed(3)));
+    group.add_messages(0..4);
+    let true_key = group.secrets[3].derive_decryption_key(&group.generation, 0, 3);
+    for (dealer, key) in [(0, true_key.clone()), (0, DecryptionKey([1; 32])), (200, true_key)] {
+        let result = group.add_body(3, Body::Confirmation([(dealer, key)].into()));
+        assert_eq!(result, Err(KeyGenerationError::FalseComplaint { sender: 3, dealer }));
+    }
+    assert!(group.generation.list_faulty_members().is_empty());
+}
+
+#[test]
+fn a_quorum_continues_without_silent_members_and_unusable_keys() {
+    let mut group = TestGroup::new(7, 0);
+    group.add_body(5, Body::Announcement(vec![EncryptionKey([0; 32]); 7])).unwrap();
+    for (phase_index, missing_members) in [vec![6], vec![5], vec![5]].into_iter().enumerate() {
+        group.add_messages(0..3);
+        assert!(!group.generation.close_phase(), "phase {phase_index}");
+        group.add_messages(3..5);
+        assert_eq!(group.generation.list_missing_members(), missing_members);
+        assert!(group.generation.close_phase());
+    }
+    group.assert_signers(0..5);
+    assert!(group.compute_share(5).is_none() && group.compute_share(6).is_none());
+}
+
+#[test]
+fn generation_fails_without_enough_dealers() {
+    let mut group = TestGroup::new(4, 0);
+    group.add_messages((0..4).chain([0]));
+    for dealer in 1..4 {
+        let dealing = Dealing { shares: vec![Default::default(); 4], ..group.build_dealing(dealer) };
+        group.add_body(dealer, Body::Dealing(dealing)).unwrap();
+    }
+    group.add_messages(0..4);
+    assert_eq!((group.generation.get_phase(), group.generation.get_group_key()), (KeyGenerationPhase::Failed, None));
+}
