@@ -20,6 +20,11 @@ use crate::transaction::{Step, build_failure, reject_missing_service};
 const SUCCESS: CallOutcome = CallOutcome::Replied(Bytes::from_static(&[0xf6]));
 
 impl BlockContext<'_> {
+    /// Returns whether `caller` may manage and inspect the service `name`, which need not exist.
+    pub fn may_manage(&mut self, caller: &Caller, name: &ServiceName) -> Result<bool, StateError> {
+        Ok(matches!(caller, Caller::User(key) if self.registry.is_namespace_owner(name.get_namespace(), key)))
+    }
+
     /// Stores `wasm` unless the group has it.
     pub fn upload_module(&mut self, wasm: &[u8]) -> Result<CallOutcome, StateError> {
         let digest = Digest::hash_parts(Domain::Module, &[wasm]);
