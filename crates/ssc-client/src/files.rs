@@ -41,22 +41,22 @@ pub fn load_registry(path: impl AsRef<Path>) -> Result<Registry, FileError> {
     let text = read_text(path)?;
     let registry: Registry = parse_toml(path, &text)?;
     let find_group = |index: usize| text.match_indices("[[groups]]").nth(index).map(|(offset, _)| offset);
-    if let Err(error) = registry.validate() {
+    if let Err(error) = registry.validate().and_then(|()| registry.validate_addresses()) {
         let offset = match &error {
             RegistryError::ProtocolVersion(_) => text.find("protocol_version"),
-            RegistryError::GroupCount(_) => None,
             RegistryError::Limit(_) => text.find("[limits]"),
-            RegistryError::GroupSize(group, _) | RegistryError::SlotOrder(group, _) => find_group(group.to_index()),
+            RegistryError::GroupSize(group, _)
+            | RegistryError::NextMembers(group, _)
+            | RegistryError::SlotOrder(group, _) => find_group(group.to_index()),
             RegistryError::DuplicateKey(id) => {
                 registry.get_member(*id).and_then(|member| text.rfind(&member.key.to_string()))
             }
             RegistryError::Namespace(namespace) => text.find(namespace.as_str()),
+            RegistryError::Address(_, address) => text.find(&format!("{address:?}")),
+            RegistryError::Operators { .. } => text.find("[operators]"),
+            _ => None,
         };
         return Err(FileError::locate(path, &text, offset, error));
-    }
-    if let Some((replica, member)) = registry.iter_replicas().find(|(_, member)| !is_address(&member.address)) {
-        let cause = format!("replica {replica} has address {:?}; expected HOST:PORT", member.address);
-        return Err(FileError::locate(path, &text, text.find(&format!("{:?}", member.address)), cause));
     }
     Ok(registry)
 }
@@ -144,10 +144,4 @@ fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileErr
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     toml::from_str(text)
         .map_err(|error| FileError::locate(path, text, error.span().map(|span| span.start), error.message()))
-}
-
-fn is_address(text: &str) -> bool {
-    text.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok_and(|port| port != 0)
-    })
 }

@@ -2,12 +2,14 @@
 
 mod merkle;
 mod random;
+mod registry_history;
 mod signing;
 mod threshold;
 mod verification;
 
 pub use merkle::*;
 pub use random::*;
+pub use registry_history::*;
 pub use signing::*;
 pub use threshold::*;
 pub use verification::*;

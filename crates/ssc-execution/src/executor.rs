@@ -19,7 +19,8 @@ const MAX_REQUEST_DELAY_MS: u64 = 500;
 /// Returns the header at height 0. It binds all of `registry` that determines execution, and no member.
 pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
     let groups: Vec<_> = registry.groups.iter().map(|group| (group.first_slot, group.epoch, group.key)).collect();
-    let content = (FORMAT_VERSION, registry.cluster, group, &registry.namespaces, &registry.limits, groups);
+    let content =
+        (FORMAT_VERSION, registry.cluster, group, &registry.operators, &registry.namespaces, &registry.limits, groups);
     let epoch = registry.get_scope(group).epoch;
     Header { epoch, block_digest: Digest::hash_value(Domain::Genesis, &content), ..Header::default() }
 }
@@ -166,6 +167,7 @@ impl Executor {
             checkpoint: summary.checkpoint,
             reply_root: reply_root.unwrap_or_else(|| reply_tree.get_root()),
             stream_root: self.streams.get_root(),
+            handover: None,
         };
         Ok(ExecutedBlock {
             header: self.header.clone(),

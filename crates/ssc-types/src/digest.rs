@@ -48,6 +48,8 @@ pub enum Domain {
     ConsensusStatement = 15,
     /// The frontier of a stream's Merkle mountain range.
     StreamAccumulator = 16,
+    /// An update of the registry.
+    RegistryUpdate = 24,
     /// The session, the transcript or a message of a key generation.
     KeyGeneration = 32,
 }

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Epoch, Height, Signature, Timestamp, View};
+use crate::{Digest, Domain, Epoch, Height, Member, PublicKey, Signature, Timestamp, View};
 
 /// Names the complete state of a group at one height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,6 +18,18 @@ pub struct CheckpointId {
     pub height: Height,
     /// The hash of the manifest.
     pub root: Digest,
+}
+
+/// The end of an epoch. The handover block and all its descendants in that epoch carry the same value, so any
+/// [`Certificate`] with it proves the key and the members of the next epoch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handover {
+    /// The height of the handover block, from which the next epoch continues.
+    pub height: Height,
+    /// The group key of the next epoch.
+    pub key: PublicKey,
+    /// The members of the next epoch.
+    pub members: Vec<Member>,
 }
 
 /// The result of executing a block, which every honest replica computes identically.
@@ -43,6 +55,8 @@ pub struct Header {
     pub reply_root: Digest,
     /// The Merkle root of the heads of all outgoing streams.
     pub stream_root: Digest,
+    /// Set from the handover block on. It is the last field, so that a client need not parse its members.
+    pub handover: Option<Handover>,
 }
 
 impl Header {
@@ -53,7 +67,7 @@ impl Header {
             epoch: self.epoch,
             height: self.height,
             time: self.time,
-            details_digest: Digest::hash_value(Domain::HeaderDetails, &(self.epoch, details)),
+            details_digest: Digest::hash_value(Domain::HeaderDetails, &(self.epoch, details, &self.handover)),
             stream_root: self.stream_root,
         }
     }

@@ -43,6 +43,8 @@ pub enum Purpose {
     Timeout = 6,
     /// A recovering replica asks to vote again.
     Rejoin = 7,
+    /// An operator approves an update of the registry.
+    RegistryUpdate = 8,
     /// A member takes part in a key generation.
     KeyGeneration = 16,
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, GroupId, LimitError, Limits, MemberIndex, PublicKey, ReplicaId, Scope, ServiceName, Slot,
+    ClusterId, Digest, Epoch, GroupId, LimitError, Limits, MemberIndex, PublicKey, ReplicaId, Scope, ServiceName, Slot,
     is_name_segment,
 };
 
@@ -17,12 +17,53 @@ pub const MAX_GROUP_COUNT: usize = 1024;
 /// file formats and the merge plan. This build supports no other.
 pub const PROTOCOL_VERSION: u32 = 1;
 
+/// The maximum length of an address: a DNS name, a colon and a port.
+pub const MAX_ADDRESS_BYTES: usize = 259;
+/// The maximum number of operator keys.
+pub const MAX_OPERATOR_COUNT: usize = 16;
+/// Until its handover, the next member at index i is the peer with [`ReplicaId::member`] equal to this offset plus i.
+pub const JOINING_MEMBER_OFFSET: MemberIndex = 16;
+
+const _: () = assert!(GROUP_SIZES[GROUP_SIZES.len() - 1] <= JOINING_MEMBER_OFFSET as usize);
+
 fn get_first_protocol_version() -> u32 {
     1
 }
 
+/// The keys that sign updates of the registry. Without keys, only handovers change it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operators {
+    /// The number of signatures that an update needs. It is a majority, so any two updates have a common signer.
+    pub threshold: u8,
+    /// The keys.
+    pub keys: BTreeSet<PublicKey>,
+}
+
+impl Operators {
+    /// Returns `keys` with the smallest majority as their threshold.
+    pub fn new(keys: impl IntoIterator<Item = PublicKey>) -> Self {
+        let keys = BTreeSet::from_iter(keys);
+        Self { threshold: (keys.len() / 2 + 1).try_into().unwrap_or(u8::MAX), keys }
+    }
+
+    pub(crate) fn build_error(&self) -> RegistryError {
+        RegistryError::Operators { threshold: self.threshold, key_count: self.keys.len() }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), RegistryError> {
+        let key_count = self.keys.len();
+        let is_majority = (key_count / 2 + 1..=key_count).contains(&self.threshold.into());
+        if key_count == 0 || (is_majority && key_count <= MAX_OPERATOR_COUNT) {
+            Ok(())
+        } else {
+            Err(self.build_error())
+        }
+    }
+}
+
 /// One replica of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// The key with which it signs votes and batches, and authenticates TLS connections.
@@ -43,6 +84,8 @@ pub struct Group {
     pub key: PublicKey,
     /// The members, by [`MemberIndex`].
     pub members: Vec<Member>,
+    /// The members that the operators have chosen for the next epoch. At most f differ from `members`.
+    pub next_members: Option<Vec<Member>>,
 }
 
 impl Group {
@@ -55,6 +98,21 @@ impl Group {
     pub fn get_quorum_size(&self) -> usize {
         2 * self.get_fault_tolerance() + 1
     }
+
+    /// Iterates over the members, and then over the joining ones at [`JOINING_MEMBER_OFFSET`] plus their index.
+    pub fn iter_peers(&self) -> impl Iterator<Item = (MemberIndex, &Member)> {
+        let next_members = (JOINING_MEMBER_OFFSET..).zip(self.next_members.iter().flatten()).zip(&self.members);
+        let joining_members = next_members.filter(|((_, next), member)| next.key != member.key);
+        (0..).zip(&self.members).chain(joining_members.map(|(entry, _)| entry))
+    }
+
+    pub(crate) fn validate_next_members(&self, id: GroupId, next_members: &[Member]) -> Result<(), RegistryError> {
+        let new_count = next_members.iter().zip(&self.members).filter(|(next, member)| next.key != member.key).count();
+        if next_members.len() != self.members.len() || new_count > self.get_fault_tolerance() {
+            return Err(RegistryError::NextMembers(id, self.get_fault_tolerance()));
+        }
+        Ok(())
+    }
 }
 
 /// The description of a cluster that all its replicas and clients trust.
@@ -63,11 +121,17 @@ impl Group {
 pub struct Registry {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Increases with every change.
+    /// It is 1 at the genesis, and increases with every update. A handover increases the epoch of its group instead.
     pub version: u64,
+    /// The digest of the update that created `version`, or zero at the genesis.
+    #[serde(default)]
+    pub update_digest: Digest,
     /// The [`PROTOCOL_VERSION`] that the groups run.
     #[serde(default = "get_first_protocol_version")]
     pub protocol_version: u32,
+    /// The keys that sign updates.
+    #[serde(default)]
+    pub operators: Operators,
     /// The keys that may deploy in each namespace.
     pub namespaces: BTreeMap<String, Vec<PublicKey>>,
     /// The limits that determine execution.
@@ -98,6 +162,40 @@ pub enum RegistryError {
     /// A namespace is not a valid name segment.
     #[error("invalid namespace {0:?}: expected characters of a-z, 0-9, '-', '_' and '.'")]
     Namespace(String),
+    /// The threshold of the operators is no majority, or there are too many.
+    #[error(
+        "the operators have threshold {threshold} and {key_count} keys; expected 1 to {MAX_OPERATOR_COUNT} distinct \
+         keys and a threshold of more than half of them"
+    )]
+    Operators {
+        /// The threshold.
+        threshold: u8,
+        /// The number of keys.
+        key_count: usize,
+    },
+    /// The next members change the size of the group, or too many of them are new.
+    #[error("the next members of group {0} must keep its size and replace at most f = {1} members")]
+    NextMembers(GroupId, usize),
+    /// An address is malformed.
+    #[error("replica {0} has address {1:?}; expected HOST:PORT")]
+    Address(ReplicaId, String),
+    /// A change names a key that no member has.
+    #[error("no member has key {0}")]
+    UnknownMember(PublicKey),
+    /// A change removes a namespace that does not exist.
+    #[error("the registry has no namespace {0:?}")]
+    UnknownNamespace(String),
+    /// A change names a group that does not exist or is in another epoch.
+    #[error("the registry has no group {0} in epoch {1}")]
+    UnknownEpoch(GroupId, Epoch),
+    /// A change does not increase the protocol version.
+    #[error("protocol version {requested} is not above the active version {active}")]
+    ProtocolOrder {
+        /// The version of the registry.
+        active: u32,
+        /// The version of the change.
+        requested: u32,
+    },
     /// A limit is outside its valid range.
     #[error(transparent)]
     Limit(#[from] LimitError),
@@ -109,6 +207,27 @@ impl Registry {
         if self.protocol_version != PROTOCOL_VERSION {
             return Err(RegistryError::ProtocolVersion(self.protocol_version));
         }
+        self.validate_structure()
+    }
+
+    /// Checks that every address has the form `HOST:PORT`.
+    pub fn validate_addresses(&self) -> Result<(), RegistryError> {
+        let is_address = |text: &str| {
+            text.len() <= MAX_ADDRESS_BYTES
+                && text.rsplit_once(':').is_some_and(|(host, port)| {
+                    !host.is_empty()
+                        && host.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'/')
+                        && port.parse::<u16>().is_ok_and(|port| port != 0)
+                })
+        };
+        match self.iter_peers().find(|(_, member)| !is_address(&member.address)) {
+            Some((replica, member)) => Err(RegistryError::Address(replica.strip_offset(), member.address.clone())),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn validate_structure(&self) -> Result<(), RegistryError> {
+        self.operators.validate()?;
         if !(1..=MAX_GROUP_COUNT).contains(&self.groups.len()) {
             return Err(RegistryError::GroupCount(self.groups.len()));
         }
@@ -125,10 +244,11 @@ impl Registry {
                 return Err(RegistryError::SlotOrder(id, group.first_slot));
             }
             previous_slot = Some(group.first_slot);
+            group.next_members.iter().try_for_each(|members| group.validate_next_members(id, members))?;
         }
         let mut keys = BTreeSet::new();
-        match self.iter_replicas().find(|(_, member)| !keys.insert(member.key)) {
-            Some((replica, _)) => Err(RegistryError::DuplicateKey(replica)),
+        match self.iter_peers().find(|(_, member)| !keys.insert(member.key)) {
+            Some((replica, _)) => Err(RegistryError::DuplicateKey(replica.strip_offset())),
             None => Ok(()),
         }
     }
@@ -158,6 +278,23 @@ impl Registry {
         self.get_group(id.group)?.members.get(usize::from(id.member))
     }
 
+    /// Returns the member or the joining member `id`, if it exists.
+    pub fn get_peer(&self, id: ReplicaId) -> Option<&Member> {
+        self.get_group(id.group)?.iter_peers().find(|(index, _)| *index == id.member).map(|(_, member)| member)
+    }
+
+    /// Returns the ID of the member or the joining member that has `key`.
+    pub fn find_peer(&self, key: &PublicKey) -> Option<ReplicaId> {
+        self.iter_peers().find(|(_, member)| member.key == *key).map(|(id, _)| id)
+    }
+
+    /// Iterates over the members and the joining members of all groups.
+    pub fn iter_peers(&self) -> impl Iterator<Item = (ReplicaId, &Member)> {
+        self.iter_groups().flat_map(|(group, entry)| {
+            entry.iter_peers().map(move |(member, peer)| (ReplicaId { group, member }, peer))
+        })
+    }
+
     /// Returns the scope of the current statements of `group`, which must exist.
     pub fn get_scope(&self, group: GroupId) -> Scope {
         Scope { cluster: self.cluster, group, epoch: self.groups[group.to_index()].epoch }
@@ -184,6 +321,13 @@ impl Registry {
     }
 }
 
+impl ReplicaId {
+    /// Returns the ID that a joining member has after its handover, and any other ID unchanged.
+    pub fn strip_offset(self) -> Self {
+        Self { member: self.member % JOINING_MEMBER_OFFSET, ..self }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -194,11 +338,14 @@ mod tests {
             epoch: 0,
             key: PublicKey([index; 32]),
             members: vec![Member { key: PublicKey([index; 32]), address: "localhost:1".into() }],
+            next_members: None,
         });
         Registry {
             cluster: ClusterId([7; 16]),
             version: 1,
             protocol_version: PROTOCOL_VERSION,
+            update_digest: Digest::default(),
+            operators: Operators::new([PublicKey([9; 32])]),
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups: groups.collect(),

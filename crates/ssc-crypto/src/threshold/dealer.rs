@@ -82,7 +82,7 @@ pub fn deal_cluster(
             address: address_of(ReplicaId { group, member: index as MemberIndex }),
         });
         let first_slot = Registry::compute_first_slot(group, group_sizes.len());
-        (Group { first_slot, epoch: 0, key, members: members.collect() }, keys)
+        (Group { first_slot, epoch: 0, key, members: members.collect(), next_members: None }, keys)
     };
     let (groups, keys) = (0..).map(GroupId).zip(group_sizes).map(deal_group).unzip();
     (
@@ -90,6 +90,8 @@ pub fn deal_cluster(
             cluster,
             version: 1,
             protocol_version: ssc_types::PROTOCOL_VERSION,
+            update_digest: Default::default(),
+            operators: Default::default(),
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups,

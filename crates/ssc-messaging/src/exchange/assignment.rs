@@ -88,12 +88,19 @@ mod tests {
 
     fn build_registry(group_sizes: &[usize]) -> Registry {
         let member = Member { key: Default::default(), address: String::new() };
-        let build_group =
-            |&size: &usize| Group { first_slot: 0, epoch: 0, key: member.key, members: vec![member.clone(); size] };
+        let build_group = |&size: &usize| Group {
+            first_slot: 0,
+            epoch: 0,
+            key: member.key,
+            members: vec![member.clone(); size],
+            next_members: None,
+        };
         Registry {
             cluster: Default::default(),
             protocol_version: ssc_types::PROTOCOL_VERSION,
             version: 1,
+            update_digest: Default::default(),
+            operators: Default::default(),
             namespaces: Default::default(),
             limits: Default::default(),
             groups: group_sizes.iter().map(build_group).collect(),

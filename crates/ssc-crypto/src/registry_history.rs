@@ -1,0 +1,217 @@
+//! A trusted registry and the verified records that follow it.
+
+use std::sync::Arc;
+
+use ssc_types::{
+    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, PublicKey, Purpose, Registry, RegistryChange,
+    RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
+};
+
+use crate::verify_signature;
+
+/// Why a record does not follow a registry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    /// The record exceeds [`MAX_RECORD_BYTES`].
+    #[error("the record has {0} bytes; the limit is {MAX_RECORD_BYTES} bytes")]
+    TooLarge(usize),
+    /// The update is for another cluster.
+    #[error("the update is for cluster {0}")]
+    WrongCluster(ssc_types::ClusterId),
+    /// The update does not create the next version.
+    #[error("the update has version {actual}; expected version {expected}")]
+    WrongVersion {
+        /// The version of the update.
+        actual: u64,
+        /// The version after that of the registry.
+        expected: u64,
+    },
+    /// The operators have signed two updates of one version.
+    #[error("the update follows update {actual}, but the registry has update {expected} as that version")]
+    WrongParent {
+        /// The parent of the update.
+        actual: Digest,
+        /// The last update of the registry.
+        expected: Digest,
+    },
+    /// The record is for an epoch that the group has not reached or, for a handover, has left.
+    #[error("the record names epoch {1} of group {0}, which is not its current epoch")]
+    WrongEpoch(GroupId, Epoch),
+    /// The registry has no operators.
+    #[error("the registry has no operator keys, so it cannot be updated")]
+    NoOperators,
+    /// Too few operators have signed.
+    #[error("the update has {actual} of the {threshold} operator signatures that it needs")]
+    BelowThreshold {
+        /// The number of signatures.
+        actual: usize,
+        /// The threshold of the registry.
+        threshold: usize,
+    },
+    /// A signer is no operator.
+    #[error("key {0} is not an operator key")]
+    UnknownOperator(PublicKey),
+    /// A signature is invalid.
+    #[error("the signature of key {0} is invalid")]
+    InvalidSignature(PublicKey),
+    /// The header has no handover, or one that changes the size of the group.
+    #[error("the certificate has no handover to a group of the same size")]
+    MissingHandover,
+}
+
+/// Returns the handover of `certificate`, if it ends the current epoch of `group` and has that epoch's signature.
+pub fn verify_handover<'a>(
+    registry: &Registry,
+    group: GroupId,
+    certificate: &'a Certificate,
+) -> Result<&'a Handover, RecordError> {
+    let Certificate { header, signature } = certificate;
+    let entry = registry.get_group(group).filter(|entry| entry.epoch == header.epoch);
+    let entry = entry.ok_or(RecordError::WrongEpoch(group, header.epoch))?;
+    let handover = header.handover.as_ref().filter(|handover| handover.members.len() == entry.members.len());
+    let handover = handover.ok_or(RecordError::MissingHandover)?;
+    let statement = registry.get_scope(group).build_statement(Purpose::Header, &header.compute_digest());
+    check_signature(SignedStatement { key: entry.key, statement, signature: *signature })?;
+    Ok(handover)
+}
+
+/// Checks that `signed` creates the next version of `registry` and that its signatures are valid, however few they are.
+pub fn verify_partial_update(registry: &Registry, signed: &SignedUpdate) -> Result<(), RecordError> {
+    let RegistryUpdate { cluster, version, parent_digest, ref changes } = signed.update;
+    if registry.operators.keys.is_empty() {
+        return Err(RecordError::NoOperators);
+    }
+    if cluster != registry.cluster {
+        return Err(RecordError::WrongCluster(cluster));
+    }
+    if version != registry.version + 1 {
+        return Err(RecordError::WrongVersion { actual: version, expected: registry.version + 1 });
+    }
+    if parent_digest != registry.update_digest {
+        return Err(RecordError::WrongParent { actual: parent_digest, expected: registry.update_digest });
+    }
+    // The handovers up to a named epoch come first. Otherwise the change would be a no-op in some groups only.
+    for change in changes {
+        if let &(RegistryChange::ReplaceMembers { group, epoch, .. }
+        | RegistryChange::CancelReplacement { group, epoch }
+        | RegistryChange::SetAddress { group, epoch, .. }) = change
+            && registry.get_group(group).is_none_or(|entry| entry.epoch < epoch)
+        {
+            return Err(RecordError::WrongEpoch(group, epoch));
+        }
+    }
+    if let Some(key) = signed.signatures.keys().find(|key| !registry.operators.keys.contains(key)) {
+        return Err(RecordError::UnknownOperator(*key));
+    }
+    let statement = signed.update.build_statement();
+    let mut signatures = signed.signatures.iter();
+    signatures.try_for_each(|(&key, &signature)| check_signature(SignedStatement { key, statement, signature }))
+}
+
+fn verify_record(registry: &Registry, record: &RegistryRecord) -> Result<(), RecordError> {
+    let size = codec::compute_encoded_size(record);
+    if size > MAX_RECORD_BYTES {
+        return Err(RecordError::TooLarge(size));
+    }
+    match record {
+        RegistryRecord::Handover(group, certificate) => verify_handover(registry, *group, certificate).map(drop),
+        RegistryRecord::Update(signed) => {
+            let (actual, threshold) = (signed.signatures.len(), registry.operators.threshold.into());
+            if actual < threshold {
+                return Err(RecordError::BelowThreshold { actual, threshold });
+            }
+            verify_partial_update(registry, signed)
+        }
+    }
+}
+
+fn check_signature(signed: SignedStatement) -> Result<(), RecordError> {
+    if verify_signature(&signed) { Ok(()) } else { Err(RecordError::InvalidSignature(signed.key)) }
+}
+
+/// A registry with the records that lead to it from a trusted one. A clone shares its content.
+#[derive(Clone, Debug)]
+pub struct RegistryHistory {
+    registry: Arc<Registry>,
+    position: Arc<RegistryPosition>,
+    records: Arc<Vec<Arc<RegistryRecord>>>,
+}
+
+impl From<Arc<Registry>> for RegistryHistory {
+    fn from(registry: Arc<Registry>) -> Self {
+        Self { position: registry.compute_position().into(), registry, records: Arc::default() }
+    }
+}
+
+impl From<Registry> for RegistryHistory {
+    fn from(registry: Registry) -> Self {
+        Arc::new(registry).into()
+    }
+}
+
+impl RegistryHistory {
+    /// Returns the registry after all records.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    /// Returns the position of [`Self::get_registry`].
+    pub fn get_position(&self) -> &RegistryPosition {
+        &self.position
+    }
+
+    /// Returns the records in the order in which they were added, which is valid for any other history too.
+    pub fn get_records(&self) -> &[Arc<RegistryRecord>] {
+        &self.records
+    }
+
+    /// Iterates over the records that `position` lacks.
+    pub fn iter_missing<'a>(&'a self, position: &'a RegistryPosition) -> impl Iterator<Item = &'a Arc<RegistryRecord>> {
+        let records = if position.covers(&self.position) { &[] } else { &self.records[..] };
+        records.iter().filter(|record| !position.contains(record))
+    }
+
+    /// Iterates over the chain of `group`: one certificate with a handover for each past epoch.
+    pub fn iter_handovers(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Certificate> {
+        self.records.iter().filter_map(move |record| match &**record {
+            RegistryRecord::Handover(id, certificate) if *id == group => Some(certificate),
+            _ => None,
+        })
+    }
+
+    /// Returns the update that created `version`, if it is among the records.
+    pub fn find_update(&self, version: u64) -> Option<&SignedUpdate> {
+        self.records.iter().find_map(|record| match &**record {
+            RegistryRecord::Update(signed) if signed.update.version == version => Some(signed),
+            _ => None,
+        })
+    }
+
+    /// Verifies and applies `record`. Returns `false` if the registry already has its version or epoch.
+    pub fn add_record(&mut self, record: impl Into<Arc<RegistryRecord>>) -> Result<bool, RecordError> {
+        let record = record.into();
+        if self.position.contains(&record) {
+            return Ok(false);
+        }
+        verify_record(&self.registry, &record)?;
+        self.restore_record(record);
+        Ok(true)
+    }
+
+    /// Applies a record that [`Self::add_record`] has accepted at this position before, without verifying it again.
+    pub fn restore_record(&mut self, record: Arc<RegistryRecord>) {
+        Arc::make_mut(&mut self.registry).apply_record(&record);
+        self.position = self.registry.compute_position().into();
+        Arc::make_mut(&mut self.records).push(record);
+    }
+
+    /// Adds the records of `other` that verify. Returns whether any was new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let (position, record_count) = (self.position.clone(), self.records.len());
+        for record in other.iter_missing(&position) {
+            // Only a second update of one version fails here. The handovers after it remain valid.
+            let _ = self.add_record(record.clone());
+        }
+        self.records.len() > record_count
+    }
+}

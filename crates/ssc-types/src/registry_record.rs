@@ -1,0 +1,252 @@
+//! The records that change a registry: updates, which operators sign, and handovers, which a group certifies.
+//!
+//! Updates are ordered by version, and the handovers of one group by epoch. Groups may interleave these sequences
+//! differently, so the result of applying a set of records must not depend on their order. Therefore a change that does
+//! not fit the registry is a no-op and never an error, and [`RegistryUpdate::check_changes`] runs before it is signed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Certificate, ClusterId, Digest, Domain, Epoch, Group, GroupId, Handover, Member, MemberIndex, Operators, PublicKey,
+    Purpose, Registry, RegistryError, Scope, Signature, Statement,
+};
+
+/// The maximum size of an encoded [`RegistryRecord`].
+pub const MAX_RECORD_BYTES: usize = 32 << 10;
+
+/// One change of a registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum RegistryChange {
+    /// Sets the keys that may deploy in a namespace. Without keys, the namespace is removed.
+    SetNamespace {
+        /// The namespace.
+        namespace: String,
+        /// All its keys.
+        keys: Vec<PublicKey>,
+    },
+    /// Sets the keys that sign the following updates.
+    SetOperators(Operators),
+    /// Sets the address of a current or next member.
+    SetAddress {
+        /// The group of the member.
+        group: GroupId,
+        /// The epoch from which on the change applies.
+        epoch: Epoch,
+        /// The key of the member.
+        key: PublicKey,
+        /// Its `HOST:PORT`.
+        address: String,
+    },
+    /// Sets [`Group::next_members`], unless the group has left `epoch`.
+    ReplaceMembers {
+        /// The group.
+        group: GroupId,
+        /// The epoch that the handover ends.
+        epoch: Epoch,
+        /// At most f new members. Without any, the members only generate a new group key.
+        replacements: Vec<Replacement>,
+    },
+    /// Clears [`Group::next_members`], unless the group has left `epoch`.
+    CancelReplacement {
+        /// The group.
+        group: GroupId,
+        /// Its epoch.
+        epoch: Epoch,
+    },
+    /// Sets [`Registry::protocol_version`]. In each group it takes effect in the block that orders the update.
+    ActivateProtocol {
+        /// The protocol version.
+        version: u32,
+    },
+}
+
+/// A new member and the index that it takes over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replacement {
+    /// The index of the replaced member.
+    pub index: MemberIndex,
+    /// The new member.
+    pub member: Member,
+}
+
+/// The changes from one version of a registry to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegistryUpdate {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The version that it creates.
+    pub version: u64,
+    /// The [`Registry::update_digest`] of the version before.
+    pub parent_digest: Digest,
+    /// The changes, in order.
+    pub changes: Vec<RegistryChange>,
+}
+
+/// An update with the signatures that operators have given it so far.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedUpdate {
+    /// The update.
+    pub update: RegistryUpdate,
+    /// The signatures over [`RegistryUpdate::build_statement`], by operator key.
+    pub signatures: BTreeMap<PublicKey, Signature>,
+}
+
+/// A change of a registry together with its proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "records are rare")]
+pub enum RegistryRecord {
+    /// An update that a threshold of the operators signed.
+    Update(SignedUpdate),
+    /// A certificate of the group whose header has a [`Handover`].
+    Handover(GroupId, Certificate),
+}
+
+/// Which records a registry reflects.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryPosition {
+    /// Its version.
+    pub version: u64,
+    /// The epochs of the groups that have left epoch 0.
+    pub epochs: BTreeMap<GroupId, Epoch>,
+}
+
+impl RegistryPosition {
+    fn get_epoch(&self, group: GroupId) -> Epoch {
+        self.epochs.get(&group).copied().unwrap_or(0)
+    }
+
+    /// Returns whether a registry at this position has the version or the epoch that `record` creates.
+    pub fn contains(&self, record: &RegistryRecord) -> bool {
+        match record {
+            RegistryRecord::Update(signed) => signed.update.version <= self.version,
+            RegistryRecord::Handover(group, certificate) => certificate.header.epoch < self.get_epoch(*group),
+        }
+    }
+
+    /// Returns whether this position contains all records of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.version >= other.version && other.epochs.iter().all(|(group, epoch)| self.get_epoch(*group) >= *epoch)
+    }
+}
+
+impl RegistryUpdate {
+    /// Returns the update that follows the version of `registry`.
+    pub fn new(registry: &Registry, changes: Vec<RegistryChange>) -> Self {
+        let Registry { cluster, version, update_digest, .. } = *registry;
+        Self { cluster, version: version + 1, parent_digest: update_digest, changes }
+    }
+
+    /// Returns the digest that identifies the update and all before it.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value(Domain::RegistryUpdate, self)
+    }
+
+    /// Returns the bytes that an operator signs.
+    pub fn build_statement(&self) -> Statement {
+        Scope { cluster: self.cluster, ..Scope::default() }
+            .build_statement(Purpose::RegistryUpdate, &self.compute_digest())
+    }
+
+    /// Checks that each change fits `registry`, and that the result is valid.
+    pub fn check_changes(&self, registry: &Registry) -> Result<(), RegistryError> {
+        let mut registry = registry.clone();
+        self.changes.iter().try_for_each(|change| registry.apply_change(change))?;
+        registry.validate_structure()?;
+        registry.validate_addresses()
+    }
+
+    /// Returns the protocol version that the update activates.
+    pub fn find_activated_version(&self) -> Option<u32> {
+        self.changes.iter().rev().find_map(|change| match change {
+            RegistryChange::ActivateProtocol { version } => Some(*version),
+            _ => None,
+        })
+    }
+}
+
+impl Group {
+    /// Starts the epoch after `handover`. A known member keeps its address, which an update may have changed since.
+    pub fn apply_handover(&mut self, handover: &Handover) {
+        let known_members = [self.next_members.take().unwrap_or_default(), std::mem::take(&mut self.members)].concat();
+        let find_known = |member: &Member| known_members.iter().find(|known| known.key == member.key);
+        self.members = handover.members.iter().map(|member| find_known(member).unwrap_or(member).clone()).collect();
+        (self.epoch, self.key) = (self.epoch + 1, handover.key);
+    }
+}
+
+impl Registry {
+    /// Returns which records the registry reflects.
+    pub fn compute_position(&self) -> RegistryPosition {
+        let epochs = self.iter_groups().filter(|(_, group)| group.epoch > 0).map(|(id, group)| (id, group.epoch));
+        RegistryPosition { version: self.version, epochs: epochs.collect() }
+    }
+
+    /// Applies `record`, which must be verified against this registry.
+    pub fn apply_record(&mut self, record: &RegistryRecord) {
+        match record {
+            RegistryRecord::Update(SignedUpdate { update, .. }) => {
+                for change in &update.changes {
+                    let _ = self.apply_change(change);
+                }
+                (self.version, self.update_digest) = (update.version, update.compute_digest());
+            }
+            RegistryRecord::Handover(group, certificate) => {
+                let handover = certificate.header.handover.as_ref().expect("a verified record has a handover");
+                self.groups[group.to_index()].apply_handover(handover);
+            }
+        }
+    }
+
+    /// Applies `change`, or changes nothing and returns why it does not fit.
+    fn apply_change(&mut self, change: &RegistryChange) -> Result<(), RegistryError> {
+        match change {
+            RegistryChange::SetNamespace { namespace, keys } if keys.is_empty() => {
+                self.namespaces.remove(namespace).ok_or_else(|| RegistryError::UnknownNamespace(namespace.clone()))?;
+            }
+            RegistryChange::SetNamespace { namespace, keys } => {
+                self.namespaces.insert(namespace.clone(), keys.clone());
+            }
+            RegistryChange::SetOperators(operators) => {
+                if operators.keys.is_empty() {
+                    return Err(operators.build_error());
+                }
+                operators.validate()?;
+                self.operators = operators.clone();
+            }
+            RegistryChange::SetAddress { group, key, address, .. } => {
+                self.find_peer(key).filter(|id| id.group == *group).ok_or(RegistryError::UnknownMember(*key))?;
+                let Group { members, next_members, .. } = &mut self.groups[group.to_index()];
+                let entries = members.iter_mut().chain(next_members.iter_mut().flatten());
+                entries.filter(|member| member.key == *key).for_each(|member| member.address.clone_from(address));
+            }
+            RegistryChange::ReplaceMembers { group: id, epoch, replacements } => {
+                let group = self.find_group_in_epoch(*id, *epoch)?;
+                let mut next_members = group.members.clone();
+                for Replacement { index, member } in replacements {
+                    let entry = next_members.get_mut(usize::from(*index));
+                    *entry.ok_or(RegistryError::NextMembers(*id, group.get_fault_tolerance()))? = member.clone();
+                }
+                group.validate_next_members(*id, &next_members)?;
+                group.next_members = Some(next_members);
+            }
+            RegistryChange::CancelReplacement { group, epoch } => {
+                self.find_group_in_epoch(*group, *epoch)?.next_members = None;
+            }
+            RegistryChange::ActivateProtocol { version } if *version <= self.protocol_version => {
+                return Err(RegistryError::ProtocolOrder { active: self.protocol_version, requested: *version });
+            }
+            RegistryChange::ActivateProtocol { version } => self.protocol_version = *version,
+        }
+        Ok(())
+    }
+
+    fn find_group_in_epoch(&mut self, id: GroupId, epoch: Epoch) -> Result<&mut Group, RegistryError> {
+        let group = self.groups.get_mut(id.to_index()).filter(|group| group.epoch == epoch);
+        group.ok_or(RegistryError::UnknownEpoch(id, epoch))
+    }
+}
