@@ -9,7 +9,7 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
-use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Registry, ReplicaId};
+use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, PublicKey, Registry, ReplicaId};
 
 use crate::frame::{Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
 use crate::hello::{MAX_HELLO_BYTES, verify_hello};
@@ -237,6 +237,12 @@ impl Connection {
         {
             let _ = session.write_tls(&mut self.socket);
         }
+    }
+
+    /// Returns the key of the remote side, once the handshake has proved it.
+    pub(crate) fn get_proved_key(&self) -> Option<PublicKey> {
+        let Session::Started(session) = &self.session else { return None };
+        get_proved_key(session).filter(|_| self.remote.is_some())
     }
 
     /// Returns the size of the queued and partly received messages, and of the records that a full socket holds up.

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use mio::net::TcpListener;
 use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
-use ssc_types::{MAX_FRAME_BYTES, QueueStatus, Registry, ReplicaId};
+use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId};
 
 pub use self::partition::{Partition, PartitionSwitch};
 use crate::connection::{Connection, Context};
@@ -87,7 +87,7 @@ impl Endpoint {
         let context = Context {
             hello: encode_hello(registry.cluster, local_replica),
             registry,
-            client_config: build_client_config(key)?,
+            client_config: build_client_config(key.or(settings.client_key.as_ref()))?,
             server_configs: key.map(ServerConfigs::new).transpose()?,
             write_buffer: Vec::new(),
             events: VecDeque::new(),
@@ -216,6 +216,11 @@ impl Endpoint {
     /// Returns whether connection `id` has a socket that is neither closed nor failed.
     pub fn is_open(&self, id: ConnectionId) -> bool {
         self.connections.contains_key(&id)
+    }
+
+    /// Returns the key that the remote side of connection `id` has proved, unless it is an anonymous client.
+    pub fn get_proved_key(&self, id: ConnectionId) -> Option<PublicKey> {
+        self.connections.get(&id)?.get_proved_key()
     }
 
     /// Returns the size of the messages that are queued for connection `id`.

@@ -14,7 +14,7 @@ pub struct ConnectionId(pub u64);
 /// The other side of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Remote {
-    /// An unauthenticated client.
+    /// A client, which may have proved an admin key.
     Client,
     /// A replica that has proved its key, or that is being dialed.
     Replica(ReplicaId),

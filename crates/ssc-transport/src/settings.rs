@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ssc_crypto::SigningKey;
 use ssc_types::MAX_FRAME_BYTES;
 
 /// The period of the keep-alives of an idle connection. The first one may come one tick later.
@@ -31,6 +32,8 @@ pub struct EndpointSettings {
     pub max_total_client_bytes: usize,
     /// The same for replicas. Members of the own group are disconnected last.
     pub max_total_replica_bytes: usize,
+    /// The key that the endpoint of a client proves in each handshake. Without one, the client is anonymous.
+    pub client_key: Option<SigningKey>,
 }
 
 impl Default for EndpointSettings {
@@ -43,6 +46,7 @@ impl Default for EndpointSettings {
             max_queued_bytes: 8 * MAX_FRAME_BYTES,
             max_total_client_bytes: 128 << 20,
             max_total_replica_bytes: 256 << 20,
+            client_key: None,
         }
     }
 }
