@@ -12,7 +12,7 @@ use ssc_replica::{BatchList, BatchReference, PeerMessage};
 use ssc_types::*;
 
 use crate::frame::FrameDecoder;
-use crate::hello::{encode_hello, verify_hello};
+use crate::hello::{Claim, decode_hello, encode_hello};
 use crate::record::split_records;
 
 static REGISTRY: LazyLock<Registry> =
@@ -75,7 +75,9 @@ fn build_batch_lists() -> Vec<Vec<u8>> {
 }
 
 fn build_hellos() -> Vec<Vec<u8>> {
-    [None, Some(ReplicaId { group: GroupId(0), member: 0 })].map(|id| encode_hello(REGISTRY.cluster, id).into()).into()
+    [None, Some(ReplicaId { group: GroupId(0), member: 0 })]
+        .map(|id| encode_hello(&REGISTRY.clone().into(), id).into())
+        .into()
 }
 
 fn check_round_trip<T: Serialize + DeserializeOwned + Debug>(input: &[u8]) -> Option<T> {
@@ -132,7 +134,10 @@ fn check_frames(input: &[u8]) {
 /// A hello authenticates only the replica whose key was proved.
 fn check_hello(input: &[u8]) {
     let (proved_id, member) = REGISTRY.iter_replicas().next().unwrap();
-    if let Ok(crate::Remote::Replica(id)) = verify_hello(&REGISTRY, input, Some(member.key), None) {
+    let Ok((replica, _)) = decode_hello(REGISTRY.cluster, input) else { return };
+    if let Ok(crate::Remote::Replica(id)) =
+        (Claim { replica, proved_key: Some(member.key) }).authenticate(&REGISTRY, None, None)
+    {
         assert_eq!(id, proved_id);
     }
 }

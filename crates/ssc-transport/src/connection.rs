@@ -9,10 +9,12 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
-use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, PublicKey, Registry, ReplicaId};
+use ssc_crypto::RegistryHistory;
+use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, PublicKey, RegistryPosition, RegistryRecord, ReplicaId, codec};
 
+use crate::endpoint::Probe;
 use crate::frame::{Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
-use crate::hello::{MAX_HELLO_BYTES, verify_hello};
+use crate::hello::{Claim, MAX_HELLO_BYTES, decode_hello, encode_hello};
 use crate::tls::{ServerConfigs, Session, get_proved_key};
 use crate::{ConnectionId, Event, EventKind, Remote, Signal, TransportError};
 
@@ -24,8 +26,12 @@ const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 64;
 
 /// What all connections of an endpoint share. The buffers are shared so that an idle connection holds none.
 pub(crate) struct Context {
-    pub(crate) registry: Arc<Registry>,
-    pub(crate) hello: Bytes,
+    pub(crate) history: RegistryHistory,
+    /// The ID and the key of the local replica.
+    pub(crate) identity: Option<(ReplicaId, PublicKey)>,
+    pub(crate) probes: Vec<Probe>,
+    /// The configuration without a key.
+    pub(crate) probe_config: Arc<ClientConfig>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_configs: Option<ServerConfigs>,
     pub(crate) write_buffer: Vec<u8>,
@@ -38,6 +44,24 @@ pub(crate) struct Dial {
     pub(crate) fallback_addresses: Vec<SocketAddr>,
 }
 
+/// Which registry records the remote side lacks.
+struct RecordCursor {
+    /// The position in its hello.
+    position: RegistryPosition,
+    /// The number of local records that it has or was sent.
+    index: usize,
+    /// Set by an invalid record, so that a connection causes at most one failed verification.
+    is_ignored: bool,
+}
+
+impl RecordCursor {
+    fn encode_next_record(&mut self, history: &RegistryHistory) -> Option<Bytes> {
+        let records = history.get_records()[self.index..].iter();
+        let record = records.inspect(|_| self.index += 1).find(|record| !self.position.contains(record));
+        record.map(codec::encode)
+    }
+}
+
 pub(crate) struct Connection {
     id: ConnectionId,
     pub(crate) socket: TcpStream,
@@ -47,7 +71,9 @@ pub(crate) struct Connection {
     pub(crate) dial: Option<Dial>,
     /// `None` for an accepted connection.
     pub(crate) dialed_replica: Option<ReplicaId>,
-    /// `None` until the hello is verified.
+    /// `None` until the hello has arrived.
+    hello: Option<(Claim, RecordCursor)>,
+    /// `None` until the hello is verified, which may need the records that follow it.
     pub(crate) remote: Option<Remote>,
     /// Whether the connection is in a read queue of the endpoint.
     pub(crate) is_readable: bool,
@@ -79,7 +105,9 @@ impl Connection {
         let session = match dialed_replica {
             Some(_) => {
                 let unused_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-                start_session(ClientConnection::new(context.client_config.clone(), unused_name)?.into(), context)?
+                let is_probe = context.probes.iter().any(|probe| probe.connection == id);
+                let config = if is_probe { &context.probe_config } else { &context.client_config };
+                start_session(ClientConnection::new(config.clone(), unused_name)?.into(), context, is_probe)?
             }
             None => Session::Accepting(Box::default()),
         };
@@ -91,6 +119,7 @@ impl Connection {
             queue: SendQueue::default(),
             dial: None,
             dialed_replica,
+            hello: None,
             remote: None,
             is_readable: false,
             is_read_closed: false,
@@ -154,7 +183,7 @@ impl Connection {
                     let configs = context.server_configs.as_ref().expect("only a replica listens");
                     let config = configs.select_config(&accepted.client_hello());
                     let session = accepted.into_connection(config).map_err(send_alert)?;
-                    self.session = start_session(session.into(), context)?;
+                    self.session = start_session(session.into(), context, false)?;
                 }
             }
         }
@@ -164,7 +193,9 @@ impl Connection {
     fn decode_plaintext(&mut self, context: &mut Context) -> Result<(), TransportError> {
         let Session::Started(session) = &mut self.session else { return Ok(()) };
         let mut remaining_bytes = session.process_new_packets()?.plaintext_bytes_to_read();
-        while remaining_bytes > 0 {
+        while remaining_bytes > 0
+            && let Session::Started(session) = &mut self.session
+        {
             let limit = match self.remote {
                 None => MAX_HELLO_BYTES,
                 Some(Remote::Client) => MAX_CLIENT_FRAME_BYTES,
@@ -181,9 +212,23 @@ impl Connection {
             let (remote, kind) = match (frame, self.remote) {
                 (None, _) | (Some(Frame::Control(KEEP_ALIVE_CODE)), Some(_)) => continue,
                 (Some(Frame::Message(message)), Some(remote)) => (remote, EventKind::Message(message)),
+                // The records that the hello announced have not arrived, and none comes after a message.
+                (Some(Frame::Message(_) | Frame::Control(_)), None) if self.hello.is_some() => {
+                    return Err(self.verify_claim(context).err().unwrap_or(TransportError::MalformedHello));
+                }
                 (Some(Frame::Message(hello)), None) => {
-                    let remote = verify_hello(&context.registry, &hello, get_proved_key(session), self.dialed_replica)?;
-                    (*self.remote.insert(remote), EventKind::Connected)
+                    let (replica, position) = decode_hello(context.history.get_registry().cluster, &hello)?;
+                    let claim = Claim { replica, proved_key: get_proved_key(session) };
+                    self.hello = Some((claim, RecordCursor { position, index: 0, is_ignored: false }));
+                    let Some(remote) = self.authenticate(context)? else { continue };
+                    (remote, EventKind::Connected)
+                }
+                (Some(Frame::Record(record)), remote) => {
+                    self.receive_record(&record, context)?;
+                    let Some(remote) = remote.map_or_else(|| self.authenticate(context), |_| Ok(None))? else {
+                        continue;
+                    };
+                    (remote, EventKind::Connected)
                 }
                 (Some(Frame::Control(code)), remote) => match (Signal::from_code(code), remote) {
                     (Some(signal), Some(remote @ Remote::Replica(_))) => (remote, EventKind::Signal(signal)),
@@ -195,13 +240,63 @@ impl Connection {
         Ok(())
     }
 
+    fn receive_record(&mut self, encoded: &[u8], context: &mut Context) -> Result<(), TransportError> {
+        let (_, cursor) = self.hello.as_mut().ok_or(TransportError::MalformedHello)?;
+        if cursor.is_ignored {
+            return Ok(());
+        }
+        let record = codec::decode::<RegistryRecord>(encoded).map_err(|error| error.to_string());
+        if let Err(cause) =
+            record.and_then(|record| context.history.add_record(record).map_err(|error| error.to_string()))
+        {
+            cursor.is_ignored = true;
+            match self.remote {
+                Some(remote @ Remote::Replica(_)) => {
+                    tracing::warn!("{remote} sent an invalid registry record: {cause}")
+                }
+                _ => tracing::debug!("an unauthenticated connection sent an invalid registry record: {cause}"),
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_claim(&self, context: &Context) -> Result<Remote, TransportError> {
+        let (claim, _) = self.hello.as_ref().ok_or(TransportError::MalformedHello)?;
+        claim.authenticate(context.history.get_registry(), context.identity, self.dialed_replica)
+    }
+
+    /// Verifies the hello. Returns `None` instead of an error while records that it announced are missing.
+    fn authenticate(&mut self, context: &Context) -> Result<Option<Remote>, TransportError> {
+        let expects_records = |(_, cursor): &(_, RecordCursor)| {
+            !cursor.is_ignored && !context.history.get_position().covers(&cursor.position)
+        };
+        match self.verify_claim(context) {
+            Ok(remote) => self.remote = Some(remote),
+            Err(_) if self.hello.as_ref().is_some_and(expects_records) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.remote)
+    }
+
+    pub(crate) fn has_hello(&self) -> bool {
+        self.hello.is_some()
+    }
+
+    /// Returns whether the current registry gives the remote side the identity with which it was connected.
+    pub(crate) fn is_still_authentic(&self, context: &Context) -> bool {
+        self.verify_claim(context).ok() == self.remote
+    }
+
     /// Returns whether TLS holds records that the socket has not accepted.
     pub(crate) fn has_unwritten_records(&self) -> bool {
         matches!(&self.session, Session::Started(session) if session.wants_write())
     }
 
     /// Writes until nothing is queued or the socket is full. Queued messages wait for the verified hello.
-    pub(crate) fn write_socket(&mut self, buffer: &mut Vec<u8>) -> Result<(), TransportError> {
+    ///
+    /// Registry records are encoded only when the socket can take them, so a connection holds no copy of the history.
+    pub(crate) fn write_socket(&mut self, context: &mut Context) -> Result<(), TransportError> {
+        let Context { write_buffer: buffer, history, .. } = context;
         let Session::Started(session) = &mut self.session else { return Ok(()) };
         if self.dial.is_some() {
             return Ok(());
@@ -209,8 +304,9 @@ impl Connection {
         loop {
             if !session.wants_write() {
                 buffer.clear();
-                if self.remote.is_some() {
-                    self.queue.drain_into(buffer, WRITE_CHUNK_BYTES);
+                if let Some((_, cursor)) = &mut self.hello {
+                    let next_record = || cursor.encode_next_record(history);
+                    self.queue.drain_into(buffer, WRITE_CHUNK_BYTES, self.remote.is_some(), next_record);
                 }
                 if buffer.is_empty() {
                     return Ok(());
@@ -261,9 +357,10 @@ impl Connection {
 }
 
 /// Hands the hello to TLS, which sends it together with the end of the handshake.
-fn start_session(mut session: rustls::Connection, context: &Context) -> io::Result<Session> {
+fn start_session(mut session: rustls::Connection, context: &Context, is_probe: bool) -> io::Result<Session> {
+    let hello = encode_hello(&context.history, context.identity.filter(|_| !is_probe).map(|(id, _)| id));
     // `write_socket` bounds the buffered records.
     session.set_buffer_limit(None);
-    session.writer().write_all(&[&(context.hello.len() as u32).to_le_bytes()[..], &context.hello].concat())?;
+    session.writer().write_all(&[&(hello.len() as u32).to_le_bytes()[..], &hello].concat())?;
     Ok(Session::Started(Box::new(session)))
 }

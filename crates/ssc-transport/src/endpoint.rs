@@ -3,6 +3,7 @@
 mod establishment;
 mod keep_alive;
 mod partition;
+mod registry;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -18,9 +19,9 @@ use ssc_crypto::SigningKey;
 use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId};
 
 pub use self::partition::{Partition, PartitionSwitch};
+pub(crate) use self::registry::Probe;
 use crate::connection::{Connection, Context};
 use crate::frame::Frame;
-use crate::hello::encode_hello;
 use crate::resolver::Resolver;
 use crate::tls::{ServerConfigs, build_client_config};
 use crate::{ConnectionId, EndpointSettings, Event, EventKind, Priority, Remote, Signal, TransportError};
@@ -42,6 +43,9 @@ pub struct Endpoint {
     settings: EndpointSettings,
     local_replica: Option<ReplicaId>,
     context: Context,
+    /// The registry against which the connections were last checked.
+    followed_registry: Arc<Registry>,
+    has_history_changed: bool,
     poll: Poll,
     readiness: Events,
     waker: Arc<Waker>,
@@ -85,8 +89,10 @@ impl Endpoint {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let context = Context {
-            hello: encode_hello(registry.cluster, local_replica),
-            registry,
+            history: registry.clone().into(),
+            identity: identity.map(|(id, key)| (id, key.get_public_key())),
+            probes: Vec::new(),
+            probe_config: build_client_config(None)?,
             client_config: build_client_config(key.or(settings.client_key.as_ref()))?,
             server_configs: key.map(ServerConfigs::new).transpose()?,
             write_buffer: Vec::new(),
@@ -97,6 +103,8 @@ impl Endpoint {
             settings,
             local_replica,
             context,
+            followed_registry: registry,
+            has_history_changed: false,
             poll,
             readiness: Events::with_capacity(1024),
             resolver: Resolver::new(waker.clone()),
@@ -186,6 +194,9 @@ impl Endpoint {
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
             if let Some(event) = self.context.events.pop_front() {
+                if self.handle_probe_event(&event) {
+                    continue;
+                }
                 return Some(event);
             }
             let id = match self.readable_replicas.pop_front() {
@@ -196,6 +207,7 @@ impl Endpoint {
             if let Err(error) = self.read_connection(id) {
                 self.fail_connection(id, error);
             }
+            self.follow_history();
         }
     }
 
@@ -260,6 +272,7 @@ impl Endpoint {
         self.remove_connection(id);
         self.unresolved_dials.retain(|(dial, _)| *dial != id);
         self.context.events.retain(|event| event.connection != id);
+        self.context.probes.retain(|probe| probe.connection != id);
     }
 
     fn handle_readiness(&mut self, id: ConnectionId, event: &mio::event::Event) {
@@ -347,7 +360,7 @@ impl Endpoint {
         connection.needs_flush = false;
         if !connection.is_write_blocked
             && !self.partition.cuts_remote(connection.remote)
-            && let Err(error) = connection.write_socket(&mut self.context.write_buffer)
+            && let Err(error) = connection.write_socket(&mut self.context)
         {
             return self.fail_connection(id, error);
         }

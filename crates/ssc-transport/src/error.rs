@@ -58,6 +58,12 @@ pub enum TransportError {
     /// The remote side names a replica whose key it has not proved.
     #[error("the remote side claims to be replica {0}, but did not prove the key that the registry pins for it")]
     KeyMismatch(ReplicaId),
+    /// The local replica is joining or was removed, so it accepts no replicas.
+    #[error("the registry does not list the key of this process as that of replica {0}")]
+    NotAMember(ReplicaId),
+    /// A registry record has changed the key, the address or the ID of one side.
+    #[error("the registry has changed the membership of one side")]
+    MembershipChanged,
     /// A frame exceeds the size limit.
     #[error("a frame of {size} bytes exceeds the limit of {limit} bytes")]
     FrameTooLarge {

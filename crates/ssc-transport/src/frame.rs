@@ -1,14 +1,16 @@
 //! Framing of the plaintext stream.
 //!
-//! A frame starts with a little-endian `u32`. A value below [`FIRST_CONTROL_CODE`] is the length of the message that
-//! follows. Any other value is a control frame, which has no body.
+//! A frame starts with a little-endian `u32`. A value from [`FIRST_CONTROL_CODE`] on is a control frame, which has no
+//! body. Any other is the length of the body that follows: a registry record if [`RECORD_FLAG`] is set, else a message.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
+use ssc_types::MAX_RECORD_BYTES;
 
 use crate::TransportError;
 
+const RECORD_FLAG: u32 = 0x8000_0000;
 const FIRST_CONTROL_CODE: u32 = 0xffff_ff00;
 pub(crate) const KEEP_ALIVE_CODE: u32 = FIRST_CONTROL_CODE;
 
@@ -46,6 +48,7 @@ impl Signal {
 pub(crate) enum Frame {
     Message(Bytes),
     Control(u32),
+    Record(Bytes),
 }
 
 /// Reassembles frames. Each message gets an allocation of its own, so that retaining it pins no other bytes.
@@ -70,7 +73,8 @@ impl FrameDecoder {
             self.header_length = 0;
             return Ok(Some(Frame::Control(header)));
         }
-        let size = header as usize;
+        let (size, is_record) = ((header & !RECORD_FLAG) as usize, header & RECORD_FLAG != 0);
+        let limit = if is_record { MAX_RECORD_BYTES } else { limit };
         if size > limit {
             return Err(TransportError::FrameTooLarge { size, limit });
         }
@@ -81,7 +85,8 @@ impl FrameDecoder {
             return Ok(None);
         }
         self.header_length = 0;
-        Ok(Some(Frame::Message(std::mem::take(&mut self.body).into())))
+        let body = std::mem::take(&mut self.body).into();
+        Ok(Some(if is_record { Frame::Record(body) } else { Frame::Message(body) }))
     }
 
     /// Returns the size of the allocation for the incomplete message.
@@ -108,7 +113,7 @@ pub(crate) struct SendQueue {
 
 impl SendQueue {
     pub(crate) fn push_frame(&mut self, frame: Frame, priority: Priority) {
-        if let Frame::Message(message) = &frame {
+        if let Frame::Message(message) | Frame::Record(message) = &frame {
             self.queued_bytes += message.len();
         }
         match priority {
@@ -117,8 +122,15 @@ impl SendQueue {
         }
     }
 
-    /// Moves the next bytes of the stream to `output` until it holds about `limit` bytes.
-    pub(crate) fn drain_into(&mut self, output: &mut Vec<u8>, limit: usize) {
+    /// Moves the next bytes of the stream to `output` until it holds about `limit` bytes. Between two frames,
+    /// `next_record` comes first. Queued frames stay unless `is_authenticated`.
+    pub(crate) fn drain_into(
+        &mut self,
+        output: &mut Vec<u8>,
+        limit: usize,
+        is_authenticated: bool,
+        mut next_record: impl FnMut() -> Option<Bytes>,
+    ) {
         while output.len() < limit {
             if !self.remainder.is_empty() {
                 let length = self.remainder.len().min(limit - output.len());
@@ -130,7 +142,15 @@ impl SendQueue {
                 }
                 continue;
             }
-            let header = match self.high.pop_front().or_else(|| self.bulk.pop_front()) {
+            let record = next_record().inspect(|record| self.queued_bytes += record.len()).map(Frame::Record);
+            if record.is_none() && !is_authenticated {
+                return;
+            }
+            let header = match record.or_else(|| self.high.pop_front()).or_else(|| self.bulk.pop_front()) {
+                Some(Frame::Record(record)) => {
+                    self.remainder = record;
+                    self.remainder.len() as u32 | RECORD_FLAG
+                }
                 Some(Frame::Control(code)) => code,
                 Some(Frame::Message(message)) => {
                     self.remainder = message;
@@ -172,10 +192,11 @@ mod tests {
             queue.push_frame(build_message("waiting"), Priority::Bulk);
             queue.push_frame(build_message(""), Priority::Bulk);
             let mut stream = Vec::new();
-            queue.drain_into(&mut stream, 6);
+            queue.drain_into(&mut stream, 6, true, || None);
             queue.push_frame(build_message("urgent"), Priority::High);
             queue.push_frame(Frame::Control(KEEP_ALIVE_CODE), Priority::High);
-            queue.drain_into(&mut stream, usize::MAX);
+            let mut record = Some(Bytes::from("a long record"));
+            queue.drain_into(&mut stream, usize::MAX, true, || record.take());
             assert_eq!((queue.get_queued_bytes(), queue.get_frame_count()), (0, 0));
 
             let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
@@ -185,7 +206,17 @@ mod tests {
                 }
             }
             let [started, urgent, waiting, empty] = ["started", "urgent", "waiting", ""].map(build_message);
-            assert_eq!(frames, [started, urgent, Frame::Control(KEEP_ALIVE_CODE), waiting, empty]);
+            assert_eq!(
+                frames,
+                [
+                    started,
+                    Frame::Record("a long record".into()),
+                    urgent,
+                    Frame::Control(KEEP_ALIVE_CODE),
+                    waiting,
+                    empty
+                ]
+            );
             assert_eq!(decoder.get_buffered_bytes(), 0);
         }
     }

@@ -8,7 +8,10 @@
 //!
 //! A connection is TLS 1.3 with raw Ed25519 public keys. Each side then sends a hello that names the protocol
 //! version, the cluster and, for a replica, its ID. No message is sent or delivered until the key that the remote side
-//! proved in TLS equals the key that the registry pins for that ID. `docs/protocol.md` specifies the bytes.
+//! proved in TLS equals the key that the registry pins for that ID.
+//!
+//! The hello also says which registry records its sender has. Each side sends those that the other lacks, before
+//! authentication and before any later message, so either side may have missed any number of changes. `docs/protocol.md` specifies the bytes.
 
 mod backoff;
 mod connection;

@@ -37,17 +37,17 @@ impl Endpoint {
         id
     }
 
-    fn allocate_id(&mut self) -> ConnectionId {
+    pub(super) fn allocate_id(&mut self) -> ConnectionId {
         self.next_id += 1;
         ConnectionId(self.next_id)
     }
 
-    fn resolve_dial(&mut self, id: ConnectionId, replica: ReplicaId) {
+    pub(super) fn resolve_dial(&mut self, id: ConnectionId, replica: ReplicaId) {
         if self.partition != Partition::None {
             let error = io::Error::from(ErrorKind::NetworkUnreachable);
             return self.report_failure(id, Remote::Replica(replica), error.into());
         }
-        let member = self.context.registry.get_member(replica);
+        let member = self.context.history.get_registry().get_member(replica);
         let address = &member.unwrap_or_else(|| panic!("dialed replica {replica} is not in the registry")).address;
         match self.resolver.resolve_address(address) {
             None => self.unresolved_dials.push((id, replica)),

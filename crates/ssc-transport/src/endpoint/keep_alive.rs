@@ -21,6 +21,7 @@ impl Endpoint {
         // After one tick, the last write may be arbitrarily recent.
         let idle_limit = if tick_index.is_multiple_of(KEEP_ALIVE_TICKS.into()) { 2 } else { KEEP_ALIVE_TICKS + 1 };
         self.has_warned = false;
+        self.expire_probes();
         self.context.events.shrink_to(1024);
 
         let is_contended = self.handshake_count >= self.settings.max_handshake_count;
