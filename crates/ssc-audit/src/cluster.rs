@@ -62,7 +62,7 @@ impl Cluster {
         let (inventory_path, root) = (directory.join("inventory.toml"), directory.join("cluster"));
         fs::write(&inventory_path, inventory)?;
         run_command(
-            Command::new(&options.ssc).args(["cluster", "init"]).arg(inventory_path).arg("--output-dir").arg(&root),
+            Command::new(&options.ssc).args(["cluster", "deal"]).arg(inventory_path).arg("--output-dir").arg(&root),
         )?;
 
         let mut replicas = Vec::new();

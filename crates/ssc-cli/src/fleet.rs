@@ -1,26 +1,48 @@
-//! `ssc cluster init` and `ssc node init`: the files of a cluster on several hosts.
+//! `ssc cluster init`, `ssc cluster deal`, `ssc node keygen` and `ssc node init`: a new cluster on several hosts.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use serde_json::json;
-use ssc_node::{HostDirectory, Initialization, Inventory, create_host_directories};
+use serde_json::{Value, json};
+use ssc_node::{
+    ClusterError, ClusterPlan, HostDirectory, Initialization, Inventory, compute_fingerprint,
+    coordinate_initialization, create_host_key, deal_host_directories, take_part_in_initialization,
+};
 
-use crate::output::{ExitStatus, Printer};
+use crate::output::{ExitStatus, Printer, print_diagnostic};
 
 #[derive(Args)]
 pub struct ClusterInitArguments {
+    #[command(flatten)]
+    files: ClusterDealArguments,
+    /// The address at which the hosts reach this command, such as 0.0.0.0:7399
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "dry_run")]
+    listen: Option<String>,
+    /// Print the placement and write nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Args)]
+pub struct ClusterDealArguments {
     /// The hosts, and the number and size of the groups
     #[arg(value_name = "INVENTORY.toml")]
     inventory: PathBuf,
     /// The directory to create
     #[arg(long, value_name = "DIRECTORY", default_value = "cluster")]
     output_dir: PathBuf,
-    /// Print the placement and write nothing
-    #[arg(long)]
-    dry_run: bool,
+}
+
+#[derive(Args)]
+pub struct NodeKeygenArguments {
+    /// The cluster file that `ssc node init` will create. The key goes to keys/host.key beside it
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
+    /// The name of this host in the inventory
+    #[arg(long, value_name = "NAME")]
+    host: String,
 }
 
 #[derive(Args)]
@@ -31,19 +53,26 @@ pub struct NodeInitArguments {
     /// The parent of the data directories [default: data beside the cluster file]
     #[arg(long, value_name = "DIRECTORY")]
     data_dir: Option<PathBuf>,
+    /// Generate the keys and the cluster file with the other hosts of this inventory
+    #[arg(long, value_name = "FILE", requires = "coordinator")]
+    inventory: Option<PathBuf>,
+    /// The address of `ssc cluster init`
+    #[arg(long, value_name = "HOST:PORT", requires = "inventory")]
+    coordinator: Option<String>,
     /// This host replaces a lost one, so its replicas must recover from their peers before they vote
-    #[arg(long)]
+    #[arg(long, conflicts_with = "inventory")]
     replacement: bool,
 }
 
-pub fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Result<ExitStatus> {
-    let inventory = Inventory::load_file(&arguments.inventory)?;
-    let placements = inventory.place_replicas().with_context(|| arguments.inventory.display().to_string())?;
-    let create_directories = || create_host_directories(&arguments.output_dir, &inventory, &placements);
-    let cluster = (!arguments.dry_run).then(create_directories).transpose()?.map(|registry| registry.cluster);
+fn load_plan(path: &Path) -> Result<ClusterPlan> {
+    ClusterPlan::new(&Inventory::load_file(path)?).with_context(|| path.display().to_string())
+}
 
+/// Prints the replicas of each host of the inventory at `path`, and returns the same as JSON.
+fn print_placement(path: &Path, printer: Printer) -> Result<Vec<Value>> {
+    let inventory = Inventory::load_file(path)?;
     let mut replicas_by_host = vec![Vec::new(); inventory.hosts.len()];
-    for (replica, placement) in &placements {
+    for (replica, placement) in inventory.place_replicas().with_context(|| path.display().to_string())? {
         replicas_by_host[placement.host_index].push(replica.to_string());
     }
     let mut hosts = Vec::new();
@@ -53,19 +82,60 @@ pub fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Re
         printer.print_text(format_args!("{name} (failure domain {domain}): {replica_list}"));
         hosts.push(json!({ "name": name, "failure_domain": domain, "replicas": replicas }));
     }
-    if let Some(cluster) = cluster {
-        printer.print_text(format_args!(
-            "created cluster {cluster}; move each directory under {} to its host, and run `ssc node init` there",
+    Ok(hosts)
+}
+
+pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Result<ExitStatus> {
+    let ClusterDealArguments { inventory, output_dir } = arguments.files;
+    let hosts = print_placement(&inventory, printer)?;
+    let Some(address) = arguments.listen.filter(|_| !arguments.dry_run) else {
+        printer.print_json(&json!({ "hosts": hosts }));
+        return Ok(ExitStatus::Success);
+    };
+    let registry =
+        coordinate_initialization(load_plan(&inventory)?.into(), &output_dir, &address, print_diagnostic).await?;
+    let (cluster, fingerprint) = (registry.cluster, compute_fingerprint(&registry));
+    printer.print_result(
+        &json!({ "cluster": cluster, "fingerprint": fingerprint, "hosts": hosts }),
+        format_args!("created {} with fingerprint {fingerprint}", output_dir.join("cluster.toml").display()),
+    );
+    Ok(ExitStatus::Success)
+}
+
+pub fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer) -> Result<ExitStatus> {
+    let hosts = print_placement(&arguments.inventory, printer)?;
+    let cluster = deal_host_directories(&arguments.output_dir, &Inventory::load_file(&arguments.inventory)?)?.cluster;
+    printer.print_result(
+        &json!({ "cluster": cluster, "hosts": hosts }),
+        format_args!(
+            "dealt cluster {cluster}; move each directory under {} to its host, and run `ssc node init` there",
             arguments.output_dir.join("hosts").display()
-        ));
-    }
-    printer.print_json(&json!({ "cluster": cluster, "hosts": hosts }));
+        ),
+    );
+    Ok(ExitStatus::Success)
+}
+
+pub fn run_node_keygen(arguments: NodeKeygenArguments, printer: Printer) -> Result<ExitStatus> {
+    let key = create_host_key(&arguments.cluster)?;
+    // A JSON string is also a TOML key.
+    let line = format!("{} = \"{key}\"", json!(arguments.host));
+    printer.print_result(&json!({ "host": arguments.host, "public_key": key }), line);
     Ok(ExitStatus::Success)
 }
 
 pub async fn run_node_init(arguments: NodeInitArguments, printer: Printer) -> Result<ExitStatus> {
+    let mut fingerprint = None;
+    if let Some((inventory, address)) = arguments.inventory.zip(arguments.coordinator) {
+        let plan = load_plan(&inventory)?;
+        let registry = take_part_in_initialization(&plan, &arguments.cluster, &address, print_diagnostic).await?;
+        let fingerprint = fingerprint.insert(compute_fingerprint(&registry));
+        printer.print_text(format_args!("the cluster file has fingerprint {fingerprint}"));
+    }
     let directory = HostDirectory::open(&arguments.cluster, arguments.data_dir.as_deref())?;
-    let results = directory.initialize_replicas(arguments.replacement).await?;
+    let results = match directory.initialize_replicas(arguments.replacement).await {
+        Err(ClusterError::AlreadyInitialized(_)) if fingerprint.is_some() => BTreeMap::new(),
+        results => results?,
+    };
     for (replica, result) in &results {
         let path = directory.get_data_path(*replica);
         printer.print_text(match result {
@@ -75,6 +145,6 @@ pub async fn run_node_init(arguments: NodeInitArguments, printer: Printer) -> Re
         });
     }
     let results = BTreeMap::from_iter(results.iter().map(|(replica, result)| (replica.to_string(), result)));
-    printer.print_json(&json!({ "replicas": results }));
+    printer.print_json(&json!({ "fingerprint": fingerprint, "replicas": results }));
     Ok(ExitStatus::Success)
 }

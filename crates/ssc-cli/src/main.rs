@@ -88,15 +88,19 @@ enum GenerateCommand {
 
 #[derive(Subcommand)]
 enum ClusterCommand {
-    /// Place the replicas on the hosts of an inventory, deal their keys, and write a directory per host
+    /// Place the replicas on the hosts of an inventory, and relay the messages with which the hosts generate their keys
     Init(fleet::ClusterInitArguments),
+    /// For benchmarks only: deal all keys on this machine, and write a directory per host
+    Deal(fleet::ClusterDealArguments),
     /// Print the group keys as JSON, for clients that verify the responses of a gateway
     Export(cluster::ClusterArguments),
 }
 
 #[derive(Subcommand)]
 enum NodeCommand {
-    /// Initialize the data directories of this host, once, before its first start
+    /// Create the key with which this host takes part in `ssc cluster init`, and print its line for the inventory
+    Keygen(fleet::NodeKeygenArguments),
+    /// Generate the keys of this host and initialize its data directories, once, before its first start
     Init(fleet::NodeInitArguments),
     /// Run the replicas of this host, or one of them, until SIGINT or SIGTERM
     Run(ssc_node::NodeArguments),
@@ -134,7 +138,9 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Generate(GenerateCommand::Typescript(arguments)) => typescript::run_generate(arguments, printer),
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
-        Command::Cluster(ClusterCommand::Init(arguments)) => fleet::run_cluster_init(arguments, printer),
+        Command::Cluster(ClusterCommand::Init(arguments)) => block_on(fleet::run_cluster_init(arguments, printer)),
+        Command::Cluster(ClusterCommand::Deal(arguments)) => fleet::run_cluster_deal(arguments, printer),
+        Command::Node(NodeCommand::Keygen(arguments)) => fleet::run_node_keygen(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {
             let replica = arguments.replica.map(|replica| replica.to_string());

@@ -1,9 +1,9 @@
 //! Cluster files and key files, both TOML.
 
 use std::fmt::Display;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -105,30 +105,43 @@ pub fn load_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> 
     parse_toml(path, &read_text(path)?)
 }
 
-/// Reads a TOML file that holds a secret, and logs a warning if other users have access to it.
+/// Reads a TOML file that holds a secret, and refuses it if other users have access to it.
 pub fn load_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
     let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
-        tracing::warn!("{}: the file holds a secret and has mode {mode:04o}; expected mode 0600", path.display());
+        let cause = format!("the file holds a secret and has mode {mode:04o}; run `chmod 600` on it");
+        return Err(FileError::new(path, cause));
     }
-    parse_toml(path, &text)
+    parse_toml(path, &text).map_err(|error| FileError { cause: redact_hex_strings(&error.cause), ..error })
 }
 
-/// Durably creates a TOML file with mode 0600. It never overwrites a file.
+/// The parser quotes a value that has the wrong type or stands where a field name belongs.
+fn redact_hex_strings(text: &str) -> String {
+    let runs = text.as_bytes().chunk_by(|left, right| left.is_ascii_hexdigit() == right.is_ascii_hexdigit());
+    let runs = runs.map(|run| if run.len() >= 8 && run[0].is_ascii_hexdigit() { b"..." } else { run });
+    String::from_utf8_lossy(&Vec::from_iter(runs).concat()).into_owned()
+}
+
+/// Durably and atomically creates a TOML file with mode 0600. It never overwrites a file.
 pub fn save_secret_file<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
     let write_file = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(path))?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
         sync_parent_directory(path)
     };
     write_file().map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
 }
 
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
+}
+
 fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+    File::open(get_parent_directory(path))?.sync_all()
 }
 
 fn read_text(path: &Path) -> Result<String, FileError> {

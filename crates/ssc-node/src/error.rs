@@ -20,6 +20,12 @@ pub enum ClusterError {
     /// The requested layout is invalid.
     #[error(transparent)]
     Registry(#[from] RegistryError),
+    /// The inventory is invalid.
+    #[error(transparent)]
+    Inventory(#[from] crate::InventoryError),
+    /// The distributed key generation cannot finish.
+    #[error(transparent)]
+    Initialization(#[from] crate::InitializationError),
     /// The client that checks readiness failed.
     #[error(transparent)]
     Client(#[from] ClientError),

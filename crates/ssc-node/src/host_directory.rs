@@ -1,11 +1,10 @@
-//! The files of a cluster on several hosts, and the one-time initialization of a host.
+//! The files of one host, and its one-time initialization. A dealer writes them under `hosts/NAME`.
 //!
 //! ```text
-//! cluster.toml                  the registry, written last, so that it marks a complete directory
-//! developer.key                 owns the namespaces of the inventory
-//! hosts/NAME/cluster.toml       a copy of the registry
-//! hosts/NAME/keys/G.M.key       the secret keys of each replica of the host
-//! hosts/NAME/keys/uninitialized permits the initialization, which deletes it
+//! cluster.toml        the registry
+//! keys/G.M.key        the secret keys of each replica of the host
+//! keys/host.key       the secret of the key generation; the initialization deletes it
+//! keys/uninitialized  permits the initialization, which deletes it
 //! ```
 //!
 //! An initialized replica claims that it has never voted, so initializing one that has lost its disk could make it
@@ -27,46 +26,58 @@ use ssc_types::{GroupId, Registry, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, build_key_path};
+use crate::initialization::build_host_key_path;
 use crate::node::load_replica_keys;
-use crate::{ClusterError, Inventory, Placement, parse_replica_id};
+use crate::{ClusterError, Inventory, parse_replica_id};
 
+const OPERATOR_KEY_FILE: &str = "operator.key";
 const PERMIT_FILE: &str = "keys/uninitialized";
 const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
 /// How long the initialization waits for the status of a peer.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Deals the keys of a new cluster, and writes its files under `path`, which must be missing or empty.
-pub fn create_host_directories(
-    path: &Path,
-    inventory: &Inventory,
-    placements: &BTreeMap<ReplicaId, Placement>,
-) -> Result<Registry, ClusterError> {
+/// Deals the keys of a benchmark cluster, and writes its files under `path`, which must be missing or empty.
+///
+/// It creates a developer key and an operator key unless `inventory` lists some.
+pub fn deal_host_directories(path: &Path, inventory: &Inventory) -> Result<Registry, ClusterError> {
+    let (placements, mut inventory) = (inventory.place_replicas()?, inventory.clone());
+    let mut user_keys = Vec::new();
+    for (file_name, keys) in
+        [(DEVELOPER_KEY_FILE, &mut inventory.developer_keys), (OPERATOR_KEY_FILE, &mut inventory.operator_keys)]
+    {
+        if keys.is_empty() {
+            let key = SigningKey::generate();
+            keys.push(key.get_public_key());
+            user_keys.push((file_name, key));
+        }
+    }
     let group_sizes = vec![inventory.replicas_per_group; inventory.groups];
-    let (mut registry, keys) = deal_cluster(&group_sizes, |id| placements[&id].address.clone(), rand::random());
-    let developer_key = SigningKey::generate();
-    registry.namespaces =
-        inventory.namespaces.iter().map(|name| (name.clone(), vec![developer_key.get_public_key()])).collect();
-    registry.limits = inventory.limits.clone();
-    registry.validate()?;
+    let (dealt, keys) = deal_cluster(&group_sizes, |id| placements[&id].address.clone(), rand::random());
+    let registry = inventory.build_registry(dealt.cluster, dealt.groups)?;
     if has_entries(path) {
         return Err(ClusterError::AlreadyExists(path.into()));
     }
 
     create_directory(path, 0o777)?;
-    save_signing_key(path.join(DEVELOPER_KEY_FILE), &developer_key)?;
-    for (id, placement) in placements {
+    user_keys.iter().try_for_each(|(file_name, key)| save_signing_key(path.join(file_name), key))?;
+    for (id, placement) in &placements {
         let host_path = path.join("hosts").join(&inventory.hosts[placement.host_index].name);
         if !host_path.exists() {
             create_directory(&host_path, 0o777)?;
             create_directory(&host_path.join("keys"), 0o700)?;
             save_registry(host_path.join(CLUSTER_FILE), &registry)?;
-            let permit_path = host_path.join(PERMIT_FILE);
-            fs::write(&permit_path, PERMIT_TEXT).map_err(|error| FileError::new(&permit_path, error))?;
+            create_permit(&host_path)?;
         }
         save_secret_file(&build_key_path(&host_path, *id), &keys[id.group.to_index()][usize::from(id.member)])?;
     }
     save_registry(path.join(CLUSTER_FILE), &registry)?;
     Ok(registry)
+}
+
+/// The name becomes durable with the next key file.
+pub(crate) fn create_permit(host_path: &Path) -> Result<(), FileError> {
+    let path = host_path.join(PERMIT_FILE);
+    fs::write(&path, PERMIT_TEXT).map_err(|error| FileError::new(&path, error))
 }
 
 /// What [`HostDirectory::initialize_replicas`] did with a replica.
@@ -141,9 +152,11 @@ impl HostDirectory {
             };
             results.insert(id, result);
         }
-        fs::remove_file(&permit_path)
-            .and_then(|()| File::open(self.path.join("keys"))?.sync_all())
-            .map_err(|error| FileError::new(&permit_path, format_args!("cannot delete the file: {error}")))?;
+        for path in [build_host_key_path(&self.cluster_path), permit_path].iter().filter(|path| path.exists()) {
+            fs::remove_file(path)
+                .and_then(|()| File::open(self.path.join("keys"))?.sync_all())
+                .map_err(|error| FileError::new(path, format_args!("cannot delete the file: {error}")))?;
+        }
         Ok(results)
     }
 
@@ -183,7 +196,7 @@ pub(crate) fn ensure_initialized(cluster_path: &Path) -> Result<(), FileError> {
 }
 
 fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
-    let hint = "pass the cluster file in the directory of this host, hosts/NAME/cluster.toml";
+    let hint = "pass the cluster file in the directory of this host, which is hosts/NAME/cluster.toml after a deal";
     let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let entries =
         entries.map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
@@ -202,9 +215,9 @@ fn has_entries(path: &Path) -> bool {
 }
 
 /// Durably creates `path` and its missing ancestors.
-fn create_directory(path: &Path, mode: u32) -> Result<(), FileError> {
+pub(crate) fn create_directory(path: &Path, mode: u32) -> Result<(), FileError> {
     let create = || {
-        let path = std::path::absolute(path)?;
+        let path = std::path::absolute(Path::new(".").join(path))?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(mode).create(&path)?;
         path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())

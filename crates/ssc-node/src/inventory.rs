@@ -11,7 +11,10 @@ use std::path::Path;
 
 use serde::Deserialize;
 use ssc_client::{FileError, load_toml_file};
-use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, MemberIndex, ReplicaId};
+use ssc_types::{
+    ClusterId, GROUP_SIZES, Group, GroupId, Limits, MAX_GROUP_COUNT, MemberIndex, Operators, PROTOCOL_VERSION,
+    PublicKey, Registry, RegistryError, ReplicaId,
+};
 
 use crate::DEVELOPER_NAMESPACES;
 
@@ -27,9 +30,18 @@ pub struct Inventory {
     /// The port of the first replica of each host. Further replicas get the following ports.
     #[serde(default = "get_default_base_port")]
     pub base_port: u16,
-    /// The namespaces that the developer key owns.
+    /// The namespaces that the developer keys own.
     #[serde(default = "list_default_namespaces")]
     pub namespaces: Vec<String>,
+    /// The keys that may deploy.
+    #[serde(default)]
+    pub developer_keys: Vec<PublicKey>,
+    /// The keys of which a majority signs registry updates.
+    #[serde(default)]
+    pub operator_keys: Vec<PublicKey>,
+    /// By host name: the key with which the host takes part in the key generation.
+    #[serde(default)]
+    pub host_keys: BTreeMap<String, PublicKey>,
     /// The limits that determine execution.
     #[serde(default)]
     pub limits: Limits,
@@ -107,7 +119,7 @@ pub struct Placement {
     pub address: String,
 }
 
-/// An inventory for which no valid placement exists.
+/// An inventory that describes no valid cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages document the variants")]
 pub enum InventoryError {
@@ -140,6 +152,14 @@ pub enum InventoryError {
         group_size: usize,
         full_domain: String,
     },
+    #[error("{0} is empty; create a key with `ssc key generate FILE`, and list its public key there")]
+    MissingKeys(&'static str),
+    #[error("[host_keys] has no key of host {0}; run `ssc node keygen --host {0}` on it, and add the output")]
+    MissingHostKey(String),
+    #[error("hosts {first_host} and {second_host} have the same key in [host_keys]; each host must create its own")]
+    DuplicateHostKey { first_host: String, second_host: String },
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
 }
 
 impl Inventory {
@@ -173,6 +193,22 @@ impl Inventory {
             }
         }
         Ok(placements)
+    }
+
+    /// Returns the first registry of the cluster that has `groups`.
+    pub fn build_registry(&self, cluster: ClusterId, groups: Vec<Group>) -> Result<Registry, InventoryError> {
+        let registry = Registry {
+            cluster,
+            version: 1,
+            update_digest: Default::default(),
+            protocol_version: PROTOCOL_VERSION,
+            operators: Operators::new(self.operator_keys.iter().copied()),
+            namespaces: self.namespaces.iter().map(|name| (name.clone(), self.developer_keys.clone())).collect(),
+            limits: self.limits.clone(),
+            groups,
+        };
+        registry.validate()?;
+        Ok(registry)
     }
 
     fn validate(&self) -> Result<(), InventoryError> {

@@ -10,6 +10,7 @@ mod cluster_directory;
 mod error;
 mod event_loop;
 mod host_directory;
+mod initialization;
 mod inventory;
 mod lanes;
 mod local_cluster;
@@ -24,7 +25,11 @@ mod supervisor;
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES};
 pub use error::{ClusterError, NodeError};
-pub use host_directory::{HostDirectory, Initialization, create_host_directories};
+pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
+pub use initialization::{
+    ClusterPlan, InitializationError, compute_fingerprint, coordinate_initialization, create_host_key,
+    take_part_in_initialization,
+};
 pub use inventory::{Host, Inventory, InventoryError, Placement};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node::run_node;

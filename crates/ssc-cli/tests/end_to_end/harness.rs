@@ -79,6 +79,11 @@ impl Process {
         BufReader::new(self.0.as_mut().unwrap().stdout.take().unwrap())
     }
 
+    pub fn wait_for_exit(mut self) -> Output {
+        wait_until("the process exits", || self.0.as_mut().unwrap().try_wait().unwrap().is_some());
+        self.0.take().unwrap().wait_with_output().unwrap().into()
+    }
+
     pub fn stop(mut self, signal: Signal) -> Output {
         let child = self.0.take().unwrap();
         kill_process(Pid::from_child(&child), signal).unwrap();

@@ -10,41 +10,49 @@ use ssc_types::Limits;
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
 
 /// Two groups of four on four hosts. The cluster file and the developer key are in `.ssc`.
-struct Hosts {
-    cluster: Cluster,
+pub struct Hosts {
+    pub cluster: Cluster,
+    /// A further reserved address.
+    pub coordinator_address: String,
     _port_reservation: ClusterDirectory,
 }
 
 impl Hosts {
-    fn create() -> Self {
+    /// Writes `inventory.toml`.
+    pub fn prepare() -> Self {
         let cluster = Cluster::prepare();
         let reservation = ClusterDirectory::create(cluster.get_path("ports"), &[1; 16], 0, Limits::default()).unwrap();
         let parse_port = |address: &str| address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
         let ports =
             Vec::from_iter(reservation.get_registry().iter_replicas().map(|(_, member)| parse_port(&member.address)));
-        let consecutive_pairs = ports.chunks(2).filter(|pair| pair[0] + 1 == pair[1]);
+        let consecutive_pairs = ports[..14].chunks(2).filter(|pair| pair[0] + 1 == pair[1]);
         let hosts = consecutive_pairs.take(4).enumerate().map(|(index, pair)| {
             format!("[[host]]\nname = 'h{index}'\naddress = 'localhost'\nmax_replicas = 2\nbase_port = {}\n", pair[0])
         });
         let inventory = format!("groups = 2\nreplicas_per_group = 4\n{}", String::from_iter(hosts));
         fs::write(cluster.get_path("inventory.toml"), inventory).unwrap();
-        let report =
-            cluster.run(&["cluster", "init", "inventory.toml", "--output-dir", ".ssc", "--json"]).parse_json(0);
-        assert_eq!(report["hosts"][1], json!({ "name": "h1", "failure_domain": "h1", "replicas": ["0.1", "1.1"] }));
-        Self { cluster, _port_reservation: reservation }
+        Self { cluster, coordinator_address: format!("127.0.0.1:{}", ports[15]), _port_reservation: reservation }
     }
 
-    fn run_on_host(&self, host: usize, arguments: &[&str]) -> Output {
+    pub fn create() -> Self {
+        let hosts = Self::prepare();
+        let arguments = ["cluster", "deal", "inventory.toml", "--output-dir", ".ssc", "--json"];
+        let report = hosts.cluster.run(&arguments).parse_json(0);
+        assert_eq!(report["hosts"][1], json!({ "name": "h1", "failure_domain": "h1", "replicas": ["0.1", "1.1"] }));
+        hosts
+    }
+
+    pub fn run_on_host(&self, host: usize, arguments: &[&str]) -> Output {
         self.cluster.run(&[arguments, &["--json", "--cluster", &format!(".ssc/hosts/h{host}/cluster.toml")]].concat())
     }
 
-    fn start_host(&self, host: usize) -> Process {
+    pub fn start_host(&self, host: usize) -> Process {
         let log_file = fs::File::create(self.cluster.get_path(&format!("h{host}.log"))).unwrap();
         let arguments = ["node", "run", "--cluster", &format!(".ssc/hosts/h{host}/cluster.toml")];
         Process::spawn(self.cluster.build_command().args(arguments).stderr(log_file))
     }
 
-    fn initialize_and_start_host(&self, host: usize, options: &[&str], expected_result: &str) -> Process {
+    pub fn initialize_and_start_host(&self, host: usize, options: &[&str], expected_result: &str) -> Process {
         let report = self.run_on_host(host, &[&["node", "init"], options].concat()).parse_json(0);
         let expected_results = json!({ format!("0.{host}"): expected_result, format!("1.{host}"): expected_result });
         assert_eq!(report["replicas"], expected_results);
@@ -58,7 +66,7 @@ impl Hosts {
         log.lines().filter_map(|line| Pid::from_raw(line.split_once(&prefix)?.1.parse().ok()?)).collect()
     }
 
-    fn wait_until_serving(&self, hosts: &[usize]) {
+    pub fn wait_until_serving(&self, hosts: &[usize]) {
         wait_until("the replicas serve", || {
             let is_serving = |statuses: Vec<Value>| hosts.iter().all(|host| statuses[*host]["phase"] == "serving");
             (0..2).all(|group| is_serving(self.cluster.fetch_statuses(group)))
@@ -127,9 +135,10 @@ fn wrong_steps_are_refused_with_their_remedy() {
     fs::copy(cluster.get_path(".ssc/hosts/h2/keys/0.2.key"), cluster.get_path(".ssc/hosts/h1/keys/0.1.key")).unwrap();
     hosts.run_on_host(1, &["node", "init"]).assert_error(1, "not the keys of replica 0.1");
 
-    let create_cluster = |options: &[&str]| cluster.run(&[&["cluster", "init", "inventory.toml"], options].concat());
+    let create_cluster = |options: &[&str]| cluster.run(&[&["cluster", "deal", "inventory.toml"], options].concat());
     create_cluster(&["--output-dir", ".ssc"]).assert_error(1, "already exists");
-    assert!(create_cluster(&["--dry-run"]).stdout.contains("h3 (failure domain h3): 0.3 1.3"));
+    let placement = cluster.run(&["cluster", "init", "inventory.toml", "--dry-run"]).stdout;
+    assert!(placement.contains("h3 (failure domain h3): 0.3 1.3"));
     let inventory = fs::read_to_string(cluster.get_path("inventory.toml")).unwrap();
     for (addition, expected_text) in
         [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:23")]

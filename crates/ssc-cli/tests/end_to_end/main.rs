@@ -6,6 +6,7 @@ mod commands;
 mod gateway;
 mod harness;
 mod hosts;
+mod key_generation;
 mod restart;
 mod storage;
 mod tutorial;

@@ -11,8 +11,7 @@ fn build_inventory(groups: usize, replicas_per_group: usize, hosts: &[(usize, us
         max_replicas: *max_replicas,
         base_port: None,
     });
-    let (base_port, namespaces, limits) = (7400, Vec::new(), Limits::default());
-    Inventory { groups, replicas_per_group, base_port, namespaces, limits, hosts: hosts.collect() }
+    Inventory { groups, replicas_per_group, hosts: hosts.collect(), ..toml::from_str("groups = 1").unwrap() }
 }
 
 proptest! {

@@ -1,0 +1,86 @@
+//! What all participants derive from the inventory.
+
+use std::collections::BTreeMap;
+
+use ssc_types::{ClusterId, Digest, Domain, Group, GroupId, Member, PublicKey, Registry, ReplicaId, Scope};
+
+use crate::{Inventory, InventoryError};
+
+/// A host that has replicas.
+#[derive(serde::Serialize)]
+pub(super) struct PlannedHost {
+    pub name: String,
+    pub key: PublicKey,
+    pub replicas: Vec<ReplicaId>,
+}
+
+/// A cluster without the keys of its replicas and groups.
+pub struct ClusterPlan {
+    /// Covers all other fields.
+    pub(super) digest: Digest,
+    /// Its member keys and group keys are placeholders.
+    pub(super) registry: Registry,
+    pub(super) hosts: Vec<PlannedHost>,
+    /// Indices into `hosts`.
+    pub(super) host_indices: BTreeMap<ReplicaId, usize>,
+}
+
+impl ClusterPlan {
+    /// Places the replicas of `inventory`, which must pin the keys of its hosts, operators and developers.
+    pub fn new(inventory: &Inventory) -> Result<Self, InventoryError> {
+        let placements = inventory.place_replicas()?;
+        if inventory.operator_keys.is_empty() {
+            return Err(InventoryError::MissingKeys("operator_keys"));
+        }
+        if inventory.developer_keys.is_empty() && !inventory.namespaces.is_empty() {
+            return Err(InventoryError::MissingKeys("developer_keys"));
+        }
+        let mut replicas_by_host = BTreeMap::<usize, Vec<ReplicaId>>::new();
+        let mut members_by_group = vec![Vec::new(); inventory.groups];
+        for (id, placement) in &placements {
+            replicas_by_host.entry(placement.host_index).or_default().push(*id);
+            let key = PublicKey(Digest::hash_value(Domain::KeyGeneration, &("placeholder", id)).0);
+            members_by_group[id.group.to_index()].push(Member { key, address: placement.address.clone() });
+        }
+        let (mut hosts, mut host_indices, mut key_owners) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (index, replicas) in replicas_by_host {
+            let name = inventory.hosts[index].name.clone();
+            let key = *inventory.host_keys.get(&name).ok_or_else(|| InventoryError::MissingHostKey(name.clone()))?;
+            if let Some(first_host) = key_owners.insert(key, name.clone()) {
+                return Err(InventoryError::DuplicateHostKey { first_host, second_host: name });
+            }
+            host_indices.extend(replicas.iter().map(|id| (*id, hosts.len())));
+            hosts.push(PlannedHost { name, key, replicas });
+        }
+        let groups = (0..).map(GroupId).zip(members_by_group).map(|(group, members)| Group {
+            first_slot: Registry::compute_first_slot(group, inventory.groups),
+            epoch: 0,
+            key: PublicKey::default(),
+            members,
+            next_members: None,
+        });
+        let mut registry = inventory.build_registry(ClusterId::default(), groups.collect())?;
+        // Host keys are random and serve one cluster, so the ID is unique.
+        let digest = Digest::hash_value(Domain::KeyGeneration, &("plan", &registry, &hosts));
+        registry.cluster = ClusterId(*digest.0.first_chunk().expect("a digest is longer than an ID"));
+        Ok(Self { digest, registry, hosts, host_indices })
+    }
+
+    /// Returns the ID that the cluster will have.
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.registry.cluster
+    }
+
+    pub(super) fn get_host_name(&self, replica: ReplicaId) -> String {
+        self.hosts[self.host_indices[&replica]].name.clone()
+    }
+
+    pub(super) fn get_host_scope(&self) -> Scope {
+        Scope { cluster: self.registry.cluster, ..Scope::default() }
+    }
+}
+
+/// Returns the digest by which an operator compares the cluster files of two machines.
+pub fn compute_fingerprint(registry: &Registry) -> Digest {
+    Digest::hash_value(Domain::KeyGeneration, &("fingerprint", registry))
+}
