@@ -1,4 +1,4 @@
-//! Measures `execute_block` on Beryl's services, without signatures, consensus, network or background jobs.
+//! Measures the CPU time of `execute_block` on Beryl's services, without signatures, consensus, network or background jobs.
 //!
 //! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE]]`
 
@@ -13,6 +13,7 @@ use harness::{Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 use ssc_types::{Action, Bytes, Limits, RequestId};
 
 /// The allocator of the `ssc` binary.
@@ -53,6 +54,11 @@ struct Totals {
     fuel: u64,
     message_count: u64,
     slice_bytes: usize,
+}
+
+/// Two builds that run on one core at the same time get comparable CPU times, however loaded the host is.
+fn measure_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
 impl Benchmark {
@@ -110,9 +116,9 @@ impl Benchmark {
         for index in 0..self.cluster.groups.len() {
             let group = &mut self.cluster.groups[index];
             let payload = std::mem::take(&mut group.payload);
-            let start = Instant::now();
+            let start_time = measure_cpu_time();
             let block = group.replica.execute_block(self.cluster.time, Some(&payload));
-            totals.elapsed += start.elapsed();
+            totals.elapsed += measure_cpu_time() - start_time;
             let statistics = block.statistics;
             assert_eq!(statistics.refused_call_count, 0);
             totals.operation_count += block.replies.len() as u64;
