@@ -23,9 +23,8 @@ use serde_json::json;
 
 use crate::output::{ExitStatus, Printer, print_error};
 
-/// It takes about 7% less CPU per update than the allocator of glibc; see `journal/guest-sdk.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ssc_allocator::Allocator = ssc_allocator::Allocator;
 
 /// A Byzantine fault tolerant platform for stateful Wasm services
 #[derive(Parser)]

@@ -18,7 +18,7 @@ use ssc_types::{Action, Bytes, Limits, RequestId};
 
 /// The allocator of the `ssc` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ssc_allocator::Allocator = ssc_allocator::Allocator;
 
 const PROFILE: &[u8] = include_bytes!("../../../examples/beryl/modules/profile.wasm");
 const FEED: &[u8] = include_bytes!("../../../examples/beryl/modules/feed.wasm");
@@ -196,6 +196,7 @@ impl Benchmark {
 }
 
 fn main() {
+    let _cache = ssc_allocator::ThreadCache::enable();
     let mut arguments = std::env::args().skip(1);
     let mut benchmark =
         Benchmark::new(arguments.next().map_or(4, |text| text.parse().expect("GROUP_COUNT is a number")));

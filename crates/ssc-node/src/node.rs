@@ -62,6 +62,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
     let (signal_guard, stop_flag) = (SignalGuard(signals.handle()), is_stopping.clone());
     let thread = std::thread::Builder::new().name("ssc-event-loop".into()).stack_size(STACK_BYTES).spawn(move || {
         let _signal_guard = signal_guard;
+        let _allocation_cache = ssc_allocator::ThreadCache::enable();
         create_event_loop(&arguments, config, endpoint)?.run(stop_flag)
     });
     let thread = thread.map_err(|cause| NodeError::from_system("start the event loop", cause))?;
