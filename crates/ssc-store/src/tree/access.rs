@@ -7,8 +7,10 @@ use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Times
 
 use super::StateTree;
 use super::empty_ranges::{EmptyRange, compute_successor};
-use super::memtable::{Memtable, Write};
+use super::memtable::Memtable;
 use super::merging_cursor::{MergingCursor, Source};
+use super::partition::compute_entry_size;
+use super::record_arena::Write;
 use crate::StoreError;
 use crate::table::{NO_EXPIRY, RunCursor, compare_keys, hash_key};
 
@@ -65,7 +67,7 @@ impl StateTree {
         let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
             self.iter_memtables(memtable)
-                .filter_map(|memtable| memtable.seek(start, end, direction))
+                .flat_map(|memtable| memtable.seek(start, end, direction))
                 .map(Source::Memtable),
         );
         for level in &self.checkpointer.newest.manifest.levels {
@@ -149,7 +151,7 @@ impl StateTree {
     fn apply_write(&mut self, key: &[u8], write: Write) {
         assert!(self.open_block.is_some(), "write of key {key:?} outside a block");
         self.write_hasher.add_write(key, write.to_entry(), write.is_new);
-        self.schedule.written_bytes += write.compute_size(key);
+        self.schedule.written_bytes += compute_entry_size(key, write.value.as_ref().map_or(0, Bytes::len));
         if write.value.is_some() {
             self.empty_ranges.get_mut().exclude_key(key);
         }

@@ -1,211 +1,118 @@
 //! The writes since the last checkpoint.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::btree_map;
 use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as TableEntry;
-use ssc_types::{Direction, Timestamp, prefetch_value};
+use ssc_types::{Direction, Timestamp};
 
-use super::value_arena::{StoredValue, ValueArena};
-use crate::table::{Entry, InlineKey, compare_keys};
+use super::partition::{Partition, PartitionUndo};
+use super::record_arena::{RecordAddress, Write};
+use crate::table::{Entry, InlineKey};
 
-/// What an entry counts towards a flush beyond its key and value. It is part of the flush plan.
-const ENTRY_OVERHEAD_BYTES: usize = 96;
-
-/// One write operation.
-pub(super) struct Write {
-    /// `None` deletes the key.
-    pub value: Option<Bytes>,
-    pub expiry: Timestamp,
-    /// No table and no older memtable holds a live value for the key, so deleting it needs no tombstone.
-    pub is_new: bool,
-}
-
-impl Write {
-    pub fn to_entry(&self) -> Entry<'_> {
-        Entry { value: self.value.as_deref(), expiry: self.expiry }
-    }
-
-    pub fn compute_size(&self, key: &[u8]) -> u64 {
-        (key.len() + self.value.as_ref().map_or(0, Bytes::len) + ENTRY_OVERHEAD_BYTES) as u64
-    }
-}
-
-/// The result of the writes to one key.
-#[derive(Default)]
-struct Version {
-    value: Option<StoredValue>,
-    expiry: Timestamp,
-    is_new: bool,
-}
-
-impl Version {
-    fn compute_size(&self, key: &[u8]) -> u64 {
-        (key.len() + self.value.as_ref().map_or(0, StoredValue::get_length) + ENTRY_OVERHEAD_BYTES) as u64
-    }
+/// A write that is stored, and that reads do not see yet.
+pub(super) struct StagedWrite {
+    kind: u8,
+    hash: u32,
+    address: RecordAddress,
 }
 
 /// Restores what a key had before one write. It must return to the memtable that created it, if to any.
-pub(super) struct Undo {
-    key: InlineKey,
-    previous: Option<Version>,
-}
+pub(super) struct Undo(u8, PartitionUndo);
 
-#[derive(Default)]
-struct Slot {
-    key: InlineKey,
-    version: Version,
-}
-
-/// Gets and overwrites touch only a hash table. An ordered map of the keys serves scans and flushes.
 #[derive(Default)]
 pub(super) struct Memtable {
-    slots: Vec<Slot>,
-    free_slots: Vec<u32>,
-    values: ValueArena,
-    /// Randomly seeded because services choose the keys. `hashed_slots` is never iterated.
+    /// By the first byte of their keys.
+    partitions: Vec<Option<Box<Partition>>>,
+    /// Randomly seeded because services choose the keys.
     hasher: RandomState,
-    /// The hash of each key, and the index of its slot.
-    hashed_slots: HashTable<(u32, u32)>,
-    ordered_slots: BTreeMap<InlineKey, u32>,
-    size_bytes: u64,
 }
 
-/// The hash table uses both the lowest and the highest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+fn get_kind(key: &[u8]) -> u8 {
+    key.first().copied().unwrap_or(0)
 }
 
 impl Memtable {
-    /// Returns an empty memtable with room for as many keys as this one has.
+    /// Returns an empty memtable that is prepared for the same use as this one.
     pub fn create_successor(&self) -> Self {
-        let key_count = self.hashed_slots.len();
-        let slots = Vec::with_capacity(key_count + key_count / 4);
-        Self { slots, hashed_slots: HashTable::with_capacity(key_count), ..Self::default() }
+        let partitions = self.partitions.iter().map(|slot| slot.as_ref().map(|old| Box::new(old.create_successor())));
+        Self { partitions: partitions.collect(), ..Self::default() }
     }
 
     /// Returns a size that depends only on the contents.
     pub fn get_size(&self) -> u64 {
-        self.size_bytes
+        self.partitions.iter().flatten().map(|partition| partition.get_size()).sum()
     }
 
     /// Returns the value of `key` at block time `time`, or `None` if the memtable has no entry for it.
     pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
-        let hash = self.hash_key(key);
-        let (_, index) = self.hashed_slots.find(widen_hash(hash), |entry| is_match(&self.slots, *entry, hash, key))?;
-        let version = &self.slots[*index as usize].version;
-        Some(version.value.as_ref().filter(|_| time <= version.expiry).map(|value| self.values.get_bytes(value)))
+        let partition = self.partitions.get(usize::from(get_kind(key)))?.as_ref()?;
+        let address = partition.find_record(key, self.hasher.hash_one(key) as u32)?;
+        Some(partition.arena.read_live_value(address, time))
     }
 
-    pub fn hash_key(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(key) as u32
-    }
-
-    /// Loads the buckets and then the slots of the keys with `hashes` into the CPU cache.
-    pub fn prefetch_entries(&self, hashes: impl Iterator<Item = u32> + Clone) {
-        hashes.clone().filter_map(|hash| self.hashed_slots.iter_hash(widen_hash(hash)).next()).for_each(prefetch_value);
-        for hash in hashes {
-            if let Some((_, index)) = self.hashed_slots.find(widen_hash(hash), |entry| entry.0 == hash) {
-                prefetch_value(&self.slots[*index as usize]);
-            }
+    fn get_partition(&mut self, kind: u8) -> &mut Partition {
+        if self.partitions.len() <= kind.into() {
+            self.partitions.resize_with(usize::from(kind) + 1, || None);
         }
+        self.partitions[usize::from(kind)].get_or_insert_default()
     }
 
-    /// `hash` is the result of [`Self::hash_key`].
-    pub fn apply_write(&mut self, key: InlineKey, hash: u32, write: Write) -> Undo {
-        let value = write.value.map(|value| self.values.insert_value(value));
-        let previous = self.replace_entry(&key, hash, |previous| {
-            let is_new = previous.map_or(write.is_new, |previous| previous.is_new);
-            (value.is_some() || !is_new).then_some(Version { value, expiry: write.expiry, is_new })
-        });
-        Undo { key, previous }
+    pub fn stage_write(&mut self, key: &[u8], write: Write) -> StagedWrite {
+        let (kind, hash) = (get_kind(key), self.hasher.hash_one(key) as u32);
+        StagedWrite { kind, hash, address: self.get_partition(kind).arena.append_record(key, hash, write) }
     }
 
-    pub fn apply_undo(&mut self, undo: Undo) {
-        let undone = self.replace_entry(&undo.key, self.hash_key(&undo.key), |_| undo.previous);
-        self.release_version(undone);
+    /// Applies `writes`, which are all staged ones, in order. Their misses of the CPU cache overlap.
+    pub fn apply_writes(&mut self, writes: &[StagedWrite], undo_log: &mut impl Extend<Undo>) {
+        writes.iter().for_each(|write| self.get_partition(write.kind).prefetch_bucket(write.hash));
+        writes.iter().for_each(|write| self.get_partition(write.kind).prefetch_record(write.hash));
+        undo_log.extend(
+            writes.iter().map(|write| Undo(write.kind, self.get_partition(write.kind).apply_write(write.address))),
+        );
+        writes.iter().for_each(|write| self.get_partition(write.kind).reclaim_memory());
     }
 
-    /// Makes the write of `undo` final.
-    pub fn discard_undo(&mut self, undo: Undo) {
-        self.release_version(undo.previous);
+    /// Reverts the newest write.
+    pub fn apply_undo(&mut self, Undo(kind, undo): Undo) {
+        self.get_partition(kind).apply_undo(undo);
     }
 
-    fn release_version(&mut self, version: Option<Version>) {
-        if let Some(value) = version.and_then(|version| version.value) {
-            self.values.release_value(value);
-        }
-    }
-
-    /// Replaces the entry of `key` by the result of `replace`, or removes it if that is `None`. Returns the old entry.
-    fn replace_entry(
-        &mut self,
-        key: &[u8],
-        hash: u32,
-        replace: impl FnOnce(Option<&Version>) -> Option<Version>,
-    ) -> Option<Version> {
-        let is_entry_of_key = |entry: &(u32, u32)| is_match(&self.slots, *entry, hash, key);
-        match self.hashed_slots.entry(widen_hash(hash), is_entry_of_key, |(hash, _)| widen_hash(*hash)) {
-            TableEntry::Vacant(vacant) => {
-                let version = replace(None)?;
-                self.size_bytes += version.compute_size(key);
-                let index = self.free_slots.pop().unwrap_or_else(|| {
-                    self.slots.push(Slot::default());
-                    self.slots.len() as u32 - 1
-                });
-                self.slots[index as usize] = Slot { key: InlineKey::new(key), version };
-                self.ordered_slots.insert(InlineKey::new(key), index);
-                vacant.insert((hash, index));
-                None
-            }
-            TableEntry::Occupied(occupied) => {
-                let (_, index) = *occupied.get();
-                let slot = &mut self.slots[index as usize];
-                self.size_bytes -= slot.version.compute_size(key);
-                if let Some(version) = replace(Some(&slot.version)) {
-                    self.size_bytes += version.compute_size(key);
-                    return Some(std::mem::replace(&mut slot.version, version));
-                }
-                occupied.remove();
-                self.ordered_slots.remove(&slot.key);
-                self.free_slots.push(index);
-                Some(std::mem::take(slot).version)
-            }
-        }
-    }
-
-    fn get_entry(&self, slot_index: u32) -> Entry<'_> {
-        let version = &self.slots[slot_index as usize].version;
-        Entry { value: version.value.as_ref().map(|value| self.values.get_slice(value)), expiry: version.expiry }
+    /// Makes the oldest write final that is not yet.
+    pub fn discard_undo(&mut self, Undo(kind, undo): Undo) {
+        self.get_partition(kind).discard_undo(undo);
     }
 
     /// Yields all entries in increasing key order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
-        self.ordered_slots.iter().map(|(key, index)| (&key[..], self.get_entry(*index)))
+        self.partitions.iter().flatten().flat_map(|partition| partition.iter_entries())
     }
 
-    /// Returns a cursor over the keys with `start <= key < end`, if there are any.
-    pub fn seek(&self, start: &[u8], end: &[u8], direction: Direction) -> Option<MemtableCursor<'_>> {
-        let range = self.ordered_slots.range(InlineKey::new(start)..InlineKey::new(end));
-        let mut cursor = MemtableCursor { memtable: self, direction, range, key: &[], slot_index: 0 };
-        cursor.advance().then_some(cursor)
+    /// Yields a cursor for each partition that has keys with `start <= key < end`.
+    pub fn seek<'a>(
+        &'a self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> impl Iterator<Item = MemtableCursor<'a>> {
+        // No key of a kind other than 0 is below the key that consists of that byte.
+        let last_kind = if end.len() == 1 { end[0].saturating_sub(1) } else { get_kind(end) };
+        let partitions = self.partitions.iter().take(usize::from(last_kind) + 1).skip(get_kind(start).into());
+        partitions.flatten().filter_map(move |partition| {
+            let range = partition.find_range(start, end);
+            let mut cursor = MemtableCursor { partition, direction, range, key: &[], hash: 0 };
+            cursor.advance().then_some(cursor)
+        })
     }
-}
-
-#[inline]
-fn is_match(slots: &[Slot], (entry_hash, index): (u32, u32), hash: u32, key: &[u8]) -> bool {
-    entry_hash == hash && compare_keys(&slots[index as usize].key, key).is_eq()
 }
 
 pub(super) struct MemtableCursor<'a> {
-    memtable: &'a Memtable,
+    partition: &'a Partition,
     direction: Direction,
     range: btree_map::Range<'a, InlineKey, u32>,
     key: &'a [u8],
-    slot_index: u32,
+    hash: u32,
 }
 
 impl MemtableCursor<'_> {
@@ -214,12 +121,90 @@ impl MemtableCursor<'_> {
     }
 
     pub fn get_entry(&self) -> Entry<'_> {
-        self.memtable.get_entry(self.slot_index)
+        let address = self.partition.find_record(self.key, self.hash).expect("both indexes have the same keys");
+        self.partition.arena.get_entry(address)
     }
 
     /// Moves to the next entry. Returns false at the end of the range.
     pub fn advance(&mut self) -> bool {
         let next = if self.direction == Direction::Forward { self.range.next() } else { self.range.next_back() };
-        next.inspect(|(key, index)| (self.key, self.slot_index) = (key, **index)).is_some()
+        next.inspect(|(key, hash)| (self.key, self.hash) = (key, **hash)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, VecDeque};
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::table::NO_EXPIRY;
+    use crate::tree::partition::compute_entry_size;
+
+    type Model = BTreeMap<Vec<u8>, Bytes>;
+
+    fn draw_key(random: &mut ChaCha8Rng) -> Vec<u8> {
+        let key = [&[random.random_range(0..3)][..], &[0; 16], &[random.random_range(0..100)]].concat();
+        key[..[0, 1, 2, 17, 18, 18, 18, 18][random.random_range(0..8)]].to_vec()
+    }
+
+    fn assert_scan_matches(memtable: &Memtable, model: &Model, random: &mut ChaCha8Rng) {
+        let mut bounds = [draw_key(random), draw_key(random)];
+        bounds.sort();
+        let mut expected = model.range(bounds[0].clone()..bounds[1].clone());
+        for mut cursor in memtable.seek(&bounds[0], &bounds[1], Direction::Forward) {
+            while {
+                let (key, value) = expected.next().unwrap();
+                assert_eq!((cursor.get_key(), cursor.get_entry().value), (&key[..], Some(&value[..])));
+                cursor.advance()
+            } {}
+        }
+        assert_eq!(expected.next(), None);
+    }
+
+    #[test]
+    fn contents_survive_overwrites_and_undos_in_bounded_memory() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let (mut memtable, mut model, mut blocks) = (Memtable::default(), Model::new(), VecDeque::new());
+        for block_index in 0..1500 {
+            let (previous_model, mut undo_log) = (model.clone(), Vec::new());
+            let writes = Vec::from_iter((0..random.random_range(0..100)).map(|_| {
+                let key = draw_key(random);
+                let value =
+                    random.random_ratio(7, 8).then(|| vec![random.random(); random.random_range(0..2400)].into());
+                match value.clone() {
+                    Some(value) => model.insert(key.clone(), value),
+                    None => model.remove(&key),
+                };
+                memtable.stage_write(&key, Write { value, expiry: NO_EXPIRY, is_new: true })
+            }));
+            memtable.apply_writes(&writes, &mut undo_log);
+            blocks.push_back((previous_model, undo_log));
+            while random.random_ratio(1, 4)
+                && let Some((previous_model, undo_log)) = blocks.pop_back()
+            {
+                undo_log.into_iter().rev().for_each(|undo| memtable.apply_undo(undo));
+                model = previous_model;
+            }
+            if blocks.len() > 6 {
+                blocks.pop_front().unwrap().1.into_iter().for_each(|undo| memtable.discard_undo(undo));
+            }
+            let key = draw_key(random);
+            assert_eq!(memtable.find_value(&key, Timestamp(0)), model.get(&key).cloned().map(Some));
+            assert_eq!(
+                memtable.get_size(),
+                model.iter().map(|(key, value)| compute_entry_size(key, value.len())).sum()
+            );
+            let entries = memtable.iter_entries().map(|(key, entry)| (key, entry.value.unwrap()));
+            assert!(entries.eq(model.iter().map(|(key, value)| (&key[..], &value[..]))), "block {block_index}");
+            if block_index > 500 {
+                assert_scan_matches(&memtable, &model, random);
+            }
+            let partitions = memtable.partitions.iter().flatten();
+            let memory_bytes: usize = partitions.map(|partition| partition.arena.compute_memory_bytes()).sum();
+            assert!(memory_bytes < 4 << 20, "{memory_bytes} bytes after block {block_index}");
+        }
     }
 }

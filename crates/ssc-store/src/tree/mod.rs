@@ -19,10 +19,11 @@ mod empty_ranges;
 mod job;
 mod memtable;
 mod merging_cursor;
+mod partition;
 mod plan;
+mod record_arena;
 mod retention;
 mod schedule;
-mod value_arena;
 mod write_buffer;
 mod write_digest;
 

@@ -1,12 +1,12 @@
 //! The current memtable, with the undo log of the uncommitted blocks.
 //!
-//! A write misses the CPU cache in the hash table and in its slot. Writes therefore wait in a short queue and are
+//! A write misses the CPU cache in the hash table and in the record that it replaces. Writes therefore wait in a short queue and are
 //! applied together, so that their misses overlap. Every read of the memtable applies the queue first.
 
 use std::collections::VecDeque;
 
-use super::memtable::{Memtable, Undo, Write};
-use crate::table::InlineKey;
+use super::memtable::{Memtable, StagedWrite, Undo};
+use super::record_arena::Write;
 
 const MAX_QUEUED_WRITE_COUNT: usize = 48;
 
@@ -15,8 +15,8 @@ pub(super) struct WriteBuffer {
     pub memtable: Memtable,
     /// One element per applied write of the uncommitted blocks.
     pub undo_log: VecDeque<Undo>,
-    /// Each write with its key and the hash of that key. The queue is empty between blocks.
-    queue: Vec<(InlineKey, u32, Write)>,
+    /// It is empty between blocks.
+    queue: Vec<StagedWrite>,
 }
 
 impl WriteBuffer {
@@ -25,16 +25,14 @@ impl WriteBuffer {
     }
 
     pub fn queue_write(&mut self, key: &[u8], write: Write) {
-        self.queue.push((InlineKey::new(key), self.memtable.hash_key(key), write));
+        self.queue.push(self.memtable.stage_write(key, write));
         if self.queue.len() == MAX_QUEUED_WRITE_COUNT {
             self.apply_queued_writes();
         }
     }
 
     pub fn apply_queued_writes(&mut self) {
-        self.memtable.prefetch_entries(self.queue.iter().map(|(_, hash, _)| *hash));
-        for (key, hash, write) in self.queue.drain(..) {
-            self.undo_log.push_back(self.memtable.apply_write(key, hash, write));
-        }
+        self.memtable.apply_writes(&self.queue, &mut self.undo_log);
+        self.queue.clear();
     }
 }
