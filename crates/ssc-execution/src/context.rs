@@ -8,9 +8,8 @@ use crate::cost::{LONG_TASK_DIVISOR, TASK_FUEL};
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
+use crate::row_cache::PREFETCHED_SERVICE_COUNT;
 use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
-
-const PREFETCHED_SERVICE_COUNT: usize = 16;
 
 pub struct BlockContext<'a> {
     pub registry: &'a Registry,
@@ -88,7 +87,7 @@ impl BlockContext<'_> {
         let names = scheduler.take_activated(PREFETCHED_SERVICE_COUNT);
         let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
             names.filter_map(|name| services.find_cached_id(name)).collect();
-        ids.into_iter().for_each(|id| rows.prefetch_service(id));
+        rows.prefetch_services(&ids);
     }
 
     fn run_next_task(&mut self) -> Result<bool, ExecutionError> {

@@ -2,6 +2,11 @@
 //!
 //! A query that reads only its argument, its name and its storage is a function of those. A hit returns the fuel of the
 //! run too, so the cache changes neither results nor the budget of a block.
+//!
+//! An insertion costs about as much as a short query. A result is therefore cached only once its query has run twice
+//! without a write in between.
+
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
@@ -16,6 +21,9 @@ use crate::services::Service;
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
 /// Above this number of services, all entries become stale.
 const MAX_SERVICE_COUNT: usize = 100_000;
+
+/// The number of queries whose first run is remembered.
+const RECENT_QUERY_COUNT: usize = 1 << 15;
 
 /// The result of running a query.
 #[derive(Clone, Debug)]
@@ -52,13 +60,22 @@ pub struct QueryCache {
     /// By service ID. A version is never reused, also not by another service.
     storage_versions: HashMap<u64, u64>,
     last_version: u64,
+    /// A direct-mapped set of the queries that have run, as hashes of the call and the storage version.
+    recent_queries: Box<[u16]>,
+    hasher: RandomState,
 }
 
 impl QueryCache {
     pub fn new(capacity_bytes: u64) -> Self {
         let (count, lifecycle) = ((capacity_bytes / (4 * ENTRY_OVERHEAD_BYTES)) as usize, DefaultLifecycle::default());
         let queries = Cache::with(count, capacity_bytes, QueryWeighter, RandomState::default(), lifecycle);
-        Self { queries, storage_versions: HashMap::default(), last_version: 0 }
+        Self {
+            queries,
+            storage_versions: HashMap::default(),
+            last_version: 0,
+            recent_queries: vec![0; RECENT_QUERY_COUNT].into(),
+            hasher: RandomState::default(),
+        }
     }
 
     /// Returns the result that running `call` on `service` with `fuel_limit` would have.
@@ -69,7 +86,7 @@ impl QueryCache {
         (is_current && cached.result.fuel <= fuel_limit).then(|| cached.result.clone())
     }
 
-    /// Caches `result`, unless it is a failure, which may depend on the fuel limit.
+    /// Caches `result`, unless this is its first run or it is a failure, which may depend on the fuel limit.
     pub fn insert_result(&mut self, call: &MethodCall, service: &Service, result: &QueryResult) {
         if !matches!(result.outcome, CallOutcome::Replied(_)) {
             return;
@@ -79,6 +96,11 @@ impl QueryCache {
         }
         self.last_version += 1;
         let storage_version = *self.storage_versions.entry(service.id).or_insert(self.last_version);
+        let hash = self.hasher.hash_one((call, storage_version));
+        let tag = (hash >> 48) as u16;
+        if std::mem::replace(&mut self.recent_queries[hash as usize % RECENT_QUERY_COUNT], tag) != tag {
+            return;
+        }
         // The argument may be a slice of a batch, which must not stay in memory.
         let call = MethodCall { argument: Bytes::copy_from_slice(&call.argument), ..call.clone() };
         self.queries

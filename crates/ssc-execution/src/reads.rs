@@ -53,16 +53,17 @@ impl BlockContext<'_> {
     /// Marks the resident modules of the queries as used, and returns whether answering `reads` can change the state:
     /// a signed read is recorded, and a load makes its module resident.
     pub fn prepare_reads(&mut self, reads: &[(RequestOrigin, &Request)]) -> Result<bool, StateError> {
-        let mut can_change_state = false;
+        let (mut can_change_state, mut service_ids) = (false, Vec::with_capacity(reads.len()));
         for (_, request) in reads {
             can_change_state |= request.authentication.is_some();
             if let Action::Query(call) = &request.action
                 && let Some(service) = self.state.services.find_service(self.tree, &call.service)?
             {
-                self.state.rows.prefetch_service(service.id);
+                service_ids.push(service.id);
                 can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
             }
         }
+        self.state.rows.prefetch_services(&service_ids);
         Ok(can_change_state)
     }
 

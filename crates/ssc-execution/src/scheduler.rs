@@ -16,6 +16,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec};
 
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
@@ -57,7 +58,7 @@ struct QueueRecord {
     /// Not after the acceptance of the oldest queued request, and not before that of its predecessor.
     oldest_request_time: Timestamp,
     /// Sorted by ID.
-    lanes: Vec<Lane>,
+    lanes: SmallVec<[Lane; 1]>,
 }
 
 #[derive(Debug)]
@@ -321,7 +322,7 @@ impl Scheduler {
     }
 
     fn create_queue(&mut self, service: &ServiceName) -> QueueIndex {
-        let mut queue = Queue {
+        let queue = Queue {
             service: service.clone(),
             record: QueueRecord::default(),
             status: Status::Empty,
@@ -332,7 +333,6 @@ impl Scheduler {
         };
         let index = self.free_indices.pop().unwrap_or(self.queues.len());
         if let Some(previous) = self.queues.get_mut(index) {
-            queue.record.lanes = std::mem::take(&mut previous.record.lanes);
             *previous = queue;
         } else {
             self.queues.push(queue);

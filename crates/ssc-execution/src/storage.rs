@@ -144,13 +144,15 @@ impl StorageBuffer {
     }
 
     pub fn commit_writes(mut self, state: &mut impl StateWrite, rows: &mut RowCache) -> SpareWrites {
+        let mut tree_key = self.space.build_key(&[]);
         while let Some((key, write)) = self.writes.pop_first() {
             rows.set_value(&self.space, &key, write.value.as_deref());
-            let key = self.space.build_key(&key);
+            tree_key.truncate(self.space.get_prefix_length());
+            tree_key.extend_from_slice(&key);
             match (write.value, write.was_stored) {
-                (Some(value), true) => state.put(&key, value),
-                (Some(value), false) => state.put_new(&key, value),
-                (None, true) => state.delete(&key),
+                (Some(value), true) => state.put(&tree_key, value),
+                (Some(value), false) => state.put_new(&tree_key, value),
+                (None, true) => state.delete(&tree_key),
                 (None, false) => {}
             }
         }

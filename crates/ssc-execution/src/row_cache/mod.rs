@@ -13,7 +13,7 @@ use std::ops::{ControlFlow, Range};
 use foldhash::HashMap;
 use page::{Page, RowValue};
 use smallvec::SmallVec;
-use ssc_types::{Bytes, Direction, ScanVisitor, StateError, StateRead};
+use ssc_types::{Bytes, Direction, ScanVisitor, StateError, StateRead, prefetch_value};
 
 use crate::keys::{Key, build_storage_end, build_storage_prefix, join_key, read_required};
 
@@ -27,6 +27,8 @@ const LOAD_COST_BYTES: i64 = 8 << 10;
 /// What a miss pays towards the next load, while the cache has room and once it is full.
 const FILLING_MISS_CREDIT_BYTES: i64 = 8 << 10;
 const FULL_MISS_CREDIT_BYTES: i64 = 128;
+/// The misses of this many services overlap.
+pub const PREFETCHED_SERVICE_COUNT: usize = 16;
 const MAX_PREFETCHED_PAGE_COUNT: usize = 2;
 /// A scan prefetches this many rows ahead.
 const SCAN_LOOKAHEAD_COUNT: usize = 6;
@@ -169,11 +171,16 @@ impl RowCache {
         }
     }
 
-    /// Loads the pages of a service into the CPU cache, unless it has too many to guess which one is used next.
-    pub fn prefetch_service(&self, service_id: u64) {
-        let pages = self.get_pages(service_id);
-        if pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
-            pages.iter().for_each(Page::prefetch_contents);
+    /// Loads the pages of services into the CPU cache, unless one has too many to guess which is used next.
+    pub fn prefetch_services(&self, service_ids: &[u64]) {
+        for ids in service_ids.chunks(PREFETCHED_SERVICE_COUNT) {
+            let mut services = [&[][..]; PREFETCHED_SERVICE_COUNT];
+            for (pages, id) in services.iter_mut().zip(ids) {
+                *pages =
+                    Some(self.get_pages(*id)).filter(|pages| pages.len() <= MAX_PREFETCHED_PAGE_COUNT).unwrap_or(&[]);
+                prefetch_value(*pages);
+            }
+            services.into_iter().flatten().for_each(Page::prefetch_contents);
         }
     }
 

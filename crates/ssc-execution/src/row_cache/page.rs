@@ -67,8 +67,11 @@ pub struct Page {
     /// Keys and values. Replaced ones remain until the allocation is full.
     data: Vec<u8>,
     live_bytes: usize,
-    /// The offset in `data` of the last value that a get returned, which the next transaction is likely to read too.
-    recent_offset: u32,
+    /// The offsets in `data` that the next transaction is likely to use: the row that was last read, the one that was
+    /// last read and then written, and the successor of the last other written row, as in a log or a ring buffer.
+    read_offset: u32,
+    updated_offset: u32,
+    successor_offset: u32,
 }
 
 impl Page {
@@ -102,7 +105,7 @@ impl Page {
     /// Returns the value of `key`, and remembers its position for [`Self::prefetch_contents`].
     pub fn read_value(&mut self, key: &[u8]) -> Option<RowValue<'_>> {
         let index = self.find_row(key)?;
-        self.recent_offset = self.rows[index].offset;
+        self.read_offset = self.rows[index].offset;
         Some(self.get_row(index).1)
     }
 
@@ -111,8 +114,10 @@ impl Page {
         prefetch_value(&self.rows[..]);
         prefetch_value(&self.start[..]);
         self.end.as_deref().inspect(|end| prefetch_value(*end));
-        let recent = self.data.get(self.recent_offset as usize..).unwrap_or_default();
-        prefetch_value(&recent[..recent.len().min(PREFETCHED_ROW_BYTES)]);
+        for (offset, length) in [(self.read_offset, 1), (self.updated_offset, 1), (self.successor_offset, 2)] {
+            let data = self.data.get(offset as usize..).unwrap_or_default();
+            prefetch_value(&data[..data.len().min(length * PREFETCHED_ROW_BYTES)]);
+        }
     }
 
     /// Loads the start of the row at `index` into the CPU cache, if there is one.
@@ -151,7 +156,15 @@ impl Page {
     /// Sets the value of `key`, or removes its row if `value` is `None`.
     pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
         match (self.find_row(key), value) {
-            (Some(index), Some(value)) => self.rows[index] = self.write_row(key, value, Some(index)),
+            (Some(index), Some(value)) => {
+                let was_read = self.rows[index].offset == self.read_offset;
+                self.rows[index] = self.write_row(key, value, Some(index));
+                if was_read {
+                    self.updated_offset = self.rows[index].offset;
+                } else if let Some(successor) = self.rows.get(index + 1) {
+                    self.successor_offset = successor.offset;
+                }
+            }
             (Some(index), None) => self.live_bytes -= self.rows.remove(index).get_range().len(),
             (None, Some(value)) => {
                 let row = self.write_row(key, value, None);

@@ -14,32 +14,32 @@ fn repeated_query_follows_writes_time_deployments_and_deletion() {
         time_ms: u64,
     }
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
-    let query_twice = |cluster: &mut Cluster, method: &str| {
-        let [first, second] = [(); 2].map(|()| {
+    let repeat_query = |cluster: &mut Cluster, method: &str| {
+        let [first, second, third] = [(); 3].map(|()| {
             let id = cluster.submit_query(&service, method, ());
             (cluster.wait_for_outcome(id), cluster.groups[0].statistics.query_fuel_used)
         });
-        assert_eq!(first, second, "{method}");
+        assert_eq!([&first, &first], [&second, &third], "{method}");
         first.0
     };
     for expected_count in 1..4 {
-        assert_eq!(decode_reply::<u64>(&query_twice(&mut cluster, "get_line_count")), expected_count);
+        assert_eq!(decode_reply::<u64>(&repeat_query(&mut cluster, "get_line_count")), expected_count);
         cluster.run_update(&service, "append", ("line",));
     }
     for _ in 0..2 {
         assert_eq!(cluster.call_query::<Context>(&service, "get_context", ()).time_ms, cluster.time.0);
     }
 
-    assert_eq!(decode_reply::<u64>(&query_twice(&mut cluster, "get_line_count")), 4);
+    assert_eq!(decode_reply::<u64>(&repeat_query(&mut cluster, "get_line_count")), 4);
     let counter = cluster.upload_module(COUNTER);
     let id = cluster.submit_deploy(&service, counter, ());
     cluster.wait_for_reply::<()>(id);
-    assert_eq!(expect_rejection(&query_twice(&mut cluster, "get_line_count")), RejectionReason::NoSuchMethod);
+    assert_eq!(expect_rejection(&repeat_query(&mut cluster, "get_line_count")), RejectionReason::NoSuchMethod);
 
     let id = cluster.submit_delete(&service);
     cluster.wait_for_reply::<()>(id);
-    assert_eq!(expect_rejection(&query_twice(&mut cluster, "get_line_count")), RejectionReason::NoSuchService);
+    assert_eq!(expect_rejection(&repeat_query(&mut cluster, "get_line_count")), RejectionReason::NoSuchService);
     cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
-    assert_eq!(decode_reply::<u64>(&query_twice(&mut cluster, "get_line_count")), 1);
+    assert_eq!(decode_reply::<u64>(&repeat_query(&mut cluster, "get_line_count")), 1);
     cluster.finish_test();
 }
