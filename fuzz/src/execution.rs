@@ -79,7 +79,7 @@ pub(crate) fn build_slice(registry: &Registry, messages: &[&[u8]], start_index: 
 }
 
 fn build_request(index: usize, action: Action) -> Request {
-    let authentication = Some(Authentication { sender: OWNER, signature: Signature::default() });
+    let authentication = Some(Authentication::new(OWNER, Signature::default()));
     Request { nonce: Nonce([index as u8; 16]), expiry: START_TIME.add_ms(20_000), action, authentication }
 }
 

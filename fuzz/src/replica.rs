@@ -116,11 +116,11 @@ fn build_submission(tag: u64, is_update: bool) -> Bytes {
     let service = names.find(|name| registry.route_service(name) == GROUP).unwrap();
     let call = MethodCall { service, method: "run".parse().unwrap(), argument: Bytes::from_static(&[0x80]) };
     let action = if is_update { ssc_types::Action::Update(call) } else { ssc_types::Action::Query(call) };
-    let authentication = Authentication { sender: key.get_public_key(), signature: Signature::default() };
+    let build_authentication = |signature| Some(Authentication::new(key.get_public_key(), signature));
     let (nonce, expiry) = (Nonce([tag as u8; 16]), START_TIME.add_ms(60_000));
-    let mut request = Request { nonce, expiry, action, authentication: Some(authentication) };
+    let mut request = Request { nonce, expiry, action, authentication: build_authentication(Signature::default()) };
     let signature = key.sign(&request.compute_id(registry.cluster, GROUP).build_statement(registry.cluster, GROUP));
-    request.authentication = Some(Authentication { signature, ..authentication });
+    request.authentication = build_authentication(signature);
     codec::encode(&ClientMessage::Submit { tag, request })
 }
 

@@ -10,6 +10,7 @@ const REJECTION_REASONS = [
   "InvalidModule",
   "NoSuchModule",
   "InvalidRequest",
+  "IdempotencyKeyReused",
 ] as const;
 const FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"] as const;
 const UNKNOWN_REASONS = [

@@ -71,6 +71,7 @@ export async function prepareRequest(
   const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action)]);
   const sender = signer ? [1, ...signer.publicKey] : [0];
   const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
-  const signature = (await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id))) ?? [];
-  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, sender, signature]) };
+  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
+  const body = joinBytes([nonce, expiry, action, sender, ...(signature ? [signature, [0]] : [])]);
+  return { group, expiryMs, id, nonce, reference, body };
 }

@@ -33,7 +33,7 @@ impl PreparedRequest {
         let id = RequestReference { nonce, expiry, action_digest }.compute_id(cluster, group, sender.as_ref());
         let authentication = key
             .zip(sender)
-            .map(|(key, sender)| Authentication { sender, signature: key.sign(&id.build_statement(cluster, group)) });
+            .map(|(key, sender)| Authentication::new(sender, key.sign(&id.build_statement(cluster, group))));
         Self { group, request: Request { nonce, expiry, action, authentication }, id, action_digest }
     }
 
@@ -65,12 +65,13 @@ impl PreparedRequest {
     }
 
     pub(crate) fn is_read_only(&self) -> bool {
-        matches!(self.request.action, Action::Query(_) | Action::Lookup(_))
+        self.request.action.is_read()
     }
 
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match &self.request.action {
             Action::Update(call) | Action::Query(call) => call.argument.len(),
+            Action::Subscribe(subscription) => subscription.authorization.argument.len(),
             Action::UploadModule(payload) | Action::Deploy { argument: payload, .. } => payload.len(),
             Action::Lookup(_) | Action::Delete(_) => 0,
         }

@@ -73,7 +73,6 @@ struct Operation {
     tried_members: MemberSet,
     overloaded_members: MemberSet,
     invalid_members: MemberSet,
-    expiry_members: MemberSet,
     /// Whether an attempt ended without a decline, so that the request may be running.
     has_lost_attempt: bool,
 }
@@ -152,7 +151,6 @@ impl Session {
             tried_members: 0,
             overloaded_members: 0,
             invalid_members: 0,
-            expiry_members: 0,
             has_lost_attempt: false,
         };
         self.operations.insert(id, Box::new(operation));

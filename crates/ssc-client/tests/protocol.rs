@@ -117,8 +117,7 @@ fn variants_have_the_documented_numbers() {
         (codec::encode(&RequestOutcome::Pending), b"\x02"),
         (codec::encode(&RequestOutcome::Unknown(UnknownReason::Replayed)), b"\x03\x03"),
         (codec::encode(&DeclineReason::Unavailable), b"\x01"),
-        (codec::encode(&DeclineReason::ExpiryTooLate { time: Timestamp(5) }), b"\x02\x05"),
-        (codec::encode(&DeclineReason::Invalid("m".into())), b"\x03\x01m"),
+        (codec::encode(&DeclineReason::Invalid("m".into())), b"\x02\x01m"),
     ] {
         assert!(encoding.starts_with(expected_prefix), "{encoding:?} does not start with {expected_prefix:?}");
     }

@@ -101,7 +101,6 @@ async fn one_faulty_attempt_is_followed_by_the_same_request() {
         UNAVAILABLE,
         Behaviour::Decline(DeclineReason::Overloaded { retry_after_ms: u32::MAX }),
         Behaviour::Decline(DeclineReason::Invalid("a lie".into())),
-        Behaviour::Decline(DeclineReason::ExpiryTooLate { time: Timestamp(0) }),
     ];
     for fault in forgeries.map(Behaviour::Forge).into_iter().chain(other_faults) {
         for fail_fast in [false, true] {
@@ -199,7 +198,7 @@ async fn signed_query_gets_a_new_nonce_per_attempt() {
     assert_eq!(BTreeSet::from_iter(attempts.iter().map(|(_, request)| request.nonce)).len(), 3);
     let (cluster, group) = (fixture.client.get_registry().cluster, GroupId(0));
     for (_, request) in attempts {
-        let statement = request.get_signed_statement(cluster, group, &request.compute_id(cluster, group));
+        let statement = request.iter_signed_statements(cluster, group, &request.compute_id(cluster, group)).next();
         assert!(ssc_crypto::verify_signature(&statement.unwrap()));
     }
 }

@@ -27,8 +27,17 @@ impl From<RuntimeError> for ExecutionError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     /// A request other than a query has no signature.
-    #[error("only a query may be unsigned")]
+    #[error("only a query or a subscription may be unsigned")]
     MissingSignature,
+    /// The delegation does not cover the request.
+    #[error(transparent)]
+    Delegation(#[from] crate::DelegationError),
+    /// A request other than an update has an idempotency key.
+    #[error("only an update may have an idempotency key")]
+    MisplacedIdempotencyKey,
+    /// A subscription names another method than the one that authorizes it.
+    #[error("a subscription must name the method {}", ssc_types::AUTHORIZATION_METHOD)]
+    WrongAuthorizationMethod,
     /// The argument or the module is too large.
     #[error("the {subject} has {actual_bytes} bytes; the maximum is {max_bytes}")]
     TooLarge {

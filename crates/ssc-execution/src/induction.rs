@@ -50,7 +50,12 @@ impl BlockContext<'_> {
     pub fn send_outcome(&mut self, origin: Origin, outcome: CallOutcome) -> Result<(), StateError> {
         self.charge_fuel(measure_outcome(&outcome) * OUTCOME_BYTE_FUEL);
         match origin {
-            Origin::Request(origin) => self.complete_request(&origin, outcome),
+            Origin::Request(origin) => {
+                if origin.holds_idempotency_key {
+                    self.complete_idempotency_key(&origin, &outcome)?;
+                }
+                self.complete_request(&origin, outcome);
+            }
             Origin::Call(origin) => self.send_response(origin, outcome)?,
             Origin::Timer => {}
         }

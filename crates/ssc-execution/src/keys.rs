@@ -29,6 +29,16 @@ pub enum Table {
     LargeOutcome = 0x07,
     /// Expiry, request ID → nothing, for a signed query or lookup that was answered.
     AnsweredRead = 0x08,
+    /// Digest of account, service and idempotency key → key record.
+    Idempotency = 0x09,
+    /// The same digest → the outcome of the first request.
+    IdempotentOutcome = 0x0a,
+    /// Expiry, request ID → that digest and the service, until the request completes.
+    IdempotentRequest = 0x0b,
+    /// Name, or nothing for the whole group → the size of the idempotency keys.
+    IdempotencyUsage = 0x0c,
+    /// Service ID, event index modulo `max_retained_event_count` → event.
+    Event = 0x0d,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

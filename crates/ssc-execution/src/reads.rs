@@ -17,6 +17,7 @@ use ssc_types::{
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
+use crate::delegation::build_caller;
 use crate::host::{Effects, TransactionState};
 use crate::invocation::Slots;
 use crate::keys::Table;
@@ -93,7 +94,7 @@ impl BlockContext<'_> {
     /// Returns the answer to a query or lookup that has expired or has been answered before.
     fn check_freshness(&self, origin: &RequestOrigin, request: &Request) -> Result<Option<RequestOutcome>, StateError> {
         let expired_outcome = match request.action {
-            Action::Query(_) => RequestOutcome::Expired,
+            Action::Query(_) | Action::Subscribe(_) => RequestOutcome::Expired,
             Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
             _ => return Ok(None),
         };
@@ -153,7 +154,7 @@ impl BlockContext<'_> {
         if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
             return Ok(None);
         }
-        let caller = request.get_sender().map_or(Caller::Anonymous, |sender| Caller::User(*sender));
+        let caller = build_caller(request);
         if caller == Caller::Anonymous
             && let Some(shared) = pass.outcomes.get(call)
         {

@@ -7,12 +7,14 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Action, Bytes, CallOutcome, Digest, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, PublicKey, Registry, Rejection,
-    RejectionReason, Request, RequestId, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnknownReason,
-    codec,
+    AUTHORIZATION_METHOD, Action, Bytes, CallOutcome, Digest, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, PublicKey,
+    Registry, Rejection, RejectionReason, Request, RequestId, RequestOutcome, ServiceName, StateError, StateWrite,
+    SubscriptionRequest, Timestamp, UnknownReason, codec,
 };
 
 use crate::context::BlockContext;
+use crate::delegation::{build_caller, check_delegation};
+use crate::idempotency::KeyStatus;
 use crate::keys::{Table, decode_record, read_record, read_required};
 use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
 use crate::{Payload, RequestError};
@@ -22,11 +24,22 @@ const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
 
 /// Checks all that does not depend on state or time, except for the signature itself.
 pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) -> Result<(), RequestError> {
-    if request.authentication.is_none() && !matches!(request.action, Action::Query(_)) {
+    if request.authentication.is_none() && request.action.get_query().is_none() {
         return Err(RequestError::MissingSignature);
     }
+    if let Some((authentication, delegation)) = request.authentication.as_ref().zip(request.get_delegation()) {
+        check_delegation(request, authentication.signer, delegation)?;
+    }
+    if request.get_idempotency_key().is_some() && !matches!(request.action, Action::Update(_)) {
+        return Err(RequestError::MisplacedIdempotencyKey);
+    }
     let (service, subject, actual_bytes, max_bytes) = match &request.action {
-        Action::Update(call) | Action::Query(call) => {
+        Action::Subscribe(subscription) if subscription.authorization.method.as_str() != AUTHORIZATION_METHOD => {
+            return Err(RequestError::WrongAuthorizationMethod);
+        }
+        Action::Update(call)
+        | Action::Query(call)
+        | Action::Subscribe(SubscriptionRequest { authorization: call, .. }) => {
             (Some(&call.service), "argument", call.argument.len(), MAX_PAYLOAD_BYTES)
         }
         Action::Deploy { service, argument, .. } => (Some(service), "argument", argument.len(), MAX_PAYLOAD_BYTES),
@@ -122,7 +135,7 @@ impl BlockContext<'_> {
             };
             entry.insert(false);
             self.admit_request(
-                RequestOrigin { id: *id, nonce: request.nonce, expiry: request.expiry },
+                RequestOrigin { id: *id, nonce: request.nonce, expiry: request.expiry, holds_idempotency_key: false },
                 request,
                 &mut admission,
             )?;
@@ -151,9 +164,7 @@ impl BlockContext<'_> {
             self.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
             return Ok(());
         }
-        let (Some(sender), false) =
-            (request.get_sender(), matches!(request.action, Action::Query(_) | Action::Lookup(_)))
-        else {
+        let (Some(sender), false) = (request.get_sender(), request.action.is_read()) else {
             admission.reads.push((origin, request));
             return Ok(());
         };
@@ -164,7 +175,7 @@ impl BlockContext<'_> {
                 self.output.replies.push_reply(&origin, self.explain_absence(origin.expiry))
             }
             None => {
-                if self.accept_request(origin, sender, &request.action)? {
+                if self.accept_request(origin, sender, request)? {
                     admission.accepted.push(origin);
                 }
             }
@@ -172,19 +183,19 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Queues a new request and returns `true`, or answers it at once.
+    /// Queues a new request or makes it wait for another and returns `true`, or answers it at once.
     fn accept_request(
         &mut self,
-        origin: RequestOrigin,
+        mut origin: RequestOrigin,
         sender: &PublicKey,
-        action: &Action,
+        request: &Request,
     ) -> Result<bool, StateError> {
-        let (service, operation, argument) = match action {
+        let (service, operation, argument) = match &request.action {
             Action::Update(call) => (&call.service, Operation::Update(call.method.clone()), call.argument.clone()),
             Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
             Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
             Action::UploadModule(wasm) => return self.accept_upload(&origin, sender, wasm).map(|()| false),
-            Action::Query(_) | Action::Lookup(_) => unreachable!("reads are not accepted"),
+            Action::Query(_) | Action::Lookup(_) | Action::Subscribe(_) => unreachable!("reads are not accepted"),
         };
         let is_management = !matches!(operation, Operation::Update(_));
         if is_management && !self.is_namespace_owner(sender, service) {
@@ -192,11 +203,24 @@ impl BlockContext<'_> {
             self.complete_request(&origin, build_rejection(RejectionReason::NotAuthorized, message));
             return Ok(false);
         }
+        let new_key = match request.get_idempotency_key().zip(request.action.get_call()) {
+            Some((key, call)) => match self.check_idempotency_key(&origin, sender, key, call)? {
+                KeyStatus::New(new_key) => Some(new_key),
+                KeyStatus::Waiting => return Ok(true),
+                KeyStatus::Answered => return Ok(false),
+            },
+            None => None,
+        };
         if !self.state.scheduler.has_request_capacity(service, self.limits.max_queued_request_bytes) {
             self.answer_overloaded(&origin);
             return Ok(false);
         }
-        let request = QueuedRequest { origin, sender: *sender, accepted_time: self.time, operation, argument };
+        if let Some(new_key) = new_key {
+            origin.holds_idempotency_key = true;
+            self.record_running_key(&origin, service, new_key);
+        }
+        let request =
+            QueuedRequest { origin, caller: build_caller(request), accepted_time: self.time, operation, argument };
         self.state.scheduler.push_task(service, Task::Request(request));
         Ok(true)
     }

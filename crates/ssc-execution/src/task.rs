@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::Handle;
-use ssc_types::{Bytes, Digest, GroupId, MethodName, Nonce, PublicKey, RequestId, ServiceName, Timestamp};
+use ssc_types::{Bytes, Caller, Digest, GroupId, MethodName, Nonce, RequestId, ServiceName, Timestamp};
 
 use crate::cost::TASK_OVERHEAD_BYTES;
 
@@ -29,6 +29,8 @@ pub struct RequestOrigin {
     pub id: RequestId,
     pub nonce: Nonce,
     pub expiry: Timestamp,
+    /// Whether the request is the first with its idempotency key.
+    pub holds_idempotency_key: bool,
 }
 
 /// Where the outcome of an invocation goes.
@@ -70,7 +72,7 @@ pub enum Operation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueuedRequest {
     pub origin: RequestOrigin,
-    pub sender: PublicKey,
+    pub caller: Caller,
     pub accepted_time: Timestamp,
     pub operation: Operation,
     pub argument: Bytes,

@@ -57,8 +57,8 @@ impl BlockContext<'_> {
             Task::Resume(key) => self.resume_invocation(name, key),
             Task::Call(call) => self.start_call(name, call),
             Task::Timer(timer) => self.start_timer(name, timer),
-            Task::Request(QueuedRequest { origin, sender, operation, argument, .. }) => {
-                let (origin, caller) = (Origin::Request(origin), Caller::User(sender));
+            Task::Request(QueuedRequest { origin, caller, operation, argument, .. }) => {
+                let origin = Origin::Request(origin);
                 match operation {
                     Operation::Update(method) => self.start_method(name, origin, caller, 0, &method, &argument),
                     Operation::Deploy(module) => self.deploy_service(name, origin, caller, &module, &argument),

@@ -171,14 +171,15 @@ fn decode_request(registry: &Registry, group: Option<GroupId>, bytes: &[u8]) -> 
     };
     let prepared = PreparedRequest::from_request(registry.cluster, group, request);
     let request = prepared.get_request();
-    match request.get_signed_statement(registry.cluster, group, &prepared.get_id()) {
-        Some(statement) if !ssc_crypto::verify_signature(&statement) => Err(build_invalid_error(format!(
-            "the signature is invalid for group {group} of cluster {}",
-            registry.cluster
-        ))),
-        None if !matches!(request.action, Action::Query(_)) => Err(build_invalid_error("only a query may be unsigned")),
-        _ => Ok(prepared),
+    let mut statements = request.iter_signed_statements(registry.cluster, group, &prepared.get_id());
+    if !statements.all(|statement| ssc_crypto::verify_signature(&statement)) {
+        let cluster = registry.cluster;
+        return Err(build_invalid_error(format!("a signature is invalid for group {group} of cluster {cluster}")));
     }
+    if request.authentication.is_none() && request.action.get_query().is_none() {
+        return Err(build_invalid_error("only a query or a subscription may be unsigned"));
+    }
+    Ok(prepared)
 }
 
 #[derive(Serialize)]

@@ -24,14 +24,14 @@ const BYTES_PER_COST_US: u64 = 256;
 const BLOCK_OVERHEAD_BYTES: u64 = 2048;
 
 /// Estimates the CPU time that every replica spends on a request or slice of `size` bytes.
-pub(crate) fn estimate_cost_us(is_signed: bool, size: usize) -> u64 {
-    (if is_signed { SIGNED_ENTRY_COST_US } else { UNSIGNED_ENTRY_COST_US }) + size as u64 / BYTES_PER_COST_US
+pub(crate) fn estimate_cost_us(signature_count: u64, size: usize) -> u64 {
+    UNSIGNED_ENTRY_COST_US.max(signature_count * SIGNED_ENTRY_COST_US) + size as u64 / BYTES_PER_COST_US
 }
 
 /// Returns the cost that the requests of an own batch with `slice_count` slices may reach, which is at most
 /// `batch_cost_us`. It leaves room for the cost of the bytes and of the last request, so the batch is valid.
 pub(crate) fn limit_request_cost_us(batch_cost_us: u64, slice_count: usize) -> u64 {
-    let reserved_cost_us = estimate_cost_us(true, MAX_BATCH_BYTES) + slice_count as u64 * SIGNED_ENTRY_COST_US;
+    let reserved_cost_us = estimate_cost_us(2, MAX_BATCH_BYTES) + slice_count as u64 * SIGNED_ENTRY_COST_US;
     batch_cost_us.min(MAX_BLOCK_COST_US.saturating_sub(reserved_cost_us))
 }
 
@@ -95,8 +95,7 @@ impl Batch {
     }
 
     fn assemble(digest: Digest, encoded: Bytes, payload: Payload) -> Self {
-        let requests =
-            payload.requests.iter().map(|(_, request)| estimate_cost_us(request.authentication.is_some(), 0));
+        let requests = payload.requests.iter().map(|(_, request)| estimate_cost_us(request.count_signatures(), 0));
         let slice_cost_us = payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
         let cost_us = requests.sum::<u64>() + slice_cost_us + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
@@ -117,7 +116,7 @@ pub(crate) fn collect_statements(
     statements: &mut Vec<SignedStatement>,
 ) -> bool {
     statements
-        .extend(payload.requests.iter().filter_map(|(id, request)| request.get_signed_statement(cluster, group, id)));
+        .extend(payload.requests.iter().flat_map(|(id, request)| request.iter_signed_statements(cluster, group, id)));
     payload
         .slices
         .iter()

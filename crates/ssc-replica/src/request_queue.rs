@@ -21,7 +21,7 @@ pub(crate) struct QueuedRequest {
 impl QueuedRequest {
     pub fn new(record: AdmissionRecord, waiter: Waiter, id: RequestId, request: Request) -> Self {
         let size = codec::compute_encoded_size(&request);
-        Self { waiter, id, record, size, cost_us: estimate_cost_us(request.authentication.is_some(), size), request }
+        Self { waiter, id, record, size, cost_us: estimate_cost_us(request.count_signatures(), size), request }
     }
 }
 

@@ -94,7 +94,7 @@ fn get_argument(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
 fn get_caller(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
     let (tag, identity): (u8, &[u8]) = match guest.host.get_caller() {
         Caller::Anonymous => (0, &[]),
-        Caller::User(key) => (1, &key.0),
+        Caller::User(key) | Caller::Device { account: key, .. } => (1, &key.0),
         Caller::Service(name) => (2, name.as_str().as_bytes()),
     };
     set_buffer(&mut guest.instance.buffer, &[tag], identity);

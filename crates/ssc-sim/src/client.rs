@@ -154,7 +154,7 @@ impl Simulation {
                     }
                 }
             }
-            ServerMessage::Status(_) => {}
+            ServerMessage::Status(_) | ServerMessage::Events(_) | ServerMessage::LeasesEnded(_) => {}
         }
         Ok(())
     }

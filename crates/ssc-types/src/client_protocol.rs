@@ -1,8 +1,11 @@
 //! Messages of the multiplexed binary connection between a client and a replica.
 
+mod event;
+
+pub use event::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, HeaderSummary, ReplicaStatus, Request, RequestOutcome, Signature, Timestamp};
+use crate::{Digest, HeaderSummary, ReplicaStatus, Request, RequestOutcome, ServiceName, Signature};
 
 /// Chosen by the client to match an answer to a request on one connection.
 pub type RequestTag = u64;
@@ -36,6 +39,10 @@ pub enum ServerMessage {
     },
     /// The answer to [`ClientMessage::GetStatus`].
     Status(Box<ReplicaStatus>),
+    /// Events of a service for which the connection has received a lease.
+    Events(Box<CertifiedEvents>),
+    /// The replica sends no further events of this service for the leases that it has delivered so far.
+    LeasesEnded(ServiceName),
 }
 
 /// Why one replica declines a request.
@@ -50,12 +57,6 @@ pub enum DeclineReason {
     /// The replica is starting, catching up or has no quorum. Another replica may serve the request.
     #[error("unavailable: the replica is catching up or its group has no quorum")]
     Unavailable,
-    /// The expiry is too far after the replica's clock.
-    #[error("the expiry exceeds the maximum request lifetime at the replica's time {} ms; check the clock", .time.0)]
-    ExpiryTooLate {
-        /// The clock of the replica.
-        time: Timestamp,
-    },
     /// The request is wrongly signed, misaddressed or oversized.
     #[error("invalid request: {0}")]
     Invalid(String),

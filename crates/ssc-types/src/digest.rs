@@ -48,6 +48,14 @@ pub enum Domain {
     ConsensusStatement = 15,
     /// The frontier of a stream's Merkle mountain range.
     StreamAccumulator = 16,
+    /// The terms of a delegation.
+    Delegation = 40,
+    /// An idempotency key with its account and service.
+    IdempotencyKey = 41,
+    /// The call that an idempotency key stands for.
+    IdempotentCall = 42,
+    /// A leaf of the reply tree that holds events.
+    Events = 43,
     /// An update of the registry.
     RegistryUpdate = 24,
     /// The session, the transcript or a message of a key generation.

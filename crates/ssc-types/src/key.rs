@@ -37,6 +37,8 @@ pub enum Purpose {
     Request = 1,
     /// A group certifies a header.
     Header = 2,
+    /// An account delegates to a device.
+    Delegation = 3,
     /// A replica votes for a block.
     Vote = 5,
     /// A replica times out of a view.

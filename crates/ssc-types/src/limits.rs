@@ -21,6 +21,16 @@ pub struct Limits {
     pub max_request_lifetime_ms: u64,
     /// How long an outcome is kept after the later of its expiry and its completion.
     pub outcome_retention_ms: u64,
+    /// How long after its completion the outcome of an update is kept under its idempotency key.
+    pub idempotency_retention_ms: u64,
+    /// The size of the idempotency keys of a group and their outcomes. One service may use half of it.
+    pub max_idempotency_bytes: u64,
+    /// How long an event is kept for subscribers that resume.
+    pub event_retention_ms: u64,
+    /// How many of the newest events of one service are kept.
+    pub max_retained_event_count: u64,
+    /// The longest time for which one authorization of a subscriber is valid.
+    pub subscription_lease_ms: u64,
     /// The maximum total size of the batches of a block. A block always has room for one batch.
     pub max_block_bytes: u64,
     /// The size of recent writes at which the state tree flushes them and makes a checkpoint.
@@ -80,6 +90,11 @@ impl Default for Limits {
         Self {
             max_request_lifetime_ms: 300_000,
             outcome_retention_ms: 300_000,
+            idempotency_retention_ms: 86_400_000,
+            max_idempotency_bytes: 64 << 30,
+            event_retention_ms: 86_400_000,
+            max_retained_event_count: 65_536,
+            subscription_lease_ms: 60_000,
             max_block_bytes: 4 << 20,
             flush_bytes: 16 << 20,
             flush_log_bytes: 32 << 20,
@@ -138,6 +153,11 @@ impl Limits {
         check_ranges! {
             max_request_lifetime_ms: 1, 1 << 40;
             outcome_retention_ms: 1, 1 << 40;
+            idempotency_retention_ms: 1, 1 << 40;
+            max_idempotency_bytes: 1, 1 << 56;
+            event_retention_ms: 1, 1 << 40;
+            max_retained_event_count: 1, 1 << 32;
+            subscription_lease_ms: 1, 3_600_000;
             max_block_bytes: 1, 8 << 20;
             flush_bytes: 1, 1 << 40;
             flush_log_bytes: 1, 1 << 40;

@@ -44,6 +44,8 @@ pub enum RejectionReason {
     NoSuchModule = 5,
     /// The request names a service of another group, or exceeds a size limit.
     InvalidRequest = 6,
+    /// An earlier update with the same idempotency key had another method or argument.
+    IdempotencyKeyReused = 7,
 }
 
 /// The proof that a call or request never ran and never will.

@@ -1,12 +1,15 @@
 //! Requests of clients.
 
+mod delegation;
+
 use bytes::Bytes;
+pub use delegation::*;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_array;
 use crate::{
     ClusterId, Digest, Domain, GroupId, MethodName, PublicKey, Purpose, Scope, ServiceName, Signature, SignedStatement,
-    Statement, Timestamp,
+    Statement, SubscriptionRequest, Timestamp,
 };
 
 define_byte_array!(
@@ -32,7 +35,7 @@ pub struct MethodCall {
     pub argument: Bytes,
 }
 
-/// What a request asks the group to do. Only a query may be unsigned.
+/// What a request asks the group to do. Only a query or a subscription may be unsigned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     /// Runs an update method at most once.
@@ -54,6 +57,37 @@ pub enum Action {
     },
     /// Deletes a service and its state, and answers its open calls.
     Delete(ServiceName),
+    /// Asks a service for its events. The reply is a [`crate::Grant`].
+    Subscribe(SubscriptionRequest),
+}
+
+impl Action {
+    /// Returns the method that an update, a query or a subscription runs.
+    pub fn get_call(&self) -> Option<&MethodCall> {
+        match self {
+            Self::Update(call) | Self::Query(call) => Some(call),
+            Self::Subscribe(subscription) => Some(&subscription.authorization),
+            _ => None,
+        }
+    }
+
+    /// Returns the query method that a query or a subscription runs. Only such an action may be unsigned.
+    pub fn get_query(&self) -> Option<&MethodCall> {
+        self.get_call().filter(|_| !matches!(self, Self::Update(_)))
+    }
+
+    /// Returns whether the action is answered in the block that orders it, and has no record of its outcome.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Query(_) | Self::Lookup(_) | Self::Subscribe(_))
+    }
+
+    /// Returns the digest of the action together with the `options` of its request.
+    pub fn compute_digest(&self, options: Option<&RequestOptions>) -> Digest {
+        match options {
+            None => Digest::hash_value(Domain::Action, self),
+            Some(options) => Digest::hash_value(Domain::Action, &(self, options)),
+        }
+    }
 }
 
 /// The signed content of a request with the action reduced to its digest.
@@ -63,7 +97,7 @@ pub struct RequestReference {
     pub nonce: Nonce,
     /// The expiry of the request.
     pub expiry: Timestamp,
-    /// The [`Domain::Action`] digest of its action.
+    /// The result of [`Action::compute_digest`].
     pub action_digest: Digest,
 }
 
@@ -74,13 +108,31 @@ impl RequestReference {
     }
 }
 
-/// The sender of a request and its signature over the request ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The signer of a request and its signature over the request ID.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Authentication {
-    /// The key of the sender.
-    pub sender: PublicKey,
+    /// The key that signs the request: the sender, or the device of the delegation.
+    pub signer: PublicKey,
     /// The signature over [`RequestId::build_statement`].
     pub signature: Signature,
+    /// Further signed content.
+    pub options: Option<Box<RequestOptions>>,
+}
+
+impl Authentication {
+    /// Returns the authentication of a request without options.
+    pub fn new(signer: PublicKey, signature: Signature) -> Self {
+        Self { signer, signature, options: None }
+    }
+}
+
+/// The parts of a signed request that most requests omit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestOptions {
+    /// Makes the account of the delegation the sender.
+    pub delegation: Option<Delegation>,
+    /// Only an update may have one.
+    pub idempotency_key: Option<IdempotencyKey>,
 }
 
 /// A request as it is transmitted. The cluster and group are bound by its ID and are not repeated.
@@ -97,14 +149,35 @@ pub struct Request {
 }
 
 impl Request {
-    /// Returns the key of the sender, or `None` for a public query.
+    /// Returns the account that sends the request, or `None` for a public query.
     pub fn get_sender(&self) -> Option<&PublicKey> {
-        self.authentication.as_ref().map(|authentication| &authentication.sender)
+        let signer = &self.authentication.as_ref()?.signer;
+        Some(self.get_delegation().map_or(signer, |delegation| &delegation.terms.account))
+    }
+
+    /// Returns the options, if the request has any.
+    pub fn get_options(&self) -> Option<&RequestOptions> {
+        self.authentication.as_ref()?.options.as_deref()
+    }
+
+    /// Returns the delegation, if a device has signed the request.
+    pub fn get_delegation(&self) -> Option<&Delegation> {
+        self.get_options()?.delegation.as_ref()
+    }
+
+    /// Returns the idempotency key, if the request has one.
+    pub fn get_idempotency_key(&self) -> Option<&IdempotencyKey> {
+        self.get_options()?.idempotency_key.as_ref()
+    }
+
+    /// Returns the number of [`Self::iter_signed_statements`].
+    pub fn count_signatures(&self) -> u64 {
+        u64::from(self.authentication.is_some()) + u64::from(self.get_delegation().is_some())
     }
 
     /// Returns the content that a lookup of this request supplies.
     pub fn compute_reference(&self) -> RequestReference {
-        let action_digest = Digest::hash_value(Domain::Action, &self.action);
+        let action_digest = self.action.compute_digest(self.get_options());
         RequestReference { nonce: self.nonce, expiry: self.expiry, action_digest }
     }
 
@@ -113,10 +186,24 @@ impl Request {
         self.compute_reference().compute_id(cluster, group, self.get_sender())
     }
 
-    /// Returns the signature to verify for this request, whose ID is `id`, or `None` for a public query.
-    pub fn get_signed_statement(&self, cluster: ClusterId, group: GroupId, id: &RequestId) -> Option<SignedStatement> {
-        let Authentication { sender, signature } = self.authentication?;
-        Some(SignedStatement { key: sender, statement: id.build_statement(cluster, group), signature })
+    /// Iterates over the signatures to verify for this request, whose ID is `id`: its own and that of its delegation.
+    pub fn iter_signed_statements(
+        &self,
+        cluster: ClusterId,
+        group: GroupId,
+        id: &RequestId,
+    ) -> impl Iterator<Item = SignedStatement> + use<> {
+        let request = self.authentication.as_ref().map(|Authentication { signer, signature, .. }| SignedStatement {
+            key: *signer,
+            statement: id.build_statement(cluster, group),
+            signature: *signature,
+        });
+        let delegation = self.get_delegation().map(|Delegation { terms, signature }| SignedStatement {
+            key: terms.account,
+            statement: terms.build_statement(cluster),
+            signature: *signature,
+        });
+        request.into_iter().chain(delegation)
     }
 }
 
@@ -136,4 +223,11 @@ pub enum Caller {
     User(PublicKey),
     /// A service.
     Service(ServiceName),
+    /// A device that acts for a user. Services see the user as the caller, but it manages nothing.
+    Device {
+        /// The key of the user.
+        account: PublicKey,
+        /// The key that has signed the request.
+        device: Box<PublicKey>,
+    },
 }

@@ -347,8 +347,9 @@ async function prepareRequest(keys, group, signer, action, expiryMs, nonce = cry
   const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action)]);
   const sender = signer ? [1, ...signer.publicKey] : [0];
   const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
-  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id)) ?? [];
-  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, sender, signature]) };
+  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
+  const body = joinBytes([nonce, expiry, action, sender, ...signature ? [signature, [0]] : []]);
+  return { group, expiryMs, id, nonce, reference, body };
 }
 
 // src/transport.ts
@@ -411,7 +412,8 @@ var REJECTION_REASONS = [
   "NotAuthorized",
   "InvalidModule",
   "NoSuchModule",
-  "InvalidRequest"
+  "InvalidRequest",
+  "IdempotencyKeyReused"
 ];
 var FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"];
 var UNKNOWN_REASONS = [

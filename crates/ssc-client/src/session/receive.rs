@@ -87,6 +87,9 @@ impl Session {
                 let attempt = attempt.ok_or_else(|| VerificationError::UnknownTag(tag).to_string())?;
                 self.handle_decline(now, endpoint, member, tag, &attempt, reason);
             }
+            ServerMessage::Events(_) | ServerMessage::LeasesEnded(_) => {
+                return Err("no subscription was requested".into());
+            }
             ServerMessage::Status(status) => {
                 let (responder, _) =
                     self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
@@ -196,10 +199,7 @@ impl Session {
                 self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
-            DeclineReason::ServiceOverloaded
-            | DeclineReason::WaitExpired
-            | DeclineReason::Invalid(_)
-            | DeclineReason::ExpiryTooLate { .. } => {}
+            DeclineReason::ServiceOverloaded | DeclineReason::WaitExpired | DeclineReason::Invalid(_) => {}
         }
         let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
         let (id, witness_count) = (attempt.operation, self.get_witness_count());
@@ -209,15 +209,11 @@ impl Session {
                 operation.overloaded_members |= 1 << member
             }
             DeclineReason::Invalid(_) => operation.invalid_members |= 1 << member,
-            DeclineReason::ExpiryTooLate { .. } => operation.expiry_members |= 1 << member,
             DeclineReason::WaitExpired => operation.has_lost_attempt = true,
             DeclineReason::Unavailable => {}
         }
         if operation.invalid_members.count_ones() >= witness_count {
             self.finish_operation(id, Err(ClientError::Invalid(cause)));
-        } else if operation.expiry_members.count_ones() >= witness_count {
-            // A faulty replica could keep the request and submit it once its expiry is near enough.
-            self.finish_as_unknown(id, cause);
         } else if is_newest {
             self.retry_operation(
                 now,

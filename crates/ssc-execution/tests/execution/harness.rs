@@ -176,7 +176,7 @@ impl Cluster {
 
     pub fn build_request(&mut self, sender: Option<PublicKey>, action: Action) -> Request {
         self.request_count += 1;
-        let authentication = sender.map(|sender| Authentication { sender, signature: Signature::default() });
+        let authentication = sender.map(|sender| Authentication::new(sender, Signature::default()));
         Request {
             nonce: Nonce(self.request_count.to_le_bytes()),
             expiry: self.time.add_ms(10_000),

@@ -3,6 +3,7 @@
 mod calls;
 mod credits;
 mod harness;
+mod identity;
 mod induction;
 mod management;
 mod module_loads;

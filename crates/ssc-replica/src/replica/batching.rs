@@ -35,7 +35,7 @@ impl Replica {
             return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
         };
         let waiter = Waiter { client, tag };
-        match self.admit_request(now, &request) {
+        match self.admit_request(&request) {
             Ok(()) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
                 self.request_queue.push(QueuedRequest::new(
@@ -50,7 +50,7 @@ impl Replica {
     }
 
     /// Applies the checks that cost less than the signature.
-    fn admit_request(&self, now: Now, request: &Request) -> Result<(), DeclineReason> {
+    fn admit_request(&self, request: &Request) -> Result<(), DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
         let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else {
             return Err(DeclineReason::Unavailable);
@@ -70,9 +70,6 @@ impl Replica {
         }
         if matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service)) {
             return Err(DeclineReason::ServiceOverloaded);
-        }
-        if request.expiry > now.wall.add_ms(registry.limits.max_request_lifetime_ms) {
-            return Err(DeclineReason::ExpiryTooLate { time: now.wall });
         }
         validate_request(registry, self.config.id.group, request)
             .map_err(|error| DeclineReason::Invalid(error.to_string()))
@@ -166,9 +163,11 @@ impl Replica {
         let mut waiters = waiters.into_iter();
         payload.requests.retain(|(id, request)| {
             let waiter = waiters.next().expect("one waiter per request");
-            let is_valid = request.authentication.is_none() || verdicts.next() == Some(true);
+            let signature_count = request.count_signatures() as usize;
+            let is_valid =
+                verdicts.by_ref().take(signature_count).filter(|is_valid| *is_valid).count() == signature_count;
             if !is_valid {
-                let reason = format!("the signature is not valid for group {group} of cluster {cluster}");
+                let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
             } else if let Some(displaced) = self.waiters.insert(now.monotonic, *id, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);

@@ -171,7 +171,7 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
     let sender = group.replicas[3].config.keys.identity.get_public_key();
     for (delay, expected_count) in [(Duration::ZERO, 1), (SECOND, 0), (10 * SECOND, 1)] {
         group.time += delay;
-        let authentication = Some(Authentication { sender, signature: [1; 64].into() });
+        let authentication = Some(Authentication::new(sender, [1; 64].into()));
         let request = Request { authentication, ..group.build_query(0) };
         let batch = group.build_batch(request);
         group.deliver_message(&PeerMessage::Batch(batch.encoded));
@@ -183,10 +183,10 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
 
 #[test]
 fn an_own_batch_of_the_smallest_slices_and_requests_is_valid() {
-    let slice_cost_us = crate::batch::estimate_cost_us(true, 0);
+    let slice_cost_us = crate::batch::estimate_cost_us(1, 0);
     for slice_count in [0, 1000, 2000, FULL_BATCH_BYTES / 216] {
         let request_cost_us = crate::batch::limit_request_cost_us(u64::MAX, slice_count);
-        let byte_cost_us = crate::batch::estimate_cost_us(true, crate::batch::MAX_BATCH_BYTES);
+        let byte_cost_us = crate::batch::estimate_cost_us(2, crate::batch::MAX_BATCH_BYTES);
         assert!(slice_count as u64 * slice_cost_us + request_cost_us + byte_cost_us <= MAX_BLOCK_COST_US);
     }
 }

@@ -1,0 +1,68 @@
+//! What a device key may do for its account. Everything that is not listed here needs the account key.
+
+use ssc_types::{Action, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, Request, ServiceName, Timestamp};
+
+/// Why a delegation does not cover a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DelegationError {
+    /// Another key than the device has signed the request.
+    #[error("the delegation is for the device {device}, but {signer} has signed the request")]
+    WrongDevice {
+        /// The device of the delegation.
+        device: PublicKey,
+        /// The signer of the request.
+        signer: PublicKey,
+    },
+    /// The request could be accepted after the delegation has expired.
+    #[error("the delegation expires at {} ms, before the request", .0.0)]
+    Expired(Timestamp),
+    /// The delegation lasts too long.
+    #[error("the delegation expires at {} ms, more than {MAX_DELEGATION_LIFETIME_MS} ms after the request", .0.0)]
+    TooLong(Timestamp),
+    /// The service is outside the scope.
+    #[error("the scope {scope} of the delegation does not contain the service {service}")]
+    OutOfScope {
+        /// The scope of the delegation.
+        scope: ssc_types::ServicePrefix,
+        /// The service of the request.
+        service: ServiceName,
+    },
+    /// A read-only device has sent an update.
+    #[error("the delegation is read-only")]
+    ReadOnly,
+    /// The action is neither a call, a subscription nor a lookup.
+    #[error("a device key may only call methods, subscribe and look up requests; sign with the account key")]
+    NeedsAccountKey,
+}
+
+/// Checks all but the signatures. The request's own expiry then enforces that of the delegation.
+pub fn check_delegation(request: &Request, signer: PublicKey, delegation: &Delegation) -> Result<(), DelegationError> {
+    let terms = &delegation.terms;
+    if terms.device != signer {
+        return Err(DelegationError::WrongDevice { device: terms.device, signer });
+    }
+    if request.expiry > terms.expiry {
+        return Err(DelegationError::Expired(terms.expiry));
+    }
+    if terms.expiry.get_ms_since(request.expiry) > MAX_DELEGATION_LIFETIME_MS {
+        return Err(DelegationError::TooLong(terms.expiry));
+    }
+    match (&request.action, request.action.get_call()) {
+        (Action::Lookup(_), _) => Ok(()),
+        (_, None) => Err(DelegationError::NeedsAccountKey),
+        (Action::Update(_), _) if terms.is_read_only => Err(DelegationError::ReadOnly),
+        (_, Some(call)) if terms.scope.contains_service(&call.service) => Ok(()),
+        (_, Some(call)) => {
+            Err(DelegationError::OutOfScope { scope: terms.scope.clone(), service: call.service.clone() })
+        }
+    }
+}
+
+/// Returns who `request` starts an invocation as.
+pub fn build_caller(request: &Request) -> Caller {
+    match (request.get_sender(), request.get_delegation()) {
+        (None, _) => Caller::Anonymous,
+        (Some(&account), None) => Caller::User(account),
+        (Some(&account), Some(delegation)) => Caller::Device { account, device: Box::new(delegation.terms.device) },
+    }
+}

@@ -1,0 +1,160 @@
+//! Delegations and idempotency keys.
+
+use ssc_types::*;
+
+use crate::harness::*;
+
+const GROUP: GroupId = GroupId(0);
+const DEVICE: PublicKey = PublicKey([3; 32]);
+const HOUR_MS: u64 = 3_600_000;
+
+fn build_with_options(cluster: &mut Cluster, signer: PublicKey, action: Action, options: RequestOptions) -> Request {
+    let mut request = cluster.build_request(Some(signer), action);
+    request.authentication.as_mut().unwrap().options = Some(Box::new(options));
+    request
+}
+
+/// Returns a request that [`DEVICE`] signs under `terms`.
+pub fn build_delegated(cluster: &mut Cluster, terms: &DelegationTerms, action: Action) -> Request {
+    let delegation = Some(Delegation { terms: terms.clone(), signature: Signature::default() });
+    build_with_options(cluster, DEVICE, action, RequestOptions { delegation, idempotency_key: None })
+}
+
+/// Returns terms that last an hour and cover the namespace `dev`.
+pub fn build_terms(cluster: &Cluster, account: PublicKey) -> DelegationTerms {
+    let (scope, expiry) = ("dev".parse().unwrap(), cluster.time.add_ms(HOUR_MS));
+    DelegationTerms { account, device: DEVICE, scope, is_read_only: false, expiry }
+}
+
+fn submit_keyed(cluster: &mut Cluster, sender: PublicKey, key: &str, call: &MethodCall) -> RequestId {
+    let options = RequestOptions { delegation: None, idempotency_key: Some(key.parse().unwrap()) };
+    let request = build_with_options(cluster, sender, Action::Update(call.clone()), options);
+    cluster.submit_request(GROUP, &request)
+}
+
+fn run_keyed(cluster: &mut Cluster, key: &str, call: &MethodCall) -> RequestOutcome {
+    let id = submit_keyed(cluster, USER, key, call);
+    cluster.wait_for_outcome(id)
+}
+
+#[test]
+fn device_acts_as_its_account_only_within_the_terms() {
+    #[derive(serde::Deserialize)]
+    struct Context {
+        caller: ssc_sdk::Caller,
+    }
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let terms = build_terms(&cluster, OWNER);
+    let query = Action::Query(build_call(&service, "get_context", ()));
+    let update = Action::Update(build_call(&service, "append", ("x",)));
+    let request =
+        build_delegated(&mut cluster, &DelegationTerms { is_read_only: true, ..terms.clone() }, query.clone());
+    let context: Context = decode_reply(&cluster.run_request(GROUP, &request));
+    assert_eq!(context.caller, ssc_sdk::Caller::User(ssc_sdk::PublicKey(OWNER.0)));
+
+    let request = build_delegated(&mut cluster, &terms, update.clone());
+    let outcome = cluster.run_request(GROUP, &request);
+    let lookup = cluster.build_request(Some(OWNER), Action::Lookup(request.compute_reference()));
+    assert_eq!((decode_reply::<u64>(&outcome), &cluster.run_request(GROUP, &lookup)), (1, &outcome));
+
+    let name: ServiceName = service.parse().unwrap();
+    let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
+    let with_expiry = |lifetime_ms| DelegationTerms { expiry: cluster.time.add_ms(lifetime_ms), ..terms.clone() };
+    for (terms, action, expected) in [
+        (terms.clone(), Action::Delete(name.clone()), "account key"),
+        (terms.clone(), Action::Deploy { service: name, module, argument: encode_cbor(&()) }, "account key"),
+        (terms.clone(), Action::UploadModule(TEST_SERVICE.into()), "account key"),
+        (DelegationTerms { is_read_only: true, ..terms.clone() }, update.clone(), "read-only"),
+        (DelegationTerms { scope: "dev/s".parse().unwrap(), ..terms.clone() }, query, "does not contain"),
+        (DelegationTerms { device: USER, ..terms.clone() }, update.clone(), "is for the device"),
+        (with_expiry(9_000), update.clone(), "before the request"),
+        (with_expiry(2 * MAX_DELEGATION_LIFETIME_MS), update, "after the request"),
+    ] {
+        let request = build_delegated(&mut cluster, &terms, action);
+        let outcome = cluster.run_request(GROUP, &request);
+        assert_eq!(expect_rejection(&outcome), RejectionReason::InvalidRequest);
+        assert!(format!("{outcome:?}").contains(expected), "{expected}: {outcome:?}");
+    }
+    assert_eq!(cluster.list_lines(&service), ["x"]);
+    cluster.finish_test();
+}
+
+#[test]
+fn idempotency_key_returns_the_first_reply_for_24_hours() {
+    let (mut cluster, [service, other_service]) = Cluster::with_services(build_limits(), [0, 0]);
+    let call = build_call(&service, "append", ("pay",));
+    let same_block = [(); 2].map(|()| submit_keyed(&mut cluster, USER, "k", &call));
+    assert_eq!(same_block.map(|id| cluster.wait_for_reply::<u64>(id)), [1, 1]);
+
+    cluster.time = cluster.time.add_ms(24 * HOUR_MS - 1000);
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+    let terms = build_terms(&cluster, USER);
+    let mut from_device = build_delegated(&mut cluster, &terms, Action::Update(call.clone()));
+    from_device.authentication.as_mut().unwrap().options.as_mut().unwrap().idempotency_key = "k".parse().ok();
+    assert_eq!(decode_reply::<u64>(&cluster.run_request(GROUP, &from_device)), 1);
+    for other_call in [build_call(&service, "append", ("more",)), build_call(&service, "record_caller", ("pay",))] {
+        assert_eq!(expect_rejection(&run_keyed(&mut cluster, "k", &other_call)), RejectionReason::IdempotencyKeyReused);
+    }
+    assert_eq!(cluster.list_lines(&service), ["pay"]);
+
+    let other_account = submit_keyed(&mut cluster, OWNER, "k", &call);
+    assert_eq!(cluster.wait_for_reply::<u64>(other_account), 2);
+    run_keyed(&mut cluster, "k", &build_call(&other_service, "append", ("other",)));
+    assert_eq!(cluster.list_lines(&other_service), ["other"]);
+    cluster.time = cluster.time.add_ms(1000);
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 3);
+    cluster.finish_test();
+}
+
+#[test]
+fn retries_wait_for_the_running_update() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let call = build_call(&service, "append_after_sleep", ("slow", 1000));
+    let mut ids = Vec::new();
+    for _ in 0..10 {
+        ids.push(submit_keyed(&mut cluster, USER, "k", &call));
+        cluster.run_rounds(1);
+    }
+    assert_eq!(cluster.wait_for_outcome(ids.pop().unwrap()), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    assert!(ids.into_iter().all(|id| cluster.wait_for_reply::<u64>(id) == 1));
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+    assert_eq!(cluster.list_lines(&service), ["slow"]);
+    cluster.finish_test();
+}
+
+#[test]
+fn rejection_frees_the_key_and_an_abort_keeps_it() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let outcome = run_keyed(&mut cluster, "k", &build_call(&service, "missing", ()));
+    assert_eq!(expect_rejection(&outcome), RejectionReason::NoSuchMethod);
+    let call = build_call(&service, "append_after_sleep", ("slow", 60_000));
+    let id = submit_keyed(&mut cluster, USER, "k", &call);
+    cluster.run_rounds(1);
+    cluster.submit_delete(&service);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::Aborted, true));
+    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), (FailureReason::Aborted, true));
+    cluster.finish_test();
+}
+
+#[test]
+fn full_table_refuses_new_keys_and_evicts_none() {
+    let limits = Limits { max_idempotency_bytes: 4096, ..build_limits() };
+    let (mut cluster, [service, other_service]) = Cluster::with_services(limits, [0, 0]);
+    let call = build_call(&service, "append", ("x",));
+    let outcomes = Vec::from_iter((0..20).map(|index| run_keyed(&mut cluster, &index.to_string(), &call)));
+    assert_eq!(cluster.list_lines(&service).len(), 15);
+    assert_eq!(expect_failure(&outcomes[15]), (FailureReason::StorageFull, false));
+    assert_eq!(run_keyed(&mut cluster, "0", &call), outcomes[0]);
+
+    // The first request gets a reply that is too large to keep, and its retry does not run again.
+    let large = Bytes::from(vec![7; 5000]);
+    cluster.run_update(&other_service, "replace_blob", (&large,));
+    let replace = build_call(&other_service, "replace_blob", (Bytes::new(),));
+    assert_eq!(decode_reply::<Option<Bytes>>(&run_keyed(&mut cluster, "k", &replace)), Some(large));
+    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &replace)), (FailureReason::StorageFull, true));
+
+    cluster.time = cluster.time.add_ms(25 * HOUR_MS);
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "15", &call)), 16);
+    cluster.finish_test();
+}
