@@ -1,4 +1,4 @@
-//! The custom sections `ssc_interface` and `ssc_storage`, which describe a module in JSON.
+//! The custom section `ssc_interface`, which describes a module in JSON.
 
 use proc_macro2::{Literal, TokenStream};
 use quote::{ToTokens, quote};
@@ -15,12 +15,6 @@ pub fn describe_interface(service: &Ident, methods: &[Method]) -> TokenStream {
         "ssc_interface",
         &json!({"version": FORMAT_VERSION, "service": service.to_string(), "methods": methods}),
     )
-}
-
-pub fn describe_storage(fields: &[(String, Type)]) -> TokenStream {
-    let fields: Vec<Value> =
-        fields.iter().map(|(name, field_type)| json!({"name": name, "type": format_type(field_type)})).collect();
-    embed_section("ssc_storage", &json!({"version": FORMAT_VERSION, "fields": fields}))
 }
 
 fn describe_method(method: &Method) -> Value {

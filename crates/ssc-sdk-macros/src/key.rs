@@ -6,8 +6,10 @@ use syn::{Data, DeriveInput, Error, Result};
 
 pub fn expand_key(input: DeriveInput) -> Result<TokenStream> {
     let name = &input.ident;
-    let members: Vec<_> = match &input.data {
-        Data::Struct(data) if !data.fields.is_empty() => data.fields.members().collect(),
+    let (members, types): (Vec<_>, Vec<_>) = match &input.data {
+        Data::Struct(data) if !data.fields.is_empty() => {
+            data.fields.members().zip(data.fields.iter().map(|field| &field.ty)).unzip()
+        }
         _ => return Err(Error::new_spanned(name, "#[derive(Key)] expects a struct with at least one field")),
     };
     let (impl_generics, type_generics, where_clause) = input.generics.split_for_impl();
@@ -19,6 +21,10 @@ pub fn expand_key(input: DeriveInput) -> Result<TokenStream> {
 
             fn decode_key(input: &mut &[u8]) -> ::core::option::Option<Self> {
                 ::core::option::Option::Some(Self { #(#members: ::ssc_sdk::Key::decode_key(input)?),* })
+            }
+
+            fn describe_key(layout: &mut ::std::string::String) {
+                #(<#types as ::ssc_sdk::Key>::describe_key(layout);)*
             }
         }
     })

@@ -67,6 +67,9 @@ fn take_methods(item: &mut ItemImpl) -> Result<Vec<Method>> {
         if function.sig.receiver().is_none() {
             return Err(Error::new_spanned(&function.sig, "expected &self or &mut self as the first parameter"));
         }
+        if method.get_name().starts_with("__") {
+            return Err(Error::new_spanned(&method.identifier, "method names that start with `__` are reserved"));
+        }
         if !method.kind.is_callable() && methods.iter().any(|other| other.kind == method.kind) {
             let message = format!("a service has at most one #[{}] method", method.kind.get_attribute_name());
             return Err(Error::new_spanned(&method.identifier, message));
@@ -77,11 +80,11 @@ fn take_methods(item: &mut ItemImpl) -> Result<Vec<Method>> {
 }
 
 /// On other targets the function is compiled and not exported, so that one program can link several services.
-fn wrap_export(export_name: &str, body: TokenStream) -> TokenStream {
+pub fn wrap_export(export_name: &str, body: TokenStream) -> TokenStream {
     quote! {
         const _: () = {
             #[cfg_attr(target_arch = "wasm32", unsafe(export_name = #export_name))]
-            #[allow(dead_code, unused_mut, unused_imports, clippy::let_unit_value, clippy::unit_arg, clippy::unused_unit)]
+            #[allow(dead_code, unused_mut, unused_variables, unused_imports, clippy::let_unit_value, clippy::unit_arg, clippy::unused_unit)]
             extern "C" fn run_export() {
                 #body
             }

@@ -1,4 +1,4 @@
-//! Expands `#[service]` on a struct: binds each field to its key prefix.
+//! Expands `#[service]` on a struct: binds each field to its key prefix, and exports the storage schema.
 
 use proc_macro2::TokenStream;
 use quote::{quote, quote_spanned};
@@ -6,25 +6,35 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Field, ItemStruct, LitStr, Result};
 
-use crate::description::describe_storage;
+use crate::service::wrap_export;
 
 pub fn expand_storage(arguments: TokenStream, mut item: ItemStruct) -> Result<TokenStream> {
     if !arguments.is_empty() || !item.generics.params.is_empty() {
         return Err(Error::new_spanned(item.ident, "#[service] on a struct takes no arguments and no generics"));
     }
-    let mut fields = Vec::new();
+    let mut names = Vec::new();
     let mut initializers = Vec::new();
     for field in &mut item.fields {
         let name = take_storage_name(field)?;
-        if fields.iter().any(|(other_name, _)| *other_name == name) {
+        if names.contains(&name) {
             return Err(Error::new_spanned(field, format!("two fields have the storage name `{name}`")));
         }
         let (Field { ident, ty, .. }, prefix) = (&*field, format!("{name}\0"));
         initializers.push(quote_spanned!(ty.span()=> #ident: <#ty as ::ssc_sdk::storage::Field>::open(#prefix)));
-        fields.push((name, ty.clone()));
+        names.push(name);
     }
     let service = &item.ident;
-    let description = describe_storage(&fields);
+    let (service_type, members) = (service.to_string(), item.fields.members());
+    let schema_export = wrap_export(
+        "ssc_query___schema",
+        quote! {
+            ::ssc_sdk::macro_support::begin_invocation();
+            let service = <#service as ::ssc_sdk::macro_support::Storage>::open();
+            let mut schema = ::ssc_sdk::schema::Schema { service_type: #service_type.into(), fields: ::std::vec::Vec::new() };
+            #(::ssc_sdk::schema::DescribeField::describe_field(&service.#members, &mut schema);)*
+            ::ssc_sdk::macro_support::send_reply(schema, false);
+        },
+    );
     Ok(quote! {
         #item
 
@@ -35,7 +45,7 @@ pub fn expand_storage(arguments: TokenStream, mut item: ItemStruct) -> Result<To
             }
         }
 
-        #description
+        #schema_export
     })
 }
 

@@ -39,6 +39,7 @@
 //! panic outside `wasm32`.
 
 pub mod cbor;
+pub mod schema;
 pub mod storage;
 
 #[cfg(any(target_arch = "wasm32", test))]
@@ -52,6 +53,7 @@ mod executor;
 mod export;
 mod handle;
 mod host;
+mod lifecycle;
 mod timer;
 mod types;
 
@@ -59,6 +61,7 @@ pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all
 pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
 pub use context::{get_caller, get_service_name, get_time_ms, write_log};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
+pub use lifecycle::{ModuleDigest, create_service, delete_service, upgrade_service};
 pub use ssc_sdk_macros::{Key, describe, interface, service};
 pub use storage::{Cell, Key, Log, Map};
 pub use timer::{Wait, set_timer, sleep};

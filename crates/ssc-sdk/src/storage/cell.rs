@@ -8,7 +8,7 @@ use crate::{cbor, host};
 /// One stored value, which is absent until it is set.
 #[derive(Debug)]
 pub struct Cell<T> {
-    key: &'static [u8],
+    pub(crate) key: &'static [u8],
     value_type: PhantomData<fn() -> T>,
 }
 

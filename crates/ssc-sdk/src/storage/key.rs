@@ -17,6 +17,13 @@ pub trait Key {
     fn decode_key(input: &mut &[u8]) -> Option<Self>
     where
         Self: Sized;
+
+    /// Appends a name and a comma for each part of the encoding. Equal text must mean an equal encoding.
+    fn describe_key(layout: &mut String) {
+        let name = std::any::type_name::<Self>();
+        layout.push_str(&name[name.bytes().rposition(|byte| byte == b':').map_or(0, |index| index + 1)..]);
+        layout.push(',');
+    }
 }
 
 /// A key whose encoding starts with that of `P`.
@@ -70,6 +77,10 @@ macro_rules! implement_tuple {
 
             fn decode_key(input: &mut &[u8]) -> Option<Self> {
                 Some(($($element::decode_key(input)?,)*))
+            }
+
+            fn describe_key(layout: &mut String) {
+                $($element::describe_key(layout);)*
             }
         }
     };
@@ -132,6 +143,10 @@ impl Key for ServiceName {
 
     fn decode_key(input: &mut &[u8]) -> Option<Self> {
         String::decode_key(input).map(Self::new)
+    }
+
+    fn describe_key(layout: &mut String) {
+        String::describe_key(layout);
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{cbor, host};
 #[derive(Debug)]
 pub struct Log<T> {
     /// The prefix alone is the key of the length.
-    prefix: &'static str,
+    pub(crate) prefix: &'static str,
     entry_type: PhantomData<fn() -> T>,
 }
 

@@ -12,7 +12,7 @@ use crate::{cbor, host};
 /// A stored map, ordered by key. An operation costs the same at any size, apart from a logarithm.
 #[derive(Debug)]
 pub struct Map<K, V> {
-    prefix: &'static str,
+    pub(crate) prefix: &'static str,
     entry_type: PhantomData<fn() -> (K, V)>,
 }
 

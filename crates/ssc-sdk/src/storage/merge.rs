@@ -68,10 +68,11 @@ pub fn keep_unknown_fields(stored: &[u8], new: &[u8], reencode: Reencode) -> Res
     if has_all_keys(&mut Reader::new(stored), &mut Reader::new(new))? {
         return Ok(None);
     }
-    // The caller cannot have read a value that does not decode, so it replaces that value on purpose.
     match reencode(stored) {
         Some(known) if known != stored => merge_checked(stored, &known, new, reencode),
-        _ => Ok(None),
+        Some(_) => Ok(None),
+        // Newer code may have stored it since the caller read it, so its unknown fields cannot be told from the others.
+        None => Err(Error::new(format_args!("the stored value does not decode; use overwrite to replace it"))),
     }
 }
 
@@ -280,6 +281,13 @@ mod tests {
         let rewritten = rewrite(&stored, |old: &mut (u8, Result<Old, u8>)| *old = (5, Ok(Old { id: 2 })));
         assert_eq!(rewritten, Ok((5, Ok(build_new(2, 9)))));
         assert_eq!(rewrite(&stored, |old: &mut (u8, Result<Old, u8>)| old.1 = Err(3)), Ok((0, Err(3))));
+    }
+
+    #[test]
+    fn value_that_only_newer_code_decodes_is_not_replaced() {
+        let stored = cbor::encode(&BTreeMap::from([("extra", 9), ("id", 256)]));
+        let error = keep_unknown_fields(&stored, &cbor::encode(&Old { id: 1 }), reencode::<Old>).unwrap_err();
+        assert!(error.to_string().contains("does not decode"), "{error}");
     }
 
     #[test]

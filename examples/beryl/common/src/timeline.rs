@@ -1,6 +1,7 @@
 //! The latest entries of a feed, room or payments service.
 
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+use ssc_sdk::schema::{DescribeField, Schema};
 use ssc_sdk::storage::Field;
 use ssc_sdk::{Bytes, Cell, Map, PublicKey};
 
@@ -59,6 +60,14 @@ pub struct Timeline {
 impl Field for Timeline {
     fn open(_: &'static str) -> Self {
         Self { state: Cell::open("head\0"), entries: Map::open("entry\0"), long_texts: Map::open("text\0") }
+    }
+}
+
+impl DescribeField for Timeline {
+    fn describe_field(&self, schema: &mut Schema) {
+        self.state.describe_field(schema);
+        self.entries.describe_field(schema);
+        self.long_texts.describe_field(schema);
     }
 }
 

@@ -1,0 +1,46 @@
+//! Creating, upgrading and deleting other services, in any group.
+//!
+//! Each function is a call to the named service, with the outcomes and the order of any other call. So a method that is
+//! called right after [`create_service`] reaches the new service.
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Call, PublicKey, cbor};
+
+/// The digest of a module, as `ssc module pin` prints it. It is a CBOR byte string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModuleDigest(pub [u8; 32]);
+
+impl Serialize for ModuleDigest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for ModuleDigest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        PublicKey::deserialize(deserializer).map(|bytes| Self(bytes.0))
+    }
+}
+
+fn start_deployment(service: &str, method: &str, module: ModuleDigest, arguments: &[u8]) -> Call<IgnoredAny> {
+    Call::start(service, method, &[&module.0, arguments].concat(), 0)
+}
+
+/// Creates `service` and runs its `init` with `arguments`, a tuple. This service becomes its controller.
+///
+/// The name must be free and start with the name of this service and a slash. Its group must store `module`.
+pub fn create_service(service: impl AsRef<str>, module: ModuleDigest, arguments: impl Serialize) -> Call<IgnoredAny> {
+    start_deployment(service.as_ref(), "__create", module, &cbor::encode(&arguments))
+}
+
+/// Replaces the module of `service`, of which this service is a controller, and runs `post_upgrade` with `arguments`.
+pub fn upgrade_service(service: impl AsRef<str>, module: ModuleDigest, arguments: impl Serialize) -> Call<IgnoredAny> {
+    start_deployment(service.as_ref(), "__upgrade", module, &cbor::encode(&arguments))
+}
+
+/// Deletes `service`, of which this service is a controller.
+pub fn delete_service(service: impl AsRef<str>) -> Call<()> {
+    Call::start(service.as_ref(), "__delete", &[], 0)
+}

@@ -1,0 +1,118 @@
+//! The storage schema of a module, by which a group refuses a deployment that could not read the stored data.
+//!
+//! `#[service]` exports it as the query [`SCHEMA_METHOD`]. It is derived from the `Deserialize` implementations of the
+//! stored types, so it needs no annotation and states what the code really accepts.
+
+mod probe;
+mod tracer;
+
+use serde::{Deserialize, Serialize};
+
+use crate::storage::Value;
+use crate::{Cell, Key, Log, Map};
+
+/// The query that returns the [`Schema`] of a module.
+pub const SCHEMA_METHOD: &str = "__schema";
+/// The [`FieldSchema::key_layout`] of a [`Log`], which also stores its length under the empty key.
+pub const LOG_KEY_LAYOUT: &str = "log index";
+
+/// An index into [`FieldSchema::nodes`].
+pub type NodeIndex = usize;
+
+/// What a module stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// The name of the service struct.
+    pub service_type: String,
+    /// The storage fields, each with the prefix of its keys.
+    pub fields: Vec<(String, FieldSchema)>,
+}
+
+/// The keys and values of one storage field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldSchema {
+    /// Two fields can read each other's keys if and only if this text is equal. It is empty for a [`Cell`].
+    pub key_layout: String,
+    /// The type of the values, followed by the types to which it refers.
+    pub nodes: Vec<Node>,
+}
+
+/// The CBOR items that a type accepts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Node {
+    /// The type decides by the item, as an untagged enum does.
+    Any,
+    /// Null.
+    Unit,
+    /// A boolean.
+    Bool,
+    /// An unsigned integer of this many bits.
+    Unsigned(u8),
+    /// A signed integer of this many bits.
+    Signed(u8),
+    /// A float of this many bits.
+    Float(u8),
+    /// A code point.
+    Char,
+    /// A text string.
+    Text,
+    /// A byte string of this length, or of any length if it is 0.
+    Bytes(usize),
+    /// Null or the content.
+    Option(NodeIndex),
+    /// An array of any length.
+    List(NodeIndex),
+    /// An array with one element per entry.
+    Tuple(Vec<NodeIndex>),
+    /// A map with these keys and values.
+    Map(NodeIndex, NodeIndex),
+    /// A map by field name, and whether an unknown name is an error.
+    Struct(Vec<StructField>, bool),
+    /// The name of a variant without content, or a map from a name to its content.
+    Enum(Vec<(String, Option<NodeIndex>)>),
+}
+
+/// A field of a [`Node::Struct`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StructField {
+    /// The name under which it is written, followed by its aliases.
+    pub names: Vec<String>,
+    /// Its type.
+    pub node: NodeIndex,
+    /// Whether its absence is an error.
+    pub is_required: bool,
+}
+
+/// Implemented by each type of storage field. One that consists of other fields describes each of them.
+pub trait DescribeField {
+    /// Adds this field to `schema`.
+    fn describe_field(&self, schema: &mut Schema);
+}
+
+impl Schema {
+    fn add_field<T: Value>(&mut self, prefix: &str, key_layout: String) {
+        let nodes = tracer::trace_type(|probe| drop(T::deserialize(probe)));
+        self.fields.push((prefix.into(), FieldSchema { key_layout, nodes }));
+    }
+}
+
+impl<T: Value> DescribeField for Cell<T> {
+    fn describe_field(&self, schema: &mut Schema) {
+        schema.add_field::<T>(str::from_utf8(self.key).unwrap_or_default(), String::new());
+    }
+}
+
+impl<K: Key, V: Value> DescribeField for Map<K, V> {
+    fn describe_field(&self, schema: &mut Schema) {
+        let mut key_layout = String::new();
+        K::describe_key(&mut key_layout);
+        key_layout.pop();
+        schema.add_field::<V>(self.prefix, key_layout);
+    }
+}
+
+impl<T: Value> DescribeField for Log<T> {
+    fn describe_field(&self, schema: &mut Schema) {
+        schema.add_field::<T>(self.prefix, LOG_KEY_LAYOUT.into());
+    }
+}

@@ -1,0 +1,264 @@
+//! Finds the structure of a type by deserializing it once per part with a [`Probe`].
+//!
+//! Aliases, defaults and `deny_unknown_fields` show only in errors, so a struct is also decoded from sample inputs.
+
+use std::cell::Cell;
+
+use super::probe::{Observation, Probe, Step};
+use super::{Node, NodeIndex, StructField};
+
+/// Bounds the stack. A deeper part is [`Node::Any`].
+const MAX_DEPTH: usize = 24;
+/// The lengths with which a byte string is tried. The first stands for any length.
+const BYTE_STRING_LENGTHS: [usize; 5] = [0, 32, 16, 20, 64];
+
+const BYTES: u8 = 0x40;
+const TEXT: u8 = 0x60;
+const ARRAY: u8 = 0x80;
+const MAP: u8 = 0xa0;
+const FALSE: u8 = 0xf4;
+const NULL: u8 = 0xf6;
+
+struct Tracer {
+    deserialize: fn(Probe),
+    path: Vec<Step>,
+    nodes: Vec<Node>,
+    /// Ends the recursion of recursive types.
+    known_types: Vec<(&'static str, NodeIndex)>,
+}
+
+/// Returns the nodes of the type that `deserialize` reads.
+pub fn trace_type(deserialize: fn(Probe)) -> Vec<Node> {
+    let mut tracer = Tracer { deserialize, path: Vec::new(), nodes: Vec::new(), known_types: Vec::new() };
+    tracer.trace_node();
+    tracer.nodes
+}
+
+fn start_item(major_type: u8, length: usize) -> Vec<u8> {
+    vec![major_type | 25, (length >> 8) as u8, length as u8]
+}
+
+fn encode_text(text: &str) -> Vec<u8> {
+    let mut item = start_item(TEXT, text.len());
+    item.extend_from_slice(text.as_bytes());
+    item
+}
+
+impl Tracer {
+    fn run_probe(&self, input: Option<&[u8]>) -> Option<(Observation, &'static str)> {
+        let output = Cell::new(None);
+        (self.deserialize)(Probe { path: &self.path, input, output: &output });
+        output.take()
+    }
+
+    /// Returns the error of decoding `input` at the current path.
+    fn find_error(&self, input: &[u8]) -> Option<String> {
+        match self.run_probe(Some(input)) {
+            Some((Observation::Decoded(result), _)) => result.err().map(|error| error.into_message()),
+            _ => Some(String::new()),
+        }
+    }
+
+    /// Returns `None` for a variant without content.
+    fn trace_child(&mut self, step: Step) -> Option<NodeIndex> {
+        self.path.push(step);
+        let index = self.trace_node();
+        self.path.pop();
+        index
+    }
+
+    fn trace_part(&mut self, step: Step) -> NodeIndex {
+        self.trace_child(step).unwrap_or_default()
+    }
+
+    fn trace_node(&mut self) -> Option<NodeIndex> {
+        let result = if self.path.len() < MAX_DEPTH { self.run_probe(None) } else { None };
+        let (observation, identity) = result.unwrap_or((Observation::Leaf(Node::Any), ""));
+        if matches!(observation, Observation::UnitVariant) {
+            return None;
+        }
+        if let Some((_, index)) = self.known_types.iter().find(|(known, _)| *known == identity && !known.is_empty()) {
+            return Some(*index);
+        }
+        let index = self.nodes.len();
+        self.nodes.push(Node::Any);
+        self.known_types.push((identity, index));
+        self.nodes[index] = match observation {
+            Observation::Leaf(Node::Bytes(_)) => Node::Bytes(self.find_byte_string_length()),
+            Observation::Leaf(node) => node,
+            Observation::Option => Node::Option(self.trace_part(Vec::new())),
+            Observation::List => Node::List(self.trace_part(Vec::new())),
+            Observation::Tuple(length) => {
+                let (mut elements, mut samples) = (Vec::new(), Vec::new());
+                for _ in 0..length {
+                    let element = self.trace_part(samples.clone());
+                    samples.push(self.build_sample(element, 0));
+                    elements.push(element);
+                }
+                Node::Tuple(elements)
+            }
+            Observation::Map => {
+                let key = self.trace_part(Vec::new());
+                Node::Map(key, self.trace_part(vec![self.build_sample(key, 0)]))
+            }
+            Observation::Struct(names) => self.trace_struct(names),
+            Observation::Enum(names) => {
+                // The variants so far provide the sample if a later one contains the enum itself.
+                self.nodes[index] = Node::Enum(Vec::new());
+                for name in names {
+                    let content = self.trace_child(vec![encode_text(name)]);
+                    if let Node::Enum(variants) = &mut self.nodes[index] {
+                        variants.push((String::from(*name), content));
+                    }
+                }
+                return Some(index);
+            }
+            Observation::UnitVariant | Observation::Decoded(_) => Node::Any,
+        };
+        Some(index)
+    }
+
+    fn find_byte_string_length(&self) -> usize {
+        let is_accepted = |length: &usize| self.find_error(&build_byte_string(*length)).is_none();
+        BYTE_STRING_LENGTHS.into_iter().find(is_accepted).unwrap_or(0)
+    }
+
+    /// `names` includes aliases. The error for a repeated name tells to which field it belongs.
+    fn trace_struct(&mut self, names: &[&str]) -> Node {
+        let mut fields = Vec::<StructField>::new();
+        for name in names {
+            let node = self.trace_part(vec![encode_text(name)]);
+            let mut input = start_item(MAP, 2);
+            (0..2).for_each(|_| self.append_entry(&mut input, name, node, 0));
+            let error = self.find_error(&input).unwrap_or_default();
+            let primary_name = parse_field_name(&error, "duplicate field `").unwrap_or(name);
+            let index = fields.iter().position(|field| field.names[0] == primary_name).unwrap_or_else(|| {
+                fields.push(StructField { names: vec![primary_name.into()], node, is_required: false });
+                fields.len() - 1
+            });
+            if primary_name != *name {
+                fields[index].names.push(String::from(*name));
+            }
+        }
+        while let Some(error) = self.find_error(&self.build_struct_sample(&fields, 0)) {
+            let name = parse_field_name(&error, "missing field `");
+            match fields.iter_mut().find(|field| Some(&*field.names[0]) == name && !field.is_required) {
+                Some(field) => field.is_required = true,
+                None => {
+                    // A sample is invalid, so no default can be proven.
+                    for field in &mut fields {
+                        field.is_required |= !matches!(self.nodes[field.node], Node::Option(_));
+                    }
+                    break;
+                }
+            }
+        }
+        let unknown_field_error = self.find_error(&[MAP | 1, TEXT, NULL]).unwrap_or_default();
+        Node::Struct(fields, unknown_field_error.starts_with("unknown field"))
+    }
+
+    fn append_entry(&self, item: &mut Vec<u8>, name: &str, node: NodeIndex, depth: usize) {
+        item.append(&mut encode_text(name));
+        item.append(&mut self.build_sample(node, depth + 1));
+    }
+
+    fn build_struct_sample(&self, fields: &[StructField], depth: usize) -> Vec<u8> {
+        let required_fields = fields.iter().filter(|field| field.is_required);
+        let mut item = start_item(MAP, required_fields.clone().count());
+        required_fields.for_each(|field| self.append_entry(&mut item, &field.names[0], field.node, depth));
+        item
+    }
+
+    /// Returns a small item that the type at `index` accepts, unless it validates more than its structure.
+    fn build_sample(&self, index: NodeIndex, depth: usize) -> Vec<u8> {
+        match if depth < MAX_DEPTH { &self.nodes[index] } else { &Node::Any } {
+            Node::Any | Node::Unit | Node::Option(_) => vec![NULL],
+            Node::Bool => vec![FALSE],
+            Node::Unsigned(_) | Node::Signed(_) | Node::Float(_) | Node::Char => vec![1],
+            Node::Text => vec![TEXT],
+            Node::Bytes(length) => build_byte_string(*length),
+            Node::List(_) => vec![ARRAY],
+            Node::Map(..) => vec![MAP],
+            Node::Tuple(elements) => {
+                let mut item = start_item(ARRAY, elements.len());
+                elements.iter().for_each(|element| item.append(&mut self.build_sample(*element, depth + 1)));
+                item
+            }
+            Node::Struct(fields, _) => self.build_struct_sample(fields, depth),
+            Node::Enum(variants) => match variants.iter().find(|variant| variant.1.is_none()).or(variants.first()) {
+                Some((name, Some(content))) => {
+                    let mut item = vec![MAP | 1];
+                    self.append_entry(&mut item, name, *content, depth + 4);
+                    item
+                }
+                Some((name, None)) => encode_text(name),
+                None => vec![NULL],
+            },
+        }
+    }
+}
+
+fn build_byte_string(length: usize) -> Vec<u8> {
+    let mut item = start_item(BYTES, length);
+    item.resize(item.len() + length, 0);
+    item
+}
+
+fn parse_field_name<'a>(error: &'a str, prefix: &str) -> Option<&'a str> {
+    error.strip_prefix(prefix)?.strip_suffix('`')
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::PublicKey;
+
+    fn build_field(names: &[&str], node: NodeIndex, is_required: bool) -> StructField {
+        StructField { names: names.iter().map(|name| name.to_string()).collect(), node, is_required }
+    }
+
+    #[test]
+    #[expect(dead_code, reason = "only the structure is read")]
+    fn aliases_defaults_and_recursion_are_found() {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "UPPERCASE", deny_unknown_fields)]
+        struct Account {
+            owner: PublicKey,
+            #[serde(default, alias = "old")]
+            balance: u32,
+            tree: Tree,
+            note: Option<String>,
+        }
+        #[derive(Deserialize)]
+        enum Tree {
+            Leaf,
+            Pair(Box<Tree>, i8),
+            Named { children: BTreeMap<PublicKey, Tree> },
+        }
+        let account_fields = vec![
+            build_field(&["OWNER"], 1, true),
+            build_field(&["BALANCE", "old"], 2, false),
+            build_field(&["TREE"], 4, true),
+            build_field(&["NOTE"], 10, false),
+        ];
+        let expected = [
+            Node::Struct(account_fields, true),
+            Node::Bytes(32),
+            Node::Unsigned(32),
+            Node::Unsigned(32),
+            Node::Enum(vec![("Leaf".into(), None), ("Pair".into(), Some(5)), ("Named".into(), Some(7))]),
+            Node::Tuple(vec![4, 6]),
+            Node::Signed(8),
+            Node::Struct(vec![build_field(&["children"], 8, true)], false),
+            Node::Map(9, 4),
+            Node::Bytes(32),
+            Node::Option(11),
+            Node::Text,
+        ];
+        assert_eq!(trace_type(|probe| drop(Account::deserialize(probe))), expected);
+    }
+}

@@ -1,0 +1,59 @@
+//! The first version of a service that `docs/services.md` upgrades. It has no authorization.
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::{CallError, Map, ModuleDigest, Refusal, ServiceName};
+
+#[derive(Default, Serialize, Deserialize)]
+pub enum Status {
+    #[default]
+    Open,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Note {
+    text: String,
+    status: Status,
+}
+
+#[ssc_sdk::service]
+pub struct Notebook {
+    notes: Map<u32, Note>,
+}
+
+#[ssc_sdk::service]
+impl Notebook {
+    #[update]
+    fn set_text(&mut self, id: u32, text: String) {
+        self.notes.update(&id, |note| note.text = text);
+    }
+
+    /// Writes the whole note after an await, during which the service may be upgraded.
+    #[update]
+    async fn set_text_later(&mut self, id: u32, text: String, delay_ms: u64) -> Result<(), Refusal> {
+        ssc_sdk::sleep(delay_ms).await?;
+        self.notes.insert(&id, &Note { text, status: Status::Open });
+        Ok(())
+    }
+
+    #[query]
+    fn get_note(&self, id: u32) -> Option<Note> {
+        self.notes.get(&id)
+    }
+
+    /// Creates the notebook `name`, in any group, with a first note.
+    #[update]
+    async fn create_notebook(&self, name: ServiceName, module: ModuleDigest) -> Result<(), CallError> {
+        ssc_sdk::create_service(&name, module, ()).await?;
+        NotebookClient::new(name).set_text(0u32, "welcome").await
+    }
+
+    #[update]
+    async fn upgrade_notebook(&self, name: ServiceName, module: ModuleDigest) -> Result<(), CallError> {
+        ssc_sdk::upgrade_service(name, module, ()).await.map(drop)
+    }
+
+    #[update]
+    async fn delete_notebook(&self, name: ServiceName) -> Result<(), CallError> {
+        ssc_sdk::delete_service(name).await
+    }
+}
