@@ -1,40 +1,37 @@
-/**
- * The verifying client. An operation ends with a certified outcome or with an `UnknownOutcomeError`. All else that a
- * gateway says only decides where and when the request is sent again.
- */
+/** The verifying client: its operations, their signatures and its clock. */
 
-import { joinBytes } from "./bytes.js";
+import { encodeHex, joinBytes } from "./bytes.js";
 import { type CborValue, decodeCbor, encodeCbor } from "./cbor.js";
 import type { Codec } from "./codec.js";
-import { ExpiredError, FailedError, GatewayError, RejectedError, UnknownOutcomeError } from "./errors.js";
-import { type ClusterKeys, type Signer, validateClusterKeys } from "./keys.js";
+import type { Delegation } from "./delegation.js";
+import {
+  ClockSkewError,
+  DelegationExpiredError,
+  ExpiredError,
+  FailedError,
+  RejectedError,
+  UnknownOutcomeError,
+} from "./errors.js";
+import { type ConnectionOptions, Gateways, type VerifiedResponse } from "./gateways.js";
+import { type Signer, validateClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
-import { ActionKind, type PreparedRequest, encodeCall, prepareRequest, routeService } from "./request.js";
-import { postRequest, waitForDelay } from "./transport.js";
-import { verifyResponse } from "./verification.js";
+import {
+  ActionKind,
+  type PreparedRequest,
+  encodeCall,
+  encodeSubscription,
+  prepareRequest,
+  routeService,
+} from "./request.js";
+import { type SubscribeOptions, Subscription } from "./subscription.js";
 
-const INITIAL_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 2000;
-/** It keeps one gateway from stalling an operation that another could serve. */
-const MAX_RETRY_AFTER_MS = 5000;
-/** The statuses from 400 to 499 after which the same request can succeed. */
-const TRANSIENT_CLIENT_STATUSES = [408, 429];
-
-export interface ClientOptions {
-  /** The output of `ssc cluster export`, from a source that you trust. */
-  clusterKeys: ClusterKeys;
-  /** The URLs of one or more gateways. After a failure the client moves to the next. */
-  gateways: readonly string[];
-  /** Signs updates, queries and lookups. Without it, only public queries are possible. */
+export interface ClientOptions extends ConnectionOptions {
+  /** Signs updates, queries, subscriptions and lookups. Without it, the client is anonymous and cannot update. */
   signer?: Signer;
+  /** Makes `signer` a device key, which acts as the account of the delegation. */
+  delegation?: Delegation;
   /** The expiry of new requests, at most half the cluster's maximum. The default is 30 s. */
   requestLifetimeMs?: number;
-  /** When an operation ends as unknown. The default is 60 s; above the lifetime, expiry can be certified. */
-  timeoutMs?: number;
-  /** When an attempt is given up. The default is 15 s, which is above the default timeout of a gateway. */
-  attemptTimeoutMs?: number;
-  /** Is told of each failed attempt. A `VerificationError` means that `gateway` is faulty. */
-  onAttemptError?: (error: Error, gateway: string) => void;
 }
 
 export interface RequestOptions {
@@ -48,7 +45,12 @@ export interface QueryOptions extends RequestOptions {
 }
 
 export interface UpdateOptions extends RequestOptions {
-  /** Gets the signed request before it is first sent, to store it. If it throws, nothing is sent. */
+  /**
+   * Of all updates of the account to the service with this key, only the first runs, and the others get its outcome for
+   * 24 hours. So after any error, the same call with the same key is safe, also from another device.
+   */
+  idempotencyKey?: string;
+  /** Gets each signed request before it is first sent, to store it. If it throws, that request is not sent. */
   onPrepared?: (request: PreparedRequest) => void | Promise<void>;
 }
 
@@ -78,9 +80,13 @@ export function decodeReply<T>(
   outcome: CertifiedOutcome,
   reply: Pick<Codec<T>, "decode">,
 ): T {
+  return reply.decode(decodeCbor(getReplyValue(request, outcome)));
+}
+
+function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uint8Array {
   switch (outcome.kind) {
     case "replied":
-      return reply.decode(decodeCbor(outcome.value));
+      return outcome.value;
     case "rejected":
       throw new RejectedError(outcome.reason, outcome.message);
     case "failed":
@@ -94,123 +100,144 @@ export function decodeReply<T>(
   }
 }
 
+/** An action with all that its requests need. */
+interface Operation {
+  group: number;
+  action: Uint8Array;
+  isSigned: boolean;
+  idempotencyKey?: string;
+}
+
 export class Client {
-  private gatewayIndex = 0;
+  private readonly gateways: Gateways;
+  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
+  private clockOffsetMs = 0;
 
   constructor(private readonly options: ClientOptions) {
-    validateClusterKeys(options.clusterKeys);
-    if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+    const { clusterKeys, signer, delegation } = options;
+    validateClusterKeys(clusterKeys);
     if (!globalThis.crypto?.subtle)
       throw new Error("WebCrypto is unavailable; serve the page with HTTPS or on localhost");
+    if (delegation && (!signer || encodeHex(signer.publicKey) !== delegation.device.toLowerCase())) {
+      throw new RangeError(`the delegation needs the signer of the device ${delegation.device}`);
+    }
+    this.gateways = new Gateways(options);
+  }
+
+  /** Returns the local time, corrected if a group has shown that it is wrong. */
+  getTimeMs(): number {
+    return Date.now() + this.clockOffsetMs;
   }
 
   /** Runs an update method at most once, and returns its certified reply. */
   async update<T>(call: Call<"update", T>, options: UpdateOptions = {}): Promise<T> {
-    const request = await this.prepareUpdate(call);
-    await options.onPrepared?.(request);
-    return decodeReply(request, await this.submit(request, options), call.reply);
+    const operation = await this.describeUpdate(call, options.idempotencyKey);
+    const { request, outcome } = await this.runOperation(operation, options);
+    return decodeReply(request, outcome, call.reply);
   }
 
   /** Runs a query method as a certified read, which reflects every update that was acknowledged before it. */
   async query<T>(call: Call<"query", T>, options: QueryOptions = {}): Promise<T> {
     const action = encodeCall(ActionKind.Query, call.service, call.method, encodeCbor(call.argument));
-    const group = await routeService(this.options.clusterKeys, call.service);
-    const signer = options.isAnonymous ? undefined : this.options.signer;
-    const { request, outcome } = await this.runRead(group, signer, action, options);
+    const { request, outcome } = await this.runRead(call.service, action, options);
     return decodeReply(request, outcome, call.reply);
   }
 
+  /**
+   * Subscribes to the events of `service`, which `event` decodes. It resolves once the service has admitted the caller,
+   * and the subscription then has every later event. If it does not, that is a `RejectedError`, here or in the iteration.
+   */
+  subscribe<T>(service: string, event: Pick<Codec<T>, "decode">, options: SubscribeOptions = {}) {
+    const requestGrant = async (startIndex: number | undefined, signal: AbortSignal) => {
+      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex);
+      const { request, outcome, ...response } = await this.runRead(service, action, { ...options, signal });
+      return { ...response, group: outcome.group, timeMs: outcome.timeMs, value: getReplyValue(request, outcome) };
+    };
+    return new Subscription(this.options.clusterKeys, service, event, options, requestGrant).start();
+  }
+
   /** Signs an update for `submit`. */
-  async prepareUpdate(call: Call<"update", unknown>): Promise<PreparedRequest> {
-    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
-    return this.prepareAction(await routeService(this.options.clusterKeys, call.service), this.getSigner(), action);
+  async prepareUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<PreparedRequest> {
+    return this.signOperation(await this.describeUpdate(call, idempotencyKey));
   }
 
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
-    return (await this.runAttempts(request, undefined, options.signal)).outcome;
+    const response = await this.gateways.sendRequest(request, { signal: options.signal });
+    this.correctClock(response);
+    return response.outcome;
   }
 
-  /** Returns the certified status of an earlier update of the same signer, without running it. */
+  /** Returns the certified status of an earlier update of the same account, without running it. */
   async lookup(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
     const action = joinBytes([[ActionKind.Lookup], request.reference]);
     try {
-      return (await this.runRead(request.group, this.getSigner(), action, options)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
     } catch (error) {
       // The error must name the update, which is what the caller would submit again.
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
     }
   }
 
-  private getSigner(): Signer {
-    if (!this.options.signer) throw new TypeError("the operation needs the client option signer");
-    return this.options.signer;
+  private async describeUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<Operation> {
+    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
+    return {
+      group: await routeService(this.options.clusterKeys, call.service),
+      action,
+      isSigned: true,
+      idempotencyKey,
+    };
   }
 
-  private prepareAction(group: number, signer: Signer | undefined, action: Uint8Array): Promise<PreparedRequest> {
-    const { clusterKeys, requestLifetimeMs = 30_000 } = this.options;
-    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
-    return prepareRequest(clusterKeys, group, signer, action, Math.floor(Date.now() + lifetimeMs));
+  private async runRead(service: string, action: Uint8Array, { isAnonymous, signal }: QueryOptions) {
+    const group = await routeService(this.options.clusterKeys, service);
+    return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
 
-  /** A group answers a signed read only once, so each attempt is a new request. */
-  private async runRead(group: number, signer: Signer | undefined, action: Uint8Array, { signal }: RequestOptions) {
-    const prepareRead = () => this.prepareAction(group, signer, action);
-    return this.runAttempts(await prepareRead(), prepareRead, signal);
-  }
-
-  /** Without `prepareRead`, every attempt sends the same bytes, which is why an update runs at most once. */
-  private async runAttempts(
-    request: PreparedRequest,
-    prepareRead: (() => Promise<PreparedRequest>) | undefined,
-    signal: AbortSignal | undefined,
-  ): Promise<{ request: PreparedRequest; outcome: CertifiedOutcome }> {
-    const { clusterKeys, gateways, timeoutMs = 60_000, attemptTimeoutMs = 15_000, onAttemptError } = this.options;
-    const deadlineMs = performance.now() + timeoutMs;
-    const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
-    const refusingIndices = new Set<number>();
-    let retryAfterMs = 0;
-    for (let attemptCount = 1, index = this.gatewayIndex; ; attemptCount++) {
-      const gateway = gateways[index]!;
-      let error: Error;
-      try {
-        const response = await postRequest(gateway, request, Math.min(attemptTimeoutMs, getRemainingMs()), signal);
-        const outcome = await verifyResponse(clusterKeys, request, response);
-        const isTransient =
-          outcome.kind === "unknown" &&
-          (outcome.reason === "Overloaded" || (prepareRead !== undefined && outcome.reason === "Replayed"));
-        if (!isTransient) return { request, outcome };
-        error = new Error(`the group answered ${outcome.reason}`);
-      } catch (cause) {
-        error = cause instanceof Error ? cause : new Error(String(cause));
-      }
-      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
-      reportAttemptError(() => onAttemptError?.(error, gateway));
-      if (error instanceof GatewayError) {
-        retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
-        const isRefusal = error.status >= 400 && error.status < 500;
-        if (isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(error.status)) refusingIndices.add(index);
-      }
-      this.gatewayIndex = index = (index + 1) % gateways.length;
-      // Each gateway gets one attempt per round, and only the end of a round waits.
-      const roundCount = attemptCount / gateways.length;
-      const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
-      const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
-      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
-        throw new UnknownOutcomeError(request, error);
-      }
-      await waitForDelay(delayMs, signal);
-      if (delayMs > 0) retryAfterMs = 0;
-      request = (await prepareRead?.()) ?? request;
+  private signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
+    const { clusterKeys, signer, delegation, requestLifetimeMs = 30_000 } = this.options;
+    if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
+    if (isSigned && delegation && delegation.expiry_ms < this.getTimeMs()) {
+      throw new DelegationExpiredError(delegation.expiry_ms);
     }
+    const expiryMs = Math.floor(
+      this.getTimeMs() + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2),
+    );
+    const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : undefined;
+    return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
   }
-}
 
-/** An exception of the callback must not end the operation, because the caller would not learn that it may run. */
-function reportAttemptError(report: () => void): void {
-  try {
-    report();
-  } catch (error) {
-    console.error("onAttemptError has thrown:", error);
+  /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
+  private async runOperation(operation: Operation, { signal, onPrepared }: UpdateOptions): Promise<VerifiedResponse> {
+    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
+    const sendRequest = async () => {
+      const request = await signRequest();
+      await onPrepared?.(request);
+      const prepareRead = kind === ActionKind.Update ? undefined : signRequest;
+      return this.gateways.sendRequest(request, { signal, prepareRead, isStreamed: kind === ActionKind.Subscribe });
+    };
+    const response = await sendRequest();
+    const skew = this.correctClock(response, kind === ActionKind.Lookup);
+    if (!skew) return response;
+    if (kind !== ActionKind.Update || response.outcome.kind === "expired") return sendRequest();
+    // A gateway could keep the request and relay it when its expiry is near. Its key must last until then.
+    const keyExpiryMs = skew.groupTimeMs + (this.options.clusterKeys.idempotency_retention_ms ?? 0);
+    if (operation.idempotencyKey === undefined || response.request.expiryMs > keyExpiryMs) throw skew;
+    const retry = await sendRequest().catch((error: unknown) => {
+      throw error instanceof UnknownOutcomeError ? error : skew;
+    });
+    if (retry.outcome.kind === "expired") throw skew;
+    return retry;
+  }
+
+  /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
+  private correctClock({ request, outcome }: VerifiedResponse, isLookup = false): ClockSkewError | undefined {
+    const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
+    const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
+    // Another operation may have corrected the clock since this request was signed.
+    const isBehind = isPast && Math.min(this.getTimeMs(), Date.now()) <= request.expiryMs;
+    if (!isBehind && reason !== "ExpiryTooLate") return undefined;
+    this.clockOffsetMs = outcome.timeMs - Date.now();
+    return new ClockSkewError(request, outcome.timeMs, Date.now());
   }
 }

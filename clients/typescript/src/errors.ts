@@ -50,6 +50,64 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
+/**
+ * The group has certified that the local clock is wrong. The client has corrected its time, so later requests succeed.
+ * Nothing proves that `request` will never run, so only an idempotency key makes a new request for it safe.
+ */
+export class ClockSkewError extends UnknownOutcomeError {
+  override name = "ClockSkewError";
+
+  constructor(
+    request: PreparedRequest,
+    readonly groupTimeMs: number,
+    readonly localTimeMs: number,
+  ) {
+    const [groupTime, localTime] = [groupTimeMs, localTimeMs].map((timeMs) => new Date(timeMs).toISOString());
+    super(request, new Error(`the local clock shows ${localTime}, but the group's time is ${groupTime}`));
+  }
+}
+
+/** The delegation of the client has expired, and nothing was sent. The account must sign a new one. */
+export class DelegationExpiredError extends Error {
+  override name = "DelegationExpiredError";
+
+  constructor(readonly expiryMs: number) {
+    super(`the delegation expired at ${new Date(expiryMs).toISOString()}`);
+  }
+}
+
+/** Certified: the next event of a subscription is not the expected one. */
+export class EventGapError extends Error {
+  override name = "EventGapError";
+
+  /** @param isNewService Whether the service was deleted and created again. */
+  constructor(
+    readonly expectedIndex: number,
+    readonly nextIndex: number,
+    readonly isNewService: boolean,
+  ) {
+    super(
+      isNewService
+        ? `the service was deleted and created again; its events start at index ${nextIndex}`
+        : nextIndex > expectedIndex
+          ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained`
+          : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`,
+    );
+  }
+}
+
+/** A new grant holds events that the previous response should have delivered. They are late, and not lost. */
+export class EventsWithheldError extends Error {
+  override name = "EventsWithheldError";
+
+  constructor(
+    readonly index: number,
+    delayMs: number,
+  ) {
+    super(`the gateway, a replica or the network withheld event ${index} for at least ${Math.round(delayMs)} ms`);
+  }
+}
+
 /** The group did not certify a response. The gateway is faulty, or the cluster keys are of another cluster. */
 export class VerificationError extends Error {
   override name = "VerificationError";
@@ -66,4 +124,11 @@ export class GatewayError extends Error {
   ) {
     super(`the gateway responded with status ${status}: ${detail}`);
   }
+}
+
+/** Returns whether `error` is a status of a gateway after which the same request cannot succeed there. */
+export function isRefusal(error: Error): boolean {
+  return (
+    error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status)
+  );
 }

@@ -47,6 +47,7 @@ export class SigningKey implements Signer {
 export interface ClusterKeys {
   cluster: string;
   max_request_lifetime_ms: number;
+  idempotency_retention_ms?: number;
   groups: { first_slot: number; epoch: number; key: string }[];
 }
 

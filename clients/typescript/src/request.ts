@@ -1,15 +1,21 @@
 /** Routing, encoding and signing of requests (docs/protocol.md). */
 
 import { decodeHex, encodeText, encodeUint, joinBytes, prefixLength } from "./bytes.js";
+import { type Delegation, encodeDelegation } from "./delegation.js";
 import type { ClusterKeys, Signer } from "./keys.js";
+import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
 
-/** The first byte of each kind of hash input. */
-export const Domain = { MerkleNode: 1, Name: 2, Action: 3, Request: 4, Reply: 5, Body: 7, Header: 8, Outcome: 14 };
-export const Purpose = { Request: 1, Header: 2 };
-export const ActionKind = { Update: 0, Query: 1, Lookup: 2 };
+export const ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6 };
 
 const MAX_ARGUMENT_BYTES = 1 << 20;
-const MAX_SERVICE_NAME_BYTES = 128;
+const MAX_IDEMPOTENCY_KEY_BYTES = 128;
+
+/** Who signs a request, and the further content that the signature covers. */
+export interface Authentication {
+  signer: Signer;
+  delegation?: Delegation;
+  idempotencyKey?: string;
+}
 
 /** A request that is ready to send. It is plain data, which IndexedDB can store. */
 export interface PreparedRequest {
@@ -24,18 +30,6 @@ export interface PreparedRequest {
   readonly body: Uint8Array;
 }
 
-export async function computeHash(domain: number, ...parts: ArrayLike<number>[]): Promise<Uint8Array> {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
-}
-
-/** Returns the 60 bytes that a signature covers. */
-export function buildStatement(keys: ClusterKeys, purpose: number, group: number, epoch: number, digest: Uint8Array) {
-  const scope = new DataView(new ArrayBuffer(6));
-  scope.setUint16(0, group, true);
-  scope.setUint32(2, epoch, true);
-  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
-}
-
 export async function computeSlot(service: string): Promise<number> {
   return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
 }
@@ -47,9 +41,7 @@ export async function routeService(keys: ClusterKeys, service: string): Promise<
 
 /** Encodes an `Update` or `Query` action, or throws a `RangeError` if no replica would accept it. */
 export function encodeCall(kind: number, service: string, method: string, argument: Uint8Array): Uint8Array {
-  const segments = service.split("/");
-  const isSegment = (text: string) => /^[a-z0-9_.-]+$/.test(text) && text !== "." && text !== "..";
-  if (service.length > MAX_SERVICE_NAME_BYTES || segments.length < 2 || !segments.every(isSegment)) {
+  if (!isServicePrefix(service) || !service.includes("/")) {
     throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
   }
   if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
@@ -59,19 +51,47 @@ export function encodeCall(kind: number, service: string, method: string, argume
   return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
 }
 
+/** Encodes a `Subscribe` action. */
+export function encodeSubscription(service: string, argument: Uint8Array, startIndex: number | undefined): Uint8Array {
+  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
+  return joinBytes([call, encodeOption(startIndex, encodeUint)]);
+}
+
+function encodeOption<T>(value: T | undefined, encodeValue: (value: T) => ArrayLike<number>): Uint8Array {
+  return joinBytes(value === undefined ? [[0]] : [[1], encodeValue(value)]);
+}
+
+function encodeIdempotencyKey(key: string): Uint8Array {
+  const bytes = encodeText(key);
+  if (bytes.length === 0 || bytes.length > MAX_IDEMPOTENCY_KEY_BYTES) {
+    throw new RangeError(`the idempotency key has ${bytes.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
+  }
+  return prefixLength(bytes);
+}
+
+function encodeOptions({ delegation, idempotencyKey }: Partial<Authentication>): Uint8Array | undefined {
+  if (delegation === undefined && idempotencyKey === undefined) return undefined;
+  return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
+}
+
+/** The request expires at `expiryMs`, or with its delegation if that is earlier. */
 export async function prepareRequest(
   keys: ClusterKeys,
   group: number,
-  signer: Signer | undefined,
+  authentication: Authentication | undefined,
   action: Uint8Array,
   expiryMs: number,
   nonce: Uint8Array = crypto.getRandomValues(new Uint8Array(16)),
 ): Promise<PreparedRequest> {
-  const expiry = encodeUint(expiryMs);
-  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action)]);
-  const sender = signer ? [1, ...signer.publicKey] : [0];
+  const { signer, delegation } = authentication ?? {};
+  expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
+  const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
+  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
+  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
   const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
   const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
-  const body = joinBytes([nonce, expiry, action, sender, ...(signature ? [signature, [0]] : [])]);
-  return { group, expiryMs, id, nonce, reference, body };
+  const trailer = encodeOption(signer, ({ publicKey }) =>
+    joinBytes([publicKey, signature!, encodeOption(options, (bytes) => bytes)]),
+  );
+  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
 }

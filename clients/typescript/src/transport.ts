@@ -2,56 +2,91 @@
 
 import { joinBytes } from "./bytes.js";
 import { GatewayError, VerificationError } from "./errors.js";
-import type { PreparedRequest } from "./request.js";
 
-/** The largest reply and its proof. */
-const MAX_RESPONSE_BYTES = (1 << 20) + (16 << 10);
+/** The largest reply or batch of events, and its proof. */
+const MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 const MAX_DETAIL_BYTES = 300;
 const BINARY_TYPE = "application/octet-stream";
 
-/** Returns the unverified body of a response with status 200. */
-export async function postRequest(
-  gateway: string,
-  request: PreparedRequest,
-  timeoutMs: number,
-  signal: AbortSignal | undefined,
-): Promise<Uint8Array> {
-  const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
-  const forwardAbort = () => controller.abort(signal?.reason);
-  signal?.addEventListener("abort", forwardAbort);
-  try {
-    signal?.throwIfAborted();
+/** A request and its response, whose bytes are not verified. Close it in any case. */
+export class Exchange {
+  private readonly controller = new AbortController();
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+  private chunks: Uint8Array[] = [];
+  private bufferedBytes = 0;
+  private readonly forwardAbort = () => this.close(this.signal?.reason);
+
+  constructor(private readonly signal: AbortSignal | undefined) {
+    signal?.addEventListener("abort", this.forwardAbort);
+  }
+
+  /** Replaces the time at which the exchange fails. */
+  setTimeout(timeoutMs: number): void {
+    clearTimeout(this.timer);
+    if (this.controller.signal.aborted) return;
+    const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
+    this.timer = setTimeout(() => this.close(error()), timeoutMs);
+  }
+
+  close(reason: unknown = "closed"): void {
+    clearTimeout(this.timer);
+    this.signal?.removeEventListener("abort", this.forwardAbort);
+    this.controller.abort(reason);
+  }
+
+  /** Resolves once the response has status 200. */
+  async postRequest(gateway: string, path: string, body: Uint8Array): Promise<void> {
+    this.signal?.throwIfAborted();
     // Without a Content-Type header, a browser sends no CORS preflight.
-    const response = await fetch(`${gateway.replace(/\/+$/, "")}/v1/requests?group=${request.group}`, {
+    const response = await fetch(gateway.replace(/\/+$/, "") + path, {
       method: "POST",
       headers: { Accept: BINARY_TYPE },
-      body: joinBytes([request.body]),
+      body: joinBytes([body]),
       credentials: "omit",
       redirect: "error",
-      signal: controller.signal,
+      signal: this.controller.signal,
     });
-    const body = await readBody(response);
-    if (response.status === 200) return body;
-    const detail = new TextDecoder().decode(body.subarray(0, MAX_DETAIL_BYTES)).replace(/\p{C}/gu, "");
-    throw new GatewayError(response.status, 1000 * Number(response.headers.get("Retry-After")) || 0, detail);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", forwardAbort);
+    this.reader = response.body?.getReader();
+    if (response.status === 200) return;
+    const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
+    const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
+    throw new GatewayError(response.status, retryAfterMs, detail.replace(/\p{C}/gu, ""));
   }
-}
 
-async function readBody(response: Response): Promise<Uint8Array> {
-  const reader = response.body?.getReader();
-  const chunks: Uint8Array[] = [];
-  for (let size = 0; size <= MAX_RESPONSE_BYTES;) {
-    const chunk = (await reader?.read())?.value;
-    if (!chunk) return joinBytes(chunks);
-    chunks.push(chunk);
-    size += chunk.length;
+  async readBody(): Promise<Uint8Array> {
+    if (await this.fillBuffer(MAX_MESSAGE_BYTES + 1)) {
+      throw new VerificationError(`the response exceeds ${MAX_MESSAGE_BYTES} bytes`);
+    }
+    return this.takeBytes(this.bufferedBytes);
   }
-  await reader?.cancel();
-  throw new VerificationError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+
+  /** Returns the bytes after the next 4-byte little-endian length, or `undefined` at the end of the body. */
+  async readFrame(): Promise<Uint8Array | undefined> {
+    if (!(await this.fillBuffer(4))) return undefined;
+    const length = new DataView(this.takeBytes(4).slice().buffer).getUint32(0, true);
+    if (length > MAX_MESSAGE_BYTES) throw new VerificationError(`a frame exceeds ${MAX_MESSAGE_BYTES} bytes`);
+    if (!(await this.fillBuffer(length))) throw new Error("the response ends within a frame");
+    return this.takeBytes(length);
+  }
+
+  /** Returns `false` if the body ends before `length` bytes are buffered. */
+  private async fillBuffer(length: number): Promise<boolean> {
+    while (this.bufferedBytes < length) {
+      const chunk = (await this.reader?.read())?.value;
+      if (!chunk) return false;
+      this.chunks.push(chunk);
+      this.bufferedBytes += chunk.length;
+    }
+    return true;
+  }
+
+  private takeBytes(length: number): Uint8Array {
+    const bytes = this.chunks.length === 1 ? this.chunks[0]! : joinBytes(this.chunks);
+    this.bufferedBytes -= length;
+    this.chunks = this.bufferedBytes > 0 ? [bytes.subarray(length)] : [];
+    return bytes.subarray(0, length);
+  }
 }
 
 /** Resolves after `delayMs`, or as soon as `signal` is aborted. */

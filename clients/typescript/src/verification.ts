@@ -4,7 +4,34 @@ import { DecodeError, Reader, decodeHex, encodeUint, joinBytes } from "./bytes.j
 import { VerificationError } from "./errors.js";
 import type { ClusterKeys } from "./keys.js";
 import { type CertifiedOutcome, readOutcome } from "./outcome.js";
-import { Domain, type PreparedRequest, Purpose, buildStatement, computeHash } from "./request.js";
+import type { PreparedRequest } from "./request.js";
+import { Domain, Purpose, buildStatement, computeHash } from "./statement.js";
+
+/** The fields with which a `Replies` and an `Events` message start. */
+interface Header {
+  epoch: number;
+  height: number;
+  timeMs: number;
+  details: Uint8Array;
+  streamRoot: Uint8Array;
+  signature: Uint8Array;
+  leafCount: number;
+}
+
+export function readHeader(reader: Reader): Header {
+  const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
+  const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
+  return { epoch, height, timeMs, details, streamRoot, signature, leafCount: reader.readUint() };
+}
+
+/** Turns a `DecodeError` of `verify` into a `VerificationError`. */
+export async function refuseMalformed<T>(verify: () => Promise<T>): Promise<T> {
+  try {
+    return await verify();
+  } catch (error) {
+    throw error instanceof DecodeError ? new VerificationError(`malformed response: ${error.message}`) : error;
+  }
+}
 
 /**
  * Returns the outcome in `response` if the group of `request` certified it for that request.
@@ -12,41 +39,45 @@ import { Domain, type PreparedRequest, Purpose, buildStatement, computeHash } fr
  * @param response The fields of a `Replies` message with one reply.
  * @throws VerificationError
  */
-export async function verifyResponse(
+export function verifyResponse(
   keys: ClusterKeys,
   request: Pick<PreparedRequest, "group" | "id" | "nonce">,
   response: Uint8Array,
 ): Promise<CertifiedOutcome> {
-  const { group } = request;
+  return refuseMalformed(async () => {
+    const reader = new Reader(response);
+    const [header, replyCount, tag] = [readHeader(reader), reader.readUint(), reader.readUint()];
+    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
+    const [leafIndex, outcomeOffset, outcome] = [reader.readUint(), reader.offset, readOutcome(reader)];
+    const outcomeDigest = await computeHash(Domain.Outcome, response.subarray(outcomeOffset, reader.offset));
+    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
+    await verifyCertificate(keys, request.group, header, leaf, leafIndex, reader);
+    return { ...outcome, group: request.group, height: header.height, timeMs: header.timeMs };
+  });
+}
+
+/** Checks that `group` has signed `header` over `leaf`, whose Merkle proof is the remainder of `reader`. */
+export async function verifyCertificate(
+  keys: ClusterKeys,
+  group: number,
+  { epoch, height, timeMs, details, streamRoot, signature, leafCount }: Header,
+  leaf: Uint8Array,
+  leafIndex: number,
+  reader: Reader,
+): Promise<void> {
   const trusted = keys.groups[group];
   if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
-  try {
-    const reader = new Reader(response);
-    const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
-    const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
-    if (epoch !== trusted.epoch) {
-      throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
-    }
-    const [leafCount, replyCount, tag] = [reader.readUint(), reader.readUint(), reader.readUint()];
-    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
-    const leafIndex = reader.readUint();
-    const outcomeOffset = reader.offset;
-    const outcome = readOutcome(reader);
-    const outcomeDigest = await computeHash(Domain.Outcome, reader.bytes.subarray(outcomeOffset, reader.offset));
-    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
-    const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
-    reader.expectEnd();
-
-    const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
-    const header = await computeHash(Domain.Header, body, streamRoot);
-    const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
-    const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
-    if (!(await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement))) {
-      throw new VerificationError(`the signature of group ${group} does not cover the response`);
-    }
-    return { ...outcome, group, height, timeMs };
-  } catch (error) {
-    throw error instanceof DecodeError ? new VerificationError(`malformed response: ${error.message}`) : error;
+  if (epoch !== trusted.epoch) {
+    throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
+  }
+  const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
+  reader.expectEnd();
+  const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+  const header = await computeHash(Domain.Header, body, streamRoot);
+  const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
+  const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
+  if (!(await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement))) {
+    throw new VerificationError(`the signature of group ${group} does not cover the response`);
   }
 }
 

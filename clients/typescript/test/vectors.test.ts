@@ -36,7 +36,7 @@ const signer = await ssc.SigningKey.fromSeed(fillBytes(32, 0x22));
 const group = await ssc.routeService(keys, "dev/counter");
 const encodeAdd = (kind: number) => encodeCall(kind, "dev/counter", "add", ssc.encodeCbor([5]));
 const prepareAction = (sender: ssc.Signer | undefined, action: Uint8Array) =>
-  prepareRequest(keys, group, sender, action, EXPIRY_MS, fillBytes(16, 0x44));
+  prepareRequest(keys, group, sender && { signer: sender }, action, EXPIRY_MS, fillBytes(16, 0x44));
 const update = await prepareAction(signer, encodeAdd(ActionKind.Update));
 
 test("requests have the bytes of the Rust client", async () => {

@@ -255,6 +255,48 @@ var UnknownOutcomeError = class extends Error {
   cause;
   name = "UnknownOutcomeError";
 };
+var ClockSkewError = class extends UnknownOutcomeError {
+  constructor(request, groupTimeMs, localTimeMs) {
+    const [groupTime, localTime] = [groupTimeMs, localTimeMs].map((timeMs) => new Date(timeMs).toISOString());
+    super(request, new Error(`the local clock shows ${localTime}, but the group's time is ${groupTime}`));
+    this.groupTimeMs = groupTimeMs;
+    this.localTimeMs = localTimeMs;
+  }
+  groupTimeMs;
+  localTimeMs;
+  name = "ClockSkewError";
+};
+var DelegationExpiredError = class extends Error {
+  constructor(expiryMs) {
+    super(`the delegation expired at ${new Date(expiryMs).toISOString()}`);
+    this.expiryMs = expiryMs;
+  }
+  expiryMs;
+  name = "DelegationExpiredError";
+};
+var EventGapError = class extends Error {
+  /** @param isNewService Whether the service was deleted and created again. */
+  constructor(expectedIndex, nextIndex, isNewService) {
+    super(
+      isNewService ? `the service was deleted and created again; its events start at index ${nextIndex}` : nextIndex > expectedIndex ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained` : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`
+    );
+    this.expectedIndex = expectedIndex;
+    this.nextIndex = nextIndex;
+    this.isNewService = isNewService;
+  }
+  expectedIndex;
+  nextIndex;
+  isNewService;
+  name = "EventGapError";
+};
+var EventsWithheldError = class extends Error {
+  constructor(index, delayMs) {
+    super(`the gateway, a replica or the network withheld event ${index} for at least ${Math.round(delayMs)} ms`);
+    this.index = index;
+  }
+  index;
+  name = "EventsWithheldError";
+};
 var VerificationError = class extends Error {
   name = "VerificationError";
 };
@@ -268,130 +310,86 @@ var GatewayError = class extends Error {
   retryAfterMs;
   name = "GatewayError";
 };
-
-// src/keys.ts
-var PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420");
-var SigningKey = class _SigningKey {
-  constructor(keyPair, publicKey2) {
-    this.keyPair = keyPair;
-    this.publicKey = publicKey2;
-  }
-  keyPair;
-  publicKey;
-  static async generateKey() {
-    return _SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
-  }
-  static async fromKeyPair(keyPair) {
-    return new _SigningKey(keyPair, new Uint8Array(await crypto.subtle.exportKey("raw", keyPair.publicKey)));
-  }
-  /** `seed` is the 32 bytes of `secret_key` in a key file. */
-  static async fromSeed(seed) {
-    if (seed.length !== 32) throw new RangeError(`the seed has ${seed.length} bytes; expected 32`);
-    const importSecret = (isExtractable) => crypto.subtle.importKey("pkcs8", joinBytes([PKCS8_PREFIX, seed]), "Ed25519", isExtractable, ["sign"]);
-    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importSecret(true));
-    const publicKey2 = await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]);
-    return _SigningKey.fromKeyPair({ publicKey: publicKey2, privateKey: await importSecret(false) });
-  }
-  async signStatement(statement) {
-    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.keyPair.privateKey, joinBytes([statement])));
-  }
-};
-function validateClusterKeys(keys) {
-  decodeHex(keys.cluster, 16);
-  if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
-  if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
-  for (const [index, group] of keys.groups.entries()) {
-    decodeHex(group.key, 32);
-    if (!(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
-      throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
-    }
-  }
-}
-
-// src/request.ts
-var Domain = { MerkleNode: 1, Name: 2, Action: 3, Request: 4, Reply: 5, Body: 7, Header: 8, Outcome: 14 };
-var Purpose = { Request: 1, Header: 2 };
-var ActionKind = { Update: 0, Query: 1, Lookup: 2 };
-var MAX_ARGUMENT_BYTES = 1 << 20;
-var MAX_SERVICE_NAME_BYTES = 128;
-async function computeHash(domain, ...parts) {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
-}
-function buildStatement(keys, purpose, group, epoch, digest) {
-  const scope = new DataView(new ArrayBuffer(6));
-  scope.setUint16(0, group, true);
-  scope.setUint32(2, epoch, true);
-  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
-}
-async function computeSlot(service) {
-  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
-}
-async function routeService(keys, service) {
-  const slot = await computeSlot(service);
-  return keys.groups.findLastIndex((group) => group.first_slot <= slot);
-}
-function encodeCall(kind, service, method, argument) {
-  const segments = service.split("/");
-  const isSegment = (text2) => /^[a-z0-9_.-]+$/.test(text2) && text2 !== "." && text2 !== "..";
-  if (service.length > MAX_SERVICE_NAME_BYTES || segments.length < 2 || !segments.every(isSegment)) {
-    throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
-  }
-  if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
-  if (argument.length > MAX_ARGUMENT_BYTES) {
-    throw new RangeError(`the argument has ${argument.length} bytes; the limit is ${MAX_ARGUMENT_BYTES} bytes`);
-  }
-  return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
-}
-async function prepareRequest(keys, group, signer, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
-  const expiry = encodeUint(expiryMs);
-  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action)]);
-  const sender = signer ? [1, ...signer.publicKey] : [0];
-  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
-  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
-  const body = joinBytes([nonce, expiry, action, sender, ...signature ? [signature, [0]] : []]);
-  return { group, expiryMs, id, nonce, reference, body };
+function isRefusal(error) {
+  return error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status);
 }
 
 // src/transport.ts
-var MAX_RESPONSE_BYTES = (1 << 20) + (16 << 10);
+var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 var MAX_DETAIL_BYTES = 300;
 var BINARY_TYPE = "application/octet-stream";
-async function postRequest(gateway, request, timeoutMs, signal) {
-  const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
-  const forwardAbort = () => controller.abort(signal?.reason);
-  signal?.addEventListener("abort", forwardAbort);
-  try {
-    signal?.throwIfAborted();
-    const response = await fetch(`${gateway.replace(/\/+$/, "")}/v1/requests?group=${request.group}`, {
+var Exchange = class {
+  constructor(signal) {
+    this.signal = signal;
+    signal?.addEventListener("abort", this.forwardAbort);
+  }
+  signal;
+  controller = new AbortController();
+  timer;
+  reader;
+  chunks = [];
+  bufferedBytes = 0;
+  forwardAbort = () => this.close(this.signal?.reason);
+  /** Replaces the time at which the exchange fails. */
+  setTimeout(timeoutMs) {
+    clearTimeout(this.timer);
+    if (this.controller.signal.aborted) return;
+    const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
+    this.timer = setTimeout(() => this.close(error()), timeoutMs);
+  }
+  close(reason = "closed") {
+    clearTimeout(this.timer);
+    this.signal?.removeEventListener("abort", this.forwardAbort);
+    this.controller.abort(reason);
+  }
+  /** Resolves once the response has status 200. */
+  async postRequest(gateway, path, body) {
+    this.signal?.throwIfAborted();
+    const response = await fetch(gateway.replace(/\/+$/, "") + path, {
       method: "POST",
       headers: { Accept: BINARY_TYPE },
-      body: joinBytes([request.body]),
+      body: joinBytes([body]),
       credentials: "omit",
       redirect: "error",
-      signal: controller.signal
+      signal: this.controller.signal
     });
-    const body = await readBody(response);
-    if (response.status === 200) return body;
-    const detail = new TextDecoder().decode(body.subarray(0, MAX_DETAIL_BYTES)).replace(/\p{C}/gu, "");
-    throw new GatewayError(response.status, 1e3 * Number(response.headers.get("Retry-After")) || 0, detail);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", forwardAbort);
+    this.reader = response.body?.getReader();
+    if (response.status === 200) return;
+    const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
+    const retryAfterMs = 1e3 * Number(response.headers.get("Retry-After")) || 0;
+    throw new GatewayError(response.status, retryAfterMs, detail.replace(/\p{C}/gu, ""));
   }
-}
-async function readBody(response) {
-  const reader = response.body?.getReader();
-  const chunks = [];
-  for (let size = 0; size <= MAX_RESPONSE_BYTES; ) {
-    const chunk = (await reader?.read())?.value;
-    if (!chunk) return joinBytes(chunks);
-    chunks.push(chunk);
-    size += chunk.length;
+  async readBody() {
+    if (await this.fillBuffer(MAX_MESSAGE_BYTES + 1)) {
+      throw new VerificationError(`the response exceeds ${MAX_MESSAGE_BYTES} bytes`);
+    }
+    return this.takeBytes(this.bufferedBytes);
   }
-  await reader?.cancel();
-  throw new VerificationError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-}
+  /** Returns the bytes after the next 4-byte little-endian length, or `undefined` at the end of the body. */
+  async readFrame() {
+    if (!await this.fillBuffer(4)) return void 0;
+    const length = new DataView(this.takeBytes(4).slice().buffer).getUint32(0, true);
+    if (length > MAX_MESSAGE_BYTES) throw new VerificationError(`a frame exceeds ${MAX_MESSAGE_BYTES} bytes`);
+    if (!await this.fillBuffer(length)) throw new Error("the response ends within a frame");
+    return this.takeBytes(length);
+  }
+  /** Returns `false` if the body ends before `length` bytes are buffered. */
+  async fillBuffer(length) {
+    while (this.bufferedBytes < length) {
+      const chunk = (await this.reader?.read())?.value;
+      if (!chunk) return false;
+      this.chunks.push(chunk);
+      this.bufferedBytes += chunk.length;
+    }
+    return true;
+  }
+  takeBytes(length) {
+    const bytes2 = this.chunks.length === 1 ? this.chunks[0] : joinBytes(this.chunks);
+    this.bufferedBytes -= length;
+    this.chunks = this.bufferedBytes > 0 ? [bytes2.subarray(length)] : [];
+    return bytes2.subarray(0, length);
+  }
+};
 function waitForDelay(delayMs, signal) {
   return new Promise((resolve) => {
     const finishWait = () => {
@@ -443,37 +441,74 @@ function readCallOutcome(reader) {
   }
 }
 
+// src/statement.ts
+var Domain = {
+  MerkleNode: 1,
+  Name: 2,
+  Action: 3,
+  Request: 4,
+  Reply: 5,
+  Body: 7,
+  Header: 8,
+  Outcome: 14,
+  Delegation: 40,
+  Events: 43
+};
+var Purpose = { Request: 1, Header: 2, Delegation: 3 };
+var MAX_SERVICE_NAME_BYTES = 128;
+function isServicePrefix(text2) {
+  const isSegment = (segment) => /^[a-z0-9_.-]+$/.test(segment) && segment !== "." && segment !== "..";
+  return text2.length <= MAX_SERVICE_NAME_BYTES && text2.split("/").every(isSegment);
+}
+async function computeHash(domain, ...parts) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
+}
+function buildStatement(keys, purpose, group, epoch, digest) {
+  const scope = new DataView(new ArrayBuffer(6));
+  scope.setUint16(0, group, true);
+  scope.setUint32(2, epoch, true);
+  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
+}
+
 // src/verification.ts
-async function verifyResponse(keys, request, response) {
-  const { group } = request;
-  const trusted = keys.groups[group];
-  if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
+function readHeader(reader) {
+  const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
+  const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
+  return { epoch, height, timeMs, details, streamRoot, signature, leafCount: reader.readUint() };
+}
+async function refuseMalformed(verify) {
   try {
-    const reader = new Reader(response);
-    const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
-    const [details, streamRoot, signature] = [reader.readFixed(32), reader.readFixed(32), reader.readFixed(64)];
-    if (epoch !== trusted.epoch) {
-      throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
-    }
-    const [leafCount, replyCount, tag] = [reader.readUint(), reader.readUint(), reader.readUint()];
-    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
-    const leafIndex = reader.readUint();
-    const outcomeOffset = reader.offset;
-    const outcome = readOutcome(reader);
-    const outcomeDigest = await computeHash(Domain.Outcome, reader.bytes.subarray(outcomeOffset, reader.offset));
-    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
-    const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
-    reader.expectEnd();
-    const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
-    const header = await computeHash(Domain.Header, body, streamRoot);
-    const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
-    const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
-    if (!await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement)) {
-      throw new VerificationError(`the signature of group ${group} does not cover the response`);
-    }
-    return { ...outcome, group, height, timeMs };
+    return await verify();
   } catch (error) {
     throw error instanceof DecodeError ? new VerificationError(`malformed response: ${error.message}`) : error;
+  }
+}
+function verifyResponse(keys, request, response) {
+  return refuseMalformed(async () => {
+    const reader = new Reader(response);
+    const [header, replyCount, tag] = [readHeader(reader), reader.readUint(), reader.readUint()];
+    if (replyCount !== 1) throw new VerificationError(`${replyCount} replies from tag ${tag} on; expected 1`);
+    const [leafIndex, outcomeOffset, outcome] = [reader.readUint(), reader.offset, readOutcome(reader)];
+    const outcomeDigest = await computeHash(Domain.Outcome, response.subarray(outcomeOffset, reader.offset));
+    const leaf = await computeHash(Domain.Reply, request.id, request.nonce, outcomeDigest);
+    await verifyCertificate(keys, request.group, header, leaf, leafIndex, reader);
+    return { ...outcome, group: request.group, height: header.height, timeMs: header.timeMs };
+  });
+}
+async function verifyCertificate(keys, group, { epoch, height, timeMs, details, streamRoot, signature, leafCount }, leaf, leafIndex, reader) {
+  const trusted = keys.groups[group];
+  if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
+  if (epoch !== trusted.epoch) {
+    throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
+  }
+  const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
+  reader.expectEnd();
+  const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+  const header = await computeHash(Domain.Header, body, streamRoot);
+  const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
+  const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
+  if (!await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement)) {
+    throw new VerificationError(`the signature of group ${group} does not cover the response`);
   }
 }
 async function computeRoot(node, index, size, reader) {
@@ -493,15 +528,336 @@ async function computeRoot(node, index, size, reader) {
   return node;
 }
 
-// src/client.ts
+// src/gateways.ts
 var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
 var MAX_RETRY_AFTER_MS = 5e3;
-var TRANSIENT_CLIENT_STATUSES = [408, 429];
+var Gateways = class {
+  constructor(options) {
+    this.options = options;
+    if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+  }
+  options;
+  index = 0;
+  async sendRequest(request, options) {
+    const { gateways, timeoutMs = 6e4, attemptTimeoutMs = 15e3 } = this.options;
+    const { signal, prepareRead, isStreamed = false } = options;
+    const deadlineMs = performance.now() + timeoutMs;
+    const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
+    const refusingIndices = /* @__PURE__ */ new Set();
+    let retryAfterMs = 0;
+    for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
+      const exchange = new Exchange(signal);
+      exchange.setTimeout(Math.min(attemptTimeoutMs, getRemainingMs()));
+      let error;
+      try {
+        const outcome = await this.runAttempt(exchange, gateways[index], request, isStreamed);
+        if (!isStreamed || outcome.kind !== "replied") exchange.close();
+        const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
+        if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
+        error = new Error(`the group answered ${outcome.reason}`);
+      } catch (cause) {
+        exchange.close();
+        error = cause instanceof Error ? cause : new Error(String(cause));
+      }
+      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
+      this.reportFault(index, error);
+      if (error instanceof GatewayError) {
+        retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
+      }
+      if (isRefusal(error)) refusingIndices.add(index);
+      const roundCount = attemptCount / gateways.length;
+      const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
+      const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
+      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+        throw new UnknownOutcomeError(request, error);
+      }
+      await waitForDelay(delayMs, signal);
+      if (delayMs > 0) retryAfterMs = 0;
+      request = await prepareRead?.() ?? request;
+    }
+  }
+  async runAttempt(exchange, gateway, request, isStreamed) {
+    const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
+    await exchange.postRequest(gateway, path, request.body);
+    const response = isStreamed ? await exchange.readFrame() : await exchange.readBody();
+    return verifyResponse(this.options.clusterKeys, request, response ?? new Uint8Array());
+  }
+  reportFault(index, error) {
+    const { gateways, onAttemptError } = this.options;
+    this.index = (index + 1) % gateways.length;
+    try {
+      onAttemptError?.(error, gateways[index]);
+    } catch (callbackError) {
+      console.error("onAttemptError has thrown:", callbackError);
+    }
+  }
+};
+
+// src/keys.ts
+var PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420");
+var SigningKey = class _SigningKey {
+  constructor(keyPair, publicKey2) {
+    this.keyPair = keyPair;
+    this.publicKey = publicKey2;
+  }
+  keyPair;
+  publicKey;
+  static async generateKey() {
+    return _SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  }
+  static async fromKeyPair(keyPair) {
+    return new _SigningKey(keyPair, new Uint8Array(await crypto.subtle.exportKey("raw", keyPair.publicKey)));
+  }
+  /** `seed` is the 32 bytes of `secret_key` in a key file. */
+  static async fromSeed(seed) {
+    if (seed.length !== 32) throw new RangeError(`the seed has ${seed.length} bytes; expected 32`);
+    const importSecret = (isExtractable) => crypto.subtle.importKey("pkcs8", joinBytes([PKCS8_PREFIX, seed]), "Ed25519", isExtractable, ["sign"]);
+    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importSecret(true));
+    const publicKey2 = await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]);
+    return _SigningKey.fromKeyPair({ publicKey: publicKey2, privateKey: await importSecret(false) });
+  }
+  async signStatement(statement) {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.keyPair.privateKey, joinBytes([statement])));
+  }
+};
+function validateClusterKeys(keys) {
+  decodeHex(keys.cluster, 16);
+  if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
+  if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
+  for (const [index, group] of keys.groups.entries()) {
+    decodeHex(group.key, 32);
+    if (!(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
+      throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
+    }
+  }
+}
+
+// src/delegation.ts
+function encodeTerms({ account, device, scope, is_read_only, expiry_ms }) {
+  if (!isServicePrefix(scope)) {
+    throw new RangeError(`invalid scope ${JSON.stringify(scope)}: expected a namespace or namespace/path`);
+  }
+  const keys = [decodeHex(account, 32), decodeHex(device, 32)];
+  return joinBytes([...keys, prefixLength(encodeText(scope)), [Number(is_read_only)], encodeUint(expiry_ms)]);
+}
+function encodeDelegation(delegation) {
+  return joinBytes([encodeTerms(delegation), decodeHex(delegation.signature, 64)]);
+}
+
+// src/request.ts
+var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6 };
+var MAX_ARGUMENT_BYTES = 1 << 20;
+var MAX_IDEMPOTENCY_KEY_BYTES = 128;
+async function computeSlot(service) {
+  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
+}
+async function routeService(keys, service) {
+  const slot = await computeSlot(service);
+  return keys.groups.findLastIndex((group) => group.first_slot <= slot);
+}
+function encodeCall(kind, service, method, argument) {
+  if (!isServicePrefix(service) || !service.includes("/")) {
+    throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
+  }
+  if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
+  if (argument.length > MAX_ARGUMENT_BYTES) {
+    throw new RangeError(`the argument has ${argument.length} bytes; the limit is ${MAX_ARGUMENT_BYTES} bytes`);
+  }
+  return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
+}
+function encodeSubscription(service, argument, startIndex) {
+  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
+  return joinBytes([call, encodeOption(startIndex, encodeUint)]);
+}
+function encodeOption(value, encodeValue) {
+  return joinBytes(value === void 0 ? [[0]] : [[1], encodeValue(value)]);
+}
+function encodeIdempotencyKey(key) {
+  const bytes2 = encodeText(key);
+  if (bytes2.length === 0 || bytes2.length > MAX_IDEMPOTENCY_KEY_BYTES) {
+    throw new RangeError(`the idempotency key has ${bytes2.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
+  }
+  return prefixLength(bytes2);
+}
+function encodeOptions({ delegation, idempotencyKey }) {
+  if (delegation === void 0 && idempotencyKey === void 0) return void 0;
+  return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
+}
+async function prepareRequest(keys, group, authentication, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
+  const { signer, delegation } = authentication ?? {};
+  expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
+  const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
+  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
+  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
+  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
+  const trailer = encodeOption(
+    signer,
+    ({ publicKey: publicKey2 }) => joinBytes([publicKey2, signature, encodeOption(options, (bytes2) => bytes2)])
+  );
+  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
+}
+
+// src/subscription.ts
+var MAX_DELIVERY_DELAY_MS = 5e3;
+var LEASE_MARGIN_MS = 2e3;
+var RETRY_DELAY_MS = 500;
+function readBatch(reader) {
+  const [serviceId, revocationCount, firstIndex] = [reader.readUint(), reader.readUint(), reader.readUint()];
+  const events = [];
+  for (let count = reader.readUint(); count > 0; count--) {
+    events.push({ timeMs: reader.readUint(), value: reader.readBytes() });
+  }
+  return { serviceId, revocationCount, firstIndex, events };
+}
+function decodeGrant(value) {
+  const reader = new Reader(value);
+  const leaseEndMs = reader.readVariant([false, true]) ? reader.readUint() : void 0;
+  const backlog = readBatch(reader);
+  reader.expectEnd();
+  return { leaseEndMs, backlog };
+}
+function verifyEvents(keys, group, service, frame) {
+  return refuseMalformed(async () => {
+    const reader = new Reader(frame);
+    const [header, leafIndex, leafOffset] = [readHeader(reader), reader.readUint(), reader.offset];
+    if (decodeText(reader.readBytes()) !== service) throw new VerificationError(`the events are not of ${service}`);
+    const batch = readBatch(reader);
+    const leaf = await computeHash(Domain.Events, frame.subarray(leafOffset, reader.offset));
+    await verifyCertificate(keys, group, header, leaf, leafIndex, reader);
+    return batch;
+  });
+}
+var Subscription = class {
+  /** Use `Client.subscribe`. */
+  constructor(keys, service, event, options, requestGrant) {
+    this.keys = keys;
+    this.service = service;
+    this.event = event;
+    this.options = options;
+    this.requestGrant = requestGrant;
+    [this.index, this.serviceId] = [options.startIndex, options.serviceId];
+    if (options.signal?.aborted) this.close();
+    options.signal?.addEventListener("abort", () => this.close(), { signal: this.controller.signal });
+  }
+  keys;
+  service;
+  event;
+  options;
+  requestGrant;
+  controller = new AbortController();
+  lease;
+  index;
+  serviceId;
+  /** The index of the next event, from which a later subscription resumes. */
+  get nextIndex() {
+    return this.index ?? 0;
+  }
+  /** Ends the iteration and closes the connection. */
+  close() {
+    this.controller.abort();
+  }
+  /** Gets the first grant. */
+  async start() {
+    try {
+      this.lease = await this.requestLease();
+      return this;
+    } catch (error) {
+      this.close();
+      throw error;
+    }
+  }
+  async *[Symbol.asyncIterator]() {
+    const { signal } = this.controller;
+    let lease = this.lease;
+    if (!lease) throw new TypeError("the subscription has been iterated before");
+    this.lease = void 0;
+    try {
+      while (lease) {
+        let batch = lease.backlog;
+        let [silenceMs, hasFailed] = [0, false];
+        while (batch) {
+          for (const { timeMs, value } of batch.events) {
+            if (signal.aborted) return;
+            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs };
+            this.index = event.index + 1;
+            yield { ...event, value: this.event.decode(decodeCbor(value)) };
+          }
+          const waitStartMs = performance.now();
+          try {
+            batch = await this.receiveBatch(lease);
+          } catch (error) {
+            [batch, hasFailed] = [void 0, true];
+            if (!signal.aborted) lease.reportFault(error instanceof Error ? error : new Error(String(error)));
+          }
+          silenceMs = performance.now() - waitStartMs;
+        }
+        lease.exchange.close();
+        const endedLease = lease;
+        const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
+        lease = await this.renewLease(hasFailed);
+        const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
+        if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
+      }
+    } finally {
+      this.close();
+    }
+  }
+  /** Returns `undefined` at the end of the response. */
+  async receiveBatch({ exchange, group, backlog }) {
+    const frame = await exchange.readFrame();
+    if (!frame) return void 0;
+    const batch = await verifyEvents(this.keys, group, this.service, frame);
+    if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
+      throw new VerificationError("the events belong to another generation than the grant");
+    }
+    if (batch.firstIndex !== this.index || batch.events.length === 0) {
+      throw new VerificationError(
+        `${batch.events.length} events from index ${batch.firstIndex}; expected ${this.index}`
+      );
+    }
+    return batch;
+  }
+  /** Retries while the group certifies nothing. Returns `undefined` once the subscription is closed. */
+  async renewLease(hasFailed) {
+    const { signal } = this.controller;
+    for (; ; hasFailed = true) {
+      if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
+      if (signal.aborted) return void 0;
+      try {
+        return await this.requestLease();
+      } catch (error) {
+        if (!(error instanceof UnknownOutcomeError) || isRefusal(error.cause)) throw error;
+      }
+    }
+  }
+  async requestLease() {
+    const response = await this.requestGrant(this.index, this.controller.signal);
+    const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+    response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const expectedIndex = this.index ?? backlog.firstIndex;
+    const isNewService = (this.serviceId ?? backlog.serviceId) !== backlog.serviceId;
+    [this.index, this.serviceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
+    if (isNewService || this.index !== expectedIndex) {
+      const gap = new EventGapError(expectedIndex, this.index, isNewService);
+      if (!this.options.onGap) throw gap;
+      await this.options.onGap(gap);
+    }
+    if (!isNewService) return { ...response, backlog, startMs };
+    response.exchange.close();
+    return this.requestLease();
+  }
+};
+
+// src/client.ts
 function decodeReply(request, outcome, reply) {
+  return reply.decode(decodeCbor(getReplyValue(request, outcome)));
+}
+function getReplyValue(request, outcome) {
   switch (outcome.kind) {
     case "replied":
-      return reply.decode(decodeCbor(outcome.value));
+      return outcome.value;
     case "rejected":
       throw new RejectedError(outcome.reason, outcome.message);
     case "failed":
@@ -517,105 +873,122 @@ function decodeReply(request, outcome, reply) {
 var Client = class {
   constructor(options) {
     this.options = options;
-    validateClusterKeys(options.clusterKeys);
-    if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+    const { clusterKeys, signer, delegation } = options;
+    validateClusterKeys(clusterKeys);
     if (!globalThis.crypto?.subtle)
       throw new Error("WebCrypto is unavailable; serve the page with HTTPS or on localhost");
+    if (delegation && (!signer || encodeHex(signer.publicKey) !== delegation.device.toLowerCase())) {
+      throw new RangeError(`the delegation needs the signer of the device ${delegation.device}`);
+    }
+    this.gateways = new Gateways(options);
   }
   options;
-  gatewayIndex = 0;
+  gateways;
+  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
+  clockOffsetMs = 0;
+  /** Returns the local time, corrected if a group has shown that it is wrong. */
+  getTimeMs() {
+    return Date.now() + this.clockOffsetMs;
+  }
   /** Runs an update method at most once, and returns its certified reply. */
   async update(call, options = {}) {
-    const request = await this.prepareUpdate(call);
-    await options.onPrepared?.(request);
-    return decodeReply(request, await this.submit(request, options), call.reply);
+    const operation = await this.describeUpdate(call, options.idempotencyKey);
+    const { request, outcome } = await this.runOperation(operation, options);
+    return decodeReply(request, outcome, call.reply);
   }
   /** Runs a query method as a certified read, which reflects every update that was acknowledged before it. */
   async query(call, options = {}) {
     const action = encodeCall(ActionKind.Query, call.service, call.method, encodeCbor(call.argument));
-    const group = await routeService(this.options.clusterKeys, call.service);
-    const signer = options.isAnonymous ? void 0 : this.options.signer;
-    const { request, outcome } = await this.runRead(group, signer, action, options);
+    const { request, outcome } = await this.runRead(call.service, action, options);
     return decodeReply(request, outcome, call.reply);
   }
+  /**
+   * Subscribes to the events of `service`, which `event` decodes. It resolves once the service has admitted the caller,
+   * and the subscription then has every later event. If it does not, that is a `RejectedError`, here or in the iteration.
+   */
+  subscribe(service, event, options = {}) {
+    const requestGrant = async (startIndex, signal) => {
+      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex);
+      const { request, outcome, ...response } = await this.runRead(service, action, { ...options, signal });
+      return { ...response, group: outcome.group, timeMs: outcome.timeMs, value: getReplyValue(request, outcome) };
+    };
+    return new Subscription(this.options.clusterKeys, service, event, options, requestGrant).start();
+  }
   /** Signs an update for `submit`. */
-  async prepareUpdate(call) {
-    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
-    return this.prepareAction(await routeService(this.options.clusterKeys, call.service), this.getSigner(), action);
+  async prepareUpdate(call, idempotencyKey) {
+    return this.signOperation(await this.describeUpdate(call, idempotencyKey));
   }
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request, options = {}) {
-    return (await this.runAttempts(request, void 0, options.signal)).outcome;
+    const response = await this.gateways.sendRequest(request, { signal: options.signal });
+    this.correctClock(response);
+    return response.outcome;
   }
-  /** Returns the certified status of an earlier update of the same signer, without running it. */
+  /** Returns the certified status of an earlier update of the same account, without running it. */
   async lookup(request, options = {}) {
     const action = joinBytes([[ActionKind.Lookup], request.reference]);
     try {
-      return (await this.runRead(request.group, this.getSigner(), action, options)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
     } catch (error) {
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
     }
   }
-  getSigner() {
-    if (!this.options.signer) throw new TypeError("the operation needs the client option signer");
-    return this.options.signer;
+  async describeUpdate(call, idempotencyKey) {
+    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
+    return {
+      group: await routeService(this.options.clusterKeys, call.service),
+      action,
+      isSigned: true,
+      idempotencyKey
+    };
   }
-  prepareAction(group, signer, action) {
-    const { clusterKeys, requestLifetimeMs = 3e4 } = this.options;
-    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
-    return prepareRequest(clusterKeys, group, signer, action, Math.floor(Date.now() + lifetimeMs));
+  async runRead(service, action, { isAnonymous, signal }) {
+    const group = await routeService(this.options.clusterKeys, service);
+    return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
-  /** A group answers a signed read only once, so each attempt is a new request. */
-  async runRead(group, signer, action, { signal }) {
-    const prepareRead = () => this.prepareAction(group, signer, action);
-    return this.runAttempts(await prepareRead(), prepareRead, signal);
-  }
-  /** Without `prepareRead`, every attempt sends the same bytes, which is why an update runs at most once. */
-  async runAttempts(request, prepareRead, signal) {
-    const { clusterKeys, gateways, timeoutMs = 6e4, attemptTimeoutMs = 15e3, onAttemptError } = this.options;
-    const deadlineMs = performance.now() + timeoutMs;
-    const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
-    const refusingIndices = /* @__PURE__ */ new Set();
-    let retryAfterMs = 0;
-    for (let attemptCount = 1, index = this.gatewayIndex; ; attemptCount++) {
-      const gateway = gateways[index];
-      let error;
-      try {
-        const response = await postRequest(gateway, request, Math.min(attemptTimeoutMs, getRemainingMs()), signal);
-        const outcome = await verifyResponse(clusterKeys, request, response);
-        const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
-        if (!isTransient) return { request, outcome };
-        error = new Error(`the group answered ${outcome.reason}`);
-      } catch (cause) {
-        error = cause instanceof Error ? cause : new Error(String(cause));
-      }
-      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
-      reportAttemptError(() => onAttemptError?.(error, gateway));
-      if (error instanceof GatewayError) {
-        retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
-        const isRefusal = error.status >= 400 && error.status < 500;
-        if (isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(error.status)) refusingIndices.add(index);
-      }
-      this.gatewayIndex = index = (index + 1) % gateways.length;
-      const roundCount = attemptCount / gateways.length;
-      const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
-      const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
-      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
-        throw new UnknownOutcomeError(request, error);
-      }
-      await waitForDelay(delayMs, signal);
-      if (delayMs > 0) retryAfterMs = 0;
-      request = await prepareRead?.() ?? request;
+  signOperation({ group, action, isSigned, idempotencyKey }) {
+    const { clusterKeys, signer, delegation, requestLifetimeMs = 3e4 } = this.options;
+    if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
+    if (isSigned && delegation && delegation.expiry_ms < this.getTimeMs()) {
+      throw new DelegationExpiredError(delegation.expiry_ms);
     }
+    const expiryMs = Math.floor(
+      this.getTimeMs() + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2)
+    );
+    const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : void 0;
+    return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+  }
+  /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
+  async runOperation(operation, { signal, onPrepared }) {
+    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
+    const sendRequest = async () => {
+      const request = await signRequest();
+      await onPrepared?.(request);
+      const prepareRead = kind === ActionKind.Update ? void 0 : signRequest;
+      return this.gateways.sendRequest(request, { signal, prepareRead, isStreamed: kind === ActionKind.Subscribe });
+    };
+    const response = await sendRequest();
+    const skew = this.correctClock(response, kind === ActionKind.Lookup);
+    if (!skew) return response;
+    if (kind !== ActionKind.Update || response.outcome.kind === "expired") return sendRequest();
+    const keyExpiryMs = skew.groupTimeMs + (this.options.clusterKeys.idempotency_retention_ms ?? 0);
+    if (operation.idempotencyKey === void 0 || response.request.expiryMs > keyExpiryMs) throw skew;
+    const retry = await sendRequest().catch((error) => {
+      throw error instanceof UnknownOutcomeError ? error : skew;
+    });
+    if (retry.outcome.kind === "expired") throw skew;
+    return retry;
+  }
+  /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
+  correctClock({ request, outcome }, isLookup = false) {
+    const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
+    const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
+    const isBehind = isPast && Math.min(this.getTimeMs(), Date.now()) <= request.expiryMs;
+    if (!isBehind && reason !== "ExpiryTooLate") return void 0;
+    this.clockOffsetMs = outcome.timeMs - Date.now();
+    return new ClockSkewError(request, outcome.timeMs, Date.now());
   }
 };
-function reportAttemptError(report) {
-  try {
-    report();
-  } catch (error) {
-    console.error("onAttemptError has thrown:", error);
-  }
-}
 
 // src/codec.ts
 var codec_exports = {};

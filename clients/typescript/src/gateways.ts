@@ -1,0 +1,114 @@
+/**
+ * Where and when a request is sent. It ends with a certified outcome or with an `UnknownOutcomeError`. All else that a
+ * gateway says only decides about the next attempt.
+ */
+
+import { GatewayError, UnknownOutcomeError, isRefusal } from "./errors.js";
+import type { ClusterKeys } from "./keys.js";
+import type { CertifiedOutcome } from "./outcome.js";
+import type { PreparedRequest } from "./request.js";
+import { Exchange, waitForDelay } from "./transport.js";
+import { verifyResponse } from "./verification.js";
+
+const INITIAL_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
+/** It keeps one gateway from stalling an operation that another could serve. */
+const MAX_RETRY_AFTER_MS = 5000;
+
+export interface ConnectionOptions {
+  /** The output of `ssc cluster export`, from a source that you trust. */
+  clusterKeys: ClusterKeys;
+  /** The URLs of one or more gateways. After a failure the client moves to the next. */
+  gateways: readonly string[];
+  /** When an operation ends as unknown. The default is 60 s; above the lifetime, expiry can be certified. */
+  timeoutMs?: number;
+  /** When an attempt is given up. The default is 15 s, which is above the default timeout of a gateway. */
+  attemptTimeoutMs?: number;
+  /** Is told of each failed attempt. A `VerificationError` means that `gateway` is faulty. */
+  onAttemptError?: (error: Error, gateway: string) => void;
+}
+
+interface SendOptions {
+  signal: AbortSignal | undefined;
+  /** A group answers a signed read only once, so each attempt is a new request. An update keeps its bytes. */
+  prepareRead?: () => Promise<PreparedRequest>;
+  /** Whether the request is a subscription, whose exchange stays open after a reply. */
+  isStreamed?: boolean;
+}
+
+export interface VerifiedResponse {
+  /** The request of the last attempt. */
+  request: PreparedRequest;
+  outcome: CertifiedOutcome;
+  exchange: Exchange;
+  /** Reports a later fault of the gateway that has responded, and moves to the next. */
+  reportFault: (error: Error) => void;
+}
+
+export class Gateways {
+  private index = 0;
+
+  constructor(private readonly options: ConnectionOptions) {
+    if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+  }
+
+  async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
+    const { gateways, timeoutMs = 60_000, attemptTimeoutMs = 15_000 } = this.options;
+    const { signal, prepareRead, isStreamed = false } = options;
+    const deadlineMs = performance.now() + timeoutMs;
+    const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
+    const refusingIndices = new Set<number>();
+    let retryAfterMs = 0;
+    for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
+      const exchange = new Exchange(signal);
+      exchange.setTimeout(Math.min(attemptTimeoutMs, getRemainingMs()));
+      let error: Error;
+      try {
+        const outcome = await this.runAttempt(exchange, gateways[index]!, request, isStreamed);
+        if (!isStreamed || outcome.kind !== "replied") exchange.close();
+        const isTransient =
+          outcome.kind === "unknown" &&
+          (outcome.reason === "Overloaded" || (prepareRead !== undefined && outcome.reason === "Replayed"));
+        if (!isTransient) return { request, outcome, exchange, reportFault: (error) => this.reportFault(index, error) };
+        error = new Error(`the group answered ${outcome.reason}`);
+      } catch (cause) {
+        exchange.close();
+        error = cause instanceof Error ? cause : new Error(String(cause));
+      }
+      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
+      this.reportFault(index, error);
+      if (error instanceof GatewayError) {
+        retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
+      }
+      if (isRefusal(error)) refusingIndices.add(index);
+      // Each gateway gets one attempt per round, and only the end of a round waits.
+      const roundCount = attemptCount / gateways.length;
+      const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
+      const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
+      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+        throw new UnknownOutcomeError(request, error);
+      }
+      await waitForDelay(delayMs, signal);
+      if (delayMs > 0) retryAfterMs = 0;
+      request = (await prepareRead?.()) ?? request;
+    }
+  }
+
+  private async runAttempt(exchange: Exchange, gateway: string, request: PreparedRequest, isStreamed: boolean) {
+    const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
+    await exchange.postRequest(gateway, path, request.body);
+    const response = isStreamed ? await exchange.readFrame() : await exchange.readBody();
+    return verifyResponse(this.options.clusterKeys, request, response ?? new Uint8Array());
+  }
+
+  private reportFault(index: number, error: Error): void {
+    const { gateways, onAttemptError } = this.options;
+    this.index = (index + 1) % gateways.length;
+    try {
+      onAttemptError?.(error, gateways[index]!);
+    } catch (callbackError) {
+      // It must not end the operation, because the caller would not learn that an update may run.
+      console.error("onAttemptError has thrown:", callbackError);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+/**
+ * Subscriptions to the events of a service (docs/events.md).
+ *
+ * Each lease starts with a certified grant that is bound to a fresh nonce and holds the events so far. Each later batch
+ * has its own proof, and must start at the next index. So a gateway can neither alter, omit nor reorder an event, and
+ * can withhold the newest ones only until the lease ends.
+ */
+
+import { Reader, decodeText } from "./bytes.js";
+import { decodeCbor } from "./cbor.js";
+import type { Codec } from "./codec.js";
+import { EventGapError, EventsWithheldError, UnknownOutcomeError, VerificationError, isRefusal } from "./errors.js";
+import type { ClusterKeys } from "./keys.js";
+import { Domain, computeHash } from "./statement.js";
+import { type Exchange, waitForDelay } from "./transport.js";
+import { readHeader, refuseMalformed, verifyCertificate } from "./verification.js";
+
+/** An event that has not arrived this long after its block counts as withheld. */
+const MAX_DELIVERY_DELAY_MS = 5000;
+/** How long after the end of its lease a response may stay open. */
+const LEASE_MARGIN_MS = 2000;
+/** The mean delay before a new lease after a failure. It spreads the subscribers that fail together. */
+const RETRY_DELAY_MS = 500;
+
+export interface SubscribeOptions {
+  /** The index of the first event. By default it is the next one that the service emits. */
+  startIndex?: number;
+  /** The `serviceId` to which `startIndex` refers, so that a later service of the same name is noticed. */
+  serviceId?: number;
+  /** The parameters of the service's method `authorize_subscription`; see `encodeCbor`. */
+  argument?: unknown;
+  /** Subscribes anonymously even if the client has a signer, which costs the group less. */
+  isAnonymous?: boolean;
+  /** Is told of events that are no longer retained, and the subscription continues. By default the error is thrown. */
+  onGap?: (gap: EventGapError) => void | Promise<void>;
+  /** Ends the subscription. */
+  signal?: AbortSignal;
+}
+
+/** An event that its group has certified. */
+export interface CertifiedEvent<T> {
+  readonly index: number;
+  /** Differs between a deleted service and a later one of the same name. */
+  readonly serviceId: number;
+  /** The time of the block that emitted it. */
+  readonly timeMs: number;
+  readonly value: T;
+}
+
+/** The `EventBatch` of docs/protocol.md. Values are CBOR. */
+export interface EventBatch {
+  serviceId: number;
+  revocationCount: number;
+  firstIndex: number;
+  events: { timeMs: number; value: Uint8Array }[];
+}
+
+/** A certified reply to a subscription request, and the open response in which later batches follow. */
+export interface GrantResponse {
+  group: number;
+  timeMs: number;
+  value: Uint8Array;
+  exchange: Exchange;
+  /** Reports a fault of this response's gateway, and moves to the next. */
+  reportFault: (error: Error) => void;
+}
+
+export type GrantRequester = (startIndex: number | undefined, signal: AbortSignal) => Promise<GrantResponse>;
+
+interface Lease extends GrantResponse {
+  backlog: EventBatch;
+  /** `performance.now()` when the grant arrived. */
+  startMs: number;
+}
+
+function readBatch(reader: Reader): EventBatch {
+  const [serviceId, revocationCount, firstIndex] = [reader.readUint(), reader.readUint(), reader.readUint()];
+  const events = [];
+  for (let count = reader.readUint(); count > 0; count--) {
+    events.push({ timeMs: reader.readUint(), value: reader.readBytes() });
+  }
+  return { serviceId, revocationCount, firstIndex, events };
+}
+
+/** Decodes the value of a certified reply to a subscription request. */
+export function decodeGrant(value: Uint8Array): { leaseEndMs: number | undefined; backlog: EventBatch } {
+  const reader = new Reader(value);
+  const leaseEndMs = reader.readVariant([false, true]) ? reader.readUint() : undefined;
+  const backlog = readBatch(reader);
+  reader.expectEnd();
+  return { leaseEndMs, backlog };
+}
+
+/**
+ * Returns the batch in `frame` if `group` certified it for `service`.
+ *
+ * @param frame The fields of an `Events` message.
+ * @throws VerificationError
+ */
+export function verifyEvents(keys: ClusterKeys, group: number, service: string, frame: Uint8Array) {
+  return refuseMalformed(async (): Promise<EventBatch> => {
+    const reader = new Reader(frame);
+    const [header, leafIndex, leafOffset] = [readHeader(reader), reader.readUint(), reader.offset];
+    if (decodeText(reader.readBytes()) !== service) throw new VerificationError(`the events are not of ${service}`);
+    const batch = readBatch(reader);
+    const leaf = await computeHash(Domain.Events, frame.subarray(leafOffset, reader.offset));
+    await verifyCertificate(keys, group, header, leaf, leafIndex, reader);
+    return batch;
+  });
+}
+
+/** The events of one service, in order and without a silent gap. Iterate over it once, or close it. */
+export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
+  private readonly controller = new AbortController();
+  private lease: Lease | undefined;
+  private index: number | undefined;
+  private serviceId: number | undefined;
+
+  /** Use `Client.subscribe`. */
+  constructor(
+    private readonly keys: ClusterKeys,
+    private readonly service: string,
+    private readonly event: Pick<Codec<T>, "decode">,
+    private readonly options: SubscribeOptions,
+    private readonly requestGrant: GrantRequester,
+  ) {
+    [this.index, this.serviceId] = [options.startIndex, options.serviceId];
+    if (options.signal?.aborted) this.close();
+    options.signal?.addEventListener("abort", () => this.close(), { signal: this.controller.signal });
+  }
+
+  /** The index of the next event, from which a later subscription resumes. */
+  get nextIndex(): number {
+    return this.index ?? 0;
+  }
+
+  /** Ends the iteration and closes the connection. */
+  close(): void {
+    this.controller.abort();
+  }
+
+  /** Gets the first grant. */
+  async start(): Promise<this> {
+    try {
+      this.lease = await this.requestLease();
+      return this;
+    } catch (error) {
+      this.close();
+      throw error;
+    }
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<CertifiedEvent<T>, void> {
+    const { signal } = this.controller;
+    let lease = this.lease;
+    if (!lease) throw new TypeError("the subscription has been iterated before");
+    this.lease = undefined;
+    try {
+      while (lease) {
+        let batch: EventBatch | undefined = lease.backlog;
+        let [silenceMs, hasFailed] = [0, false];
+        while (batch) {
+          for (const { timeMs, value } of batch.events) {
+            if (signal.aborted) return;
+            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs };
+            this.index = event.index + 1;
+            yield { ...event, value: this.event.decode(decodeCbor(value)) };
+          }
+          const waitStartMs = performance.now();
+          try {
+            batch = await this.receiveBatch(lease);
+          } catch (error) {
+            [batch, hasFailed] = [undefined, true];
+            if (!signal.aborted) lease.reportFault(error instanceof Error ? error : new Error(String(error)));
+          }
+          silenceMs = performance.now() - waitStartMs;
+        }
+        lease.exchange.close();
+        const endedLease: Lease = lease;
+        const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
+        lease = await this.renewLease(hasFailed);
+        const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
+        if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
+      }
+    } finally {
+      this.close();
+    }
+  }
+
+  /** Returns `undefined` at the end of the response. */
+  private async receiveBatch({ exchange, group, backlog }: Lease): Promise<EventBatch | undefined> {
+    const frame = await exchange.readFrame();
+    if (!frame) return undefined;
+    const batch = await verifyEvents(this.keys, group, this.service, frame);
+    if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
+      throw new VerificationError("the events belong to another generation than the grant");
+    }
+    if (batch.firstIndex !== this.index || batch.events.length === 0) {
+      throw new VerificationError(
+        `${batch.events.length} events from index ${batch.firstIndex}; expected ${this.index}`,
+      );
+    }
+    return batch;
+  }
+
+  /** Retries while the group certifies nothing. Returns `undefined` once the subscription is closed. */
+  private async renewLease(hasFailed: boolean): Promise<Lease | undefined> {
+    const { signal } = this.controller;
+    for (; ; hasFailed = true) {
+      if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
+      if (signal.aborted) return undefined;
+      try {
+        return await this.requestLease();
+      } catch (error) {
+        if (!(error instanceof UnknownOutcomeError) || isRefusal(error.cause)) throw error;
+      }
+    }
+  }
+
+  private async requestLease(): Promise<Lease> {
+    const response = await this.requestGrant(this.index, this.controller.signal);
+    const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+    response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const expectedIndex = this.index ?? backlog.firstIndex;
+    const isNewService = (this.serviceId ?? backlog.serviceId) !== backlog.serviceId;
+    [this.index, this.serviceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
+    if (isNewService || this.index !== expectedIndex) {
+      const gap = new EventGapError(expectedIndex, this.index, isNewService);
+      if (!this.options.onGap) throw gap;
+      await this.options.onGap(gap);
+    }
+    if (!isNewService) return { ...response, backlog, startMs };
+    response.exchange.close();
+    return this.requestLease();
+  }
+}
