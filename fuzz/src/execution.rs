@@ -103,7 +103,7 @@ impl Fixture {
             [Action::UploadModule(wasm.into()), fixture.build_action(DEPLOY, &[0]), fixture.build_action(DEPLOY, &[1])];
         for action in actions {
             let requests = vec![fixture.identify_request(build_request(usize::MAX, action))];
-            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, slices: Vec::new() }, None);
+            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, ..Payload::default() }, None);
             assert!(matches!(outcomes[..], [RequestOutcome::Completed(CallOutcome::Replied(_))]), "{outcomes:?}");
             fixture.executor.commit_block(&header);
         }
@@ -128,7 +128,7 @@ impl Fixture {
     fn decode_blocks(&self, input: &[u8]) -> Vec<(Timestamp, Payload)> {
         let (mut blocks, mut messages) = (vec![(START_TIME, Payload::default())], Vec::new());
         for (index, (kind, content)) in split_records(input).take(100).enumerate() {
-            let (time, Payload { requests, slices }) = blocks.last_mut().unwrap();
+            let (time, Payload { requests, slices, .. }) = blocks.last_mut().unwrap();
             match kind % KIND_COUNT {
                 REQUEST => requests.extend(codec::decode(content).map(|request| self.identify_request(request))),
                 STREAM_MESSAGE => {

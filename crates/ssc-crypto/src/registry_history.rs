@@ -190,12 +190,16 @@ impl RegistryHistory {
     /// Verifies and applies `record`. Returns `false` if the registry already has its version or epoch.
     pub fn add_record(&mut self, record: impl Into<Arc<RegistryRecord>>) -> Result<bool, RecordError> {
         let record = record.into();
-        if self.position.contains(&record) {
-            return Ok(false);
+        let is_new = self.check_record(&record)?;
+        if is_new {
+            self.restore_record(record);
         }
-        verify_record(&self.registry, &record)?;
-        self.restore_record(record);
-        Ok(true)
+        Ok(is_new)
+    }
+
+    /// Returns what [`Self::add_record`] would return.
+    pub fn check_record(&self, record: &RegistryRecord) -> Result<bool, RecordError> {
+        if self.position.contains(record) { Ok(false) } else { verify_record(&self.registry, record).map(|()| true) }
     }
 
     /// Applies a record that [`Self::add_record`] has accepted at this position before, without verifying it again.

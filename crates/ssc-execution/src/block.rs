@@ -13,6 +13,8 @@ pub struct Payload {
     pub requests: Vec<(RequestId, Request)>,
     /// Slices of the streams from other groups.
     pub slices: Vec<Slice>,
+    /// Records of the registry. Their signatures depend on the state, so execution verifies them.
+    pub records: Vec<Arc<ssc_types::RegistryRecord>>,
 }
 
 /// A block to execute.
@@ -85,6 +87,8 @@ pub struct ExecutedBlock {
     pub reply_tree: MerkleTree,
     /// The stream heads.
     pub streams: Arc<StreamSnapshot>,
+    /// The registry after the block.
+    pub history: ssc_crypto::RegistryHistory,
     /// The statistics.
     pub statistics: BlockStatistics,
     /// The first lines that services logged.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ssc_crypto::MerkleTree;
+use ssc_crypto::{MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
 use ssc_types::{Digest, Domain, GroupId, Header, QueueStatus, Registry, ServiceName, Timestamp, codec};
@@ -20,14 +20,16 @@ const MAX_REQUEST_DELAY_MS: u64 = 500;
 pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
     let groups: Vec<_> = registry.groups.iter().map(|group| (group.first_slot, group.epoch, group.key)).collect();
     let content =
-        (FORMAT_VERSION, registry.cluster, group, &registry.operators, &registry.namespaces, &registry.limits, groups);
+        (FORMAT_VERSION, registry.cluster, group, &registry.operators, &registry.monitors, &registry.namespaces, &registry.limits, groups);
     let epoch = registry.get_scope(group).epoch;
     Header { epoch, block_digest: Digest::hash_value(Domain::Genesis, &content), ..Header::default() }
 }
 
 /// Executes the blocks of one group on its state tree.
 pub struct Executor {
+    /// The genesis registry. Only its limits and slots are current.
     registry: Arc<Registry>,
+    history: RegistryHistory,
     group: GroupId,
     tree: StateTree,
     modules: ModuleCache,
@@ -47,9 +49,11 @@ impl Executor {
         };
         assert_eq!(header.height, tree.get_height(), "the tree must be at its checkpoint");
         let state = GroupState::load(&registry, group, &tree)?;
+        state.check_protocol_version()?;
         let streams = state.streams.get_snapshot();
         let next_work_time = state.compute_next_work_time(&registry, group);
         Ok(Self {
+            history: state.history.clone(),
             registry,
             group,
             tree,
@@ -64,6 +68,16 @@ impl Executor {
     /// Returns the header of the newest executed block.
     pub fn get_header(&self) -> &Header {
         &self.header
+    }
+
+    /// Returns the registry after the newest executed block.
+    pub fn get_registry(&self) -> &Arc<Registry> {
+        self.history.get_registry()
+    }
+
+    /// Returns that registry with the records in the state.
+    pub fn get_history(&self) -> &RegistryHistory {
+        &self.history
     }
 
     /// Returns the stream heads of the newest executed block.
@@ -174,6 +188,7 @@ impl Executor {
             replies,
             reply_tree,
             streams: self.streams.clone(),
+            history: self.history.clone(),
             statistics,
             logs,
         })
@@ -206,6 +221,7 @@ impl Executor {
     fn load_state(&mut self) -> Result<(), ExecutionError> {
         let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
         self.streams = state.streams.get_snapshot();
+        self.history = state.history.clone();
         self.next_work_time = state.compute_next_work_time(&self.registry, self.group);
         Ok(())
     }
@@ -216,12 +232,15 @@ impl Executor {
         needs_replies: bool,
         output: &mut BlockOutput,
     ) -> Result<(), ExecutionError> {
-        let Self { registry, group, tree, modules, state, .. } = self;
+        let Self { group, tree, modules, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
         let (group, time) = (*group, input.time);
+        state.apply_registry_records(tree, input.payloads)?;
+        let registry = &state.history.get_registry().clone();
         BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }
             .execute_payloads(input.payloads, needs_replies)?;
         self.streams = state.streams.finish_block(tree, time)?;
+        self.history = state.history.clone();
         self.next_work_time = state.compute_next_work_time(registry, group);
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The in-memory structures of a group. Between blocks they are a function of the state tree.
 
+mod registry;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -67,6 +69,7 @@ fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
 }
 
 pub struct GroupState {
+    pub history: ssc_crypto::RegistryHistory,
     pub counters: Counters,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
@@ -82,7 +85,7 @@ pub struct GroupState {
 
 impl GroupState {
     /// Rebuilds all structures, in time proportional to the number of invocations and backlogged services.
-    pub fn load(registry: &Registry, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
+    pub fn load(registry: &std::sync::Arc<Registry>, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
         let key = Table::Counters.build_key(&[]);
         let counters =
             tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
@@ -108,6 +111,7 @@ impl GroupState {
         })?;
         let cache_bytes = tree.get_reserved_cache_bytes();
         Ok(Self {
+            history: self::registry::load_history(registry, tree)?,
             counters,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,

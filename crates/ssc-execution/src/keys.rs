@@ -39,6 +39,8 @@ pub enum Table {
     IdempotencyUsage = 0x0c,
     /// Service ID, event index modulo `max_retained_event_count` → event.
     Event = 0x0d,
+    /// Index → a record of the registry, in the order of execution.
+    Registry = 0x0f,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

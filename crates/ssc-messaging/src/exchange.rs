@@ -138,10 +138,25 @@ impl StreamExchange {
         }
     }
 
+    /// Follows a newer registry. The streams from a group that has a new key are pulled again from the certified index.
+    pub fn set_registry(&mut self, now: Now, registry: Arc<Registry>) {
+        let previous = std::mem::replace(&mut self.own_group.registry, registry.clone());
+        for ((id, group), previous) in registry.iter_groups().zip(&previous.groups) {
+            if group.epoch != previous.epoch && self.is_peer_group(id) {
+                let (group, mut context, _) = self.begin_event(now, id);
+                group.puller.handle_handover(&mut context);
+            }
+        }
+        self.prune_ready_peers();
+    }
+
     /// Takes the newest certified block of the own group: the heads to serve and the inducted indices.
     pub fn handle_certified(&mut self, now: Now, certificate: &Certificate, snapshot: Arc<StreamSnapshot>) {
         self.now = now.monotonic;
         let streams = CertifiedStreams::new(&self.own_group.registry, self.own_group.id, certificate, snapshot.clone());
+        if self.own_group.streams.as_ref().is_some_and(|previous| previous.epoch != streams.epoch) {
+            self.schedule_all_peers();
+        }
         let previous = self.own_group.streams.replace(streams).map(|streams| streams.snapshot);
         if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(previous, &snapshot)) {
             return;

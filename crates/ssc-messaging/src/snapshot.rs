@@ -95,7 +95,7 @@ impl StreamSnapshot {
 #[derive(Clone, Debug)]
 pub struct CertifiedStreams {
     source: GroupId,
-    epoch: Epoch,
+    pub(crate) epoch: Epoch,
     key: PublicKey,
     signature: Signature,
     body_digest: Digest,

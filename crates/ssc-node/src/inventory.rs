@@ -203,6 +203,7 @@ impl Inventory {
             update_digest: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             operators: Operators::new(self.operator_keys.iter().copied()),
+            monitors: Vec::new(),
             namespaces: self.namespaces.iter().map(|name| (name.clone(), self.developer_keys.clone())).collect(),
             limits: self.limits.clone(),
             groups,

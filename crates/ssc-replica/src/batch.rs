@@ -3,10 +3,12 @@
 //! A batch is identified by the hash of its bytes. Its validity does not depend on state: it must decode, respect the
 //! size limits, and all its signatures must verify.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use ssc_execution::Payload;
 use ssc_messaging::Slice;
-use ssc_types::{Bytes, ClusterId, Digest, GroupId, Limits, MAX_REQUEST_BYTES, Request, SignedStatement, codec};
+use ssc_types::{Bytes, ClusterId, Digest, GroupId, Limits, MAX_REQUEST_BYTES, RegistryRecord, Request, SignedStatement, codec};
 
 /// The size at which a batch is full. One more entry may exceed it.
 pub(crate) const FULL_BATCH_BYTES: usize = 512 << 10;
@@ -16,7 +18,13 @@ pub(crate) const MAX_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REQUEST_BYTES +
 pub(crate) const MAX_BLOCK_BATCH_COUNT: usize = 64;
 /// The maximum estimated CPU time of a valid block with several batches, and of a valid batch.
 pub(crate) const MAX_BLOCK_COST_US: u64 = 100_000;
+/// The maximum number of registry records of an own batch.
+pub(crate) const MAX_BATCH_RECORD_COUNT: usize = 8;
 
+const _: () = assert!(MAX_BATCH_RECORD_COUNT * ssc_types::MAX_RECORD_BYTES <= FULL_BATCH_BYTES);
+
+/// Execution verifies up to one signature per operator.
+const RECORD_COST_US: u64 = 64 * ssc_types::MAX_OPERATOR_COUNT as u64;
 const SIGNED_ENTRY_COST_US: u64 = 24;
 const UNSIGNED_ENTRY_COST_US: u64 = 5;
 const BYTES_PER_COST_US: u64 = 256;
@@ -57,6 +65,7 @@ struct BatchContent {
     _serial_number: u64,
     requests: Vec<Request>,
     slices: Vec<Slice>,
+    records: Vec<Arc<RegistryRecord>>,
 }
 
 /// A decoded batch with its bytes.
@@ -77,7 +86,7 @@ impl Batch {
     /// Encodes an own batch.
     pub fn encode(serial_number: u64, payload: Payload) -> Self {
         let requests: Vec<&Request> = payload.requests.iter().map(|(_, request)| request).collect();
-        let encoded = codec::encode(&(serial_number, requests, &payload.slices));
+        let encoded = codec::encode(&(serial_number, requests, &payload.slices, &payload.records));
         Self::assemble(Self::compute_digest(&encoded), encoded, payload)
     }
 
@@ -87,17 +96,17 @@ impl Batch {
         if encoded.len() > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { size, count: 1 });
         }
-        let BatchContent { requests, slices, .. } = codec::decode(&encoded)?;
-        let count = requests.len() + slices.len();
+        let BatchContent { requests, slices, records, .. } = codec::decode(&encoded)?;
+        let count = requests.len() + slices.len() + records.len();
         let requests = requests.into_iter().map(|request| (request.compute_id(cluster, group), request)).collect();
-        let batch = Self::assemble(digest, encoded, Payload { requests, slices });
+        let batch = Self::assemble(digest, encoded, Payload { requests, slices, records });
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
     }
 
     fn assemble(digest: Digest, encoded: Bytes, payload: Payload) -> Self {
         let requests = payload.requests.iter().map(|(_, request)| estimate_cost_us(request.count_signatures(), 0));
         let slice_cost_us = payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
-        let cost_us = requests.sum::<u64>() + slice_cost_us + encoded.len() as u64 / BYTES_PER_COST_US;
+        let cost_us = requests.sum::<u64>() + slice_cost_us + payload.records.len() as u64 * RECORD_COST_US + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
         Self { digest, encoded, payload, cost_us, slice_bytes }
     }

@@ -189,7 +189,7 @@ mod tests {
     use super::*;
 
     fn build_batch(serial_number: u64) -> Arc<Batch> {
-        Arc::new(Batch::encode(serial_number, Payload { requests: Vec::new(), slices: Vec::new() }))
+        Arc::new(Batch::encode(serial_number, Payload::default()))
     }
 
     #[test]

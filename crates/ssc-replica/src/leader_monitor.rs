@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn omitted_offer_raises_suspicion_until_the_batch_is_proposed() {
         let (mut monitor, mut pool) = (LeaderMonitor::default(), BatchPool::new(0, 4));
-        let batch = Arc::new(Batch::encode(1, Payload { requests: Vec::new(), slices: Vec::new() }));
+        let batch = Arc::new(Batch::encode(1, Payload::default()));
         pool.insert(Duration::ZERO, 2, batch.clone());
         assert_eq!(monitor.collect_offers(SECOND / 10, &pool, &[], Duration::ZERO), []);
         assert_eq!(monitor.collect_offers(SECOND, &pool, &[], Duration::ZERO), [batch.digest]);

@@ -5,6 +5,7 @@ mod fetching;
 mod ordering;
 mod progress;
 mod queues;
+mod registry;
 mod syncing;
 #[cfg(test)]
 mod tests;
@@ -73,6 +74,7 @@ pub struct Replica {
     execution_start_time: Option<MonotonicTime>,
     counters: ReplicaCounters,
 
+    registry: registry::KnownRegistry,
     admission: Admission,
     request_queue: RequestQueue,
     waiters: Waiters,
@@ -152,7 +154,7 @@ impl Replica {
             now,
         );
         consensus.set_applied_height(now, checkpoint.height);
-        Ok(Self {
+        let mut replica = Self {
             file_system,
             random,
             outbox: Outbox::new(*id),
@@ -163,6 +165,7 @@ impl Replica {
             has_deferred_step: false,
             execution_start_time: None,
             counters: ReplicaCounters::default(),
+            registry: registry::KnownRegistry::new(registry.clone()),
             admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
             waiters: Waiters::default(),
@@ -187,7 +190,9 @@ impl Replica {
             serve_job_counts: vec![0; group.members.len()],
             serve_budgets: vec![ServeBudget::default(); group.members.len()],
             config,
-        })
+        };
+        replica.follow_opened_state(now);
+        Ok(replica)
     }
 
     /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.
@@ -295,9 +300,11 @@ impl Replica {
             self.consensus.handle_timeout(now);
         }
         self.run_consensus(now)?;
+        self.follow_opened_state(now);
         self.apply_blocks(now)?;
         self.update_availability(now);
         self.run_exchange(now)?;
+        self.submit_registry_records(now);
         self.send_own_batch(now);
         if self.unverified_batches.is_empty() || self.has_just_verified {
             self.propose_block(now);

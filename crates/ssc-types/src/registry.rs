@@ -17,6 +17,8 @@ pub const MAX_GROUP_COUNT: usize = 1024;
 /// file formats and the merge plan. This build supports no other.
 pub const PROTOCOL_VERSION: u32 = 1;
 
+/// The protocol versions that this build can execute. An update activates one in all groups.
+pub const SUPPORTED_PROTOCOL_VERSIONS: std::ops::RangeInclusive<u32> = 1..=PROTOCOL_VERSION;
 /// The maximum length of an address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
 /// The maximum number of operator keys.
@@ -132,6 +134,9 @@ pub struct Registry {
     /// The keys that sign updates.
     #[serde(default)]
     pub operators: Operators,
+    /// The keys that may read the details of replicas, and change nothing.
+    #[serde(default)]
+    pub monitors: Vec<PublicKey>,
     /// The keys that may deploy in each namespace.
     pub namespaces: BTreeMap<String, Vec<PublicKey>>,
     /// The limits that determine execution.
@@ -204,7 +209,7 @@ pub enum RegistryError {
 impl Registry {
     /// Checks the invariants on which the other methods rely.
     pub fn validate(&self) -> Result<(), RegistryError> {
-        if self.protocol_version != PROTOCOL_VERSION {
+        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&self.protocol_version) {
             return Err(RegistryError::ProtocolVersion(self.protocol_version));
         }
         self.validate_structure()
@@ -346,6 +351,7 @@ mod tests {
             protocol_version: PROTOCOL_VERSION,
             update_digest: Digest::default(),
             operators: Operators::new([PublicKey([9; 32])]),
+            monitors: Vec::new(),
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups: groups.collect(),

@@ -29,6 +29,11 @@ pub enum RegistryChange {
     },
     /// Sets the keys that sign the following updates.
     SetOperators(Operators),
+    /// Sets [`Registry::monitors`].
+    SetMonitors {
+        /// All monitor keys.
+        keys: Vec<PublicKey>,
+    },
     /// Sets the address of a current or next member.
     SetAddress {
         /// The group of the member.
@@ -218,6 +223,7 @@ impl Registry {
                 operators.validate()?;
                 self.operators = operators.clone();
             }
+            RegistryChange::SetMonitors { keys } => self.monitors.clone_from(keys),
             RegistryChange::SetAddress { group, key, address, .. } => {
                 self.find_peer(key).filter(|id| id.group == *group).ok_or(RegistryError::UnknownMember(*key))?;
                 let Group { members, next_members, .. } = &mut self.groups[group.to_index()];

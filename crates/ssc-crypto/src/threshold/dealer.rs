@@ -92,6 +92,7 @@ pub fn deal_cluster(
             protocol_version: ssc_types::PROTOCOL_VERSION,
             update_digest: Default::default(),
             operators: Default::default(),
+            monitors: Vec::new(),
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups,

@@ -41,7 +41,7 @@ fn foreign_callers_unmatched_responses_and_repeated_slices_change_nothing() {
     messages.extend((0..10).map(encode_response));
     let slice = build_slice(&cluster.registry, &messages);
     for (group, expected_count) in [(0, 12), (0, 0), (1, 0)] {
-        cluster.run_block(group, Some(Payload { requests: Vec::new(), slices: vec![slice.clone(); 2] }));
+        cluster.run_block(group, Some(Payload { slices: vec![slice.clone(); 2], ..Payload::default() }));
         assert_eq!(cluster.groups[group].statistics.inducted_message_count, expected_count);
     }
     assert_eq!(cluster.list_lines(&service), ["genuine"]);
@@ -64,7 +64,7 @@ fn malformed_messages_do_not_fail_the_block() {
         Bytes::from(message)
     };
     let slices = vec![build_slice(&cluster.registry, &(0..5000).map(mutate_message).collect::<Vec<_>>())];
-    cluster.run_block(0, Some(Payload { requests: Vec::new(), slices }));
+    cluster.run_block(0, Some(Payload { slices, ..Payload::default() }));
     assert!(cluster.groups[0].statistics.inducted_message_count > 1000);
     cluster.run_rounds(10);
     cluster.verify_replay(0);

@@ -115,7 +115,7 @@ fn reply_root_commits_to_the_replies() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let request = cluster.build_request(Some(USER), Action::Update(build_call(&service, "append", ("x",))));
     let id = request.compute_id(cluster.registry.cluster, GROUP);
-    let payload = Payload { requests: vec![(id, request.clone())], slices: Vec::new() };
+    let payload = Payload { requests: vec![(id, request.clone())], ..Payload::default() };
     let block = cluster.groups[0].replica.execute_block(cluster.time, Some(&payload));
     let leaf = block.replies[0].1.compute_leaf(&id, &request.nonce);
     assert_eq!(ssc_crypto::compute_root_from_proof(1, &[(0, leaf)], &[]), Ok(block.header.reply_root));
@@ -152,7 +152,7 @@ fn replay_skips_public_queries_unless_the_block_has_a_signed_read() {
     let (time, replica) = (cluster.time, &mut cluster.groups[0].replica);
     let parent = replica.executor.get_header().clone();
     for (request_count, expects_queries) in [(1, false), (2, true)] {
-        let payload = Payload { requests: requests[..request_count].to_vec(), slices: Vec::new() };
+        let payload = Payload { requests: requests[..request_count].to_vec(), ..Payload::default() };
         let expected = replica.execute_block(time, Some(&payload)).header;
         replica.executor.roll_back(&parent).unwrap();
         let block = replica.run_block(time, Some(&payload), Some(expected.reply_root)).unwrap();

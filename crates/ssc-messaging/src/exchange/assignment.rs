@@ -101,6 +101,7 @@ mod tests {
             version: 1,
             update_digest: Default::default(),
             operators: Default::default(),
+            monitors: Vec::new(),
             namespaces: Default::default(),
             limits: Default::default(),
             groups: group_sizes.iter().map(build_group).collect(),

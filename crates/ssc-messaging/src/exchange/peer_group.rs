@@ -24,6 +24,16 @@ pub(super) struct OwnGroup {
 }
 
 impl OwnGroup {
+    /// Returns the streams to serve. After a handover there are none until the first certificate of the new epoch.
+    fn get_current_streams(&self) -> Option<&CertifiedStreams> {
+        self.streams.as_ref().filter(|streams| streams.epoch == self.registry.groups[self.id.to_index()].epoch)
+    }
+
+    /// Returns whether `slice` is from an epoch that has ended. An honest server may not know that yet.
+    fn is_outdated(&self, source: GroupId, slice: &Slice) -> bool {
+        slice.epoch < self.registry.groups[source.to_index()].epoch
+    }
+
     /// Checks all of `slice` from `source` but its messages and its signature, which it returns.
     fn check_slice(&self, source: GroupId, slice: &Slice) -> Result<SignedStatement, SliceError> {
         if slice.source != source {
@@ -58,6 +68,13 @@ impl PeerGroup {
             }
             StreamMessage::ExtendWindow { released_bytes } => self.server.extend_window(member, released_bytes),
             StreamMessage::Unsubscribe => self.server.unsubscribe(member),
+            StreamMessage::Slice { subscription, slice } if own_group.is_outdated(context.peer, &slice) => {
+                if self.puller.is_subscribed(member, subscription) {
+                    self.puller.select_next_server(context);
+                }
+            }
+            StreamMessage::Probe { head, .. } | StreamMessage::ProbeReply(head)
+                if own_group.is_outdated(context.peer, &head) => {}
             StreamMessage::Slice { subscription, slice } if self.puller.is_subscribed(member, subscription) => {
                 let result = own_group.check_slice(context.peer, &slice).map_err(ExchangeError::from);
                 let result = result.and_then(|_| self.puller.handle_slice(context, member, slice));
@@ -66,7 +83,7 @@ impl PeerGroup {
             StreamMessage::Slice { .. } => {}
             StreamMessage::Probe { head, ack_index } => {
                 self.handle_announcement(context, own_group, member, &head)?;
-                if let Some(streams) = &own_group.streams
+                if let Some(streams) = own_group.get_current_streams()
                     && streams.snapshot.get_head(context.peer).ack_index > ack_index
                 {
                     context.send_message(member, StreamMessage::ProbeReply(streams.build_head_slice(context.peer)));
@@ -104,7 +121,7 @@ impl PeerGroup {
         self.puller.advance(context);
         let mut required_members: MemberSet = self.puller.get_server().into_iter().collect();
         let mut result = Ok(());
-        if let Some(streams) = &own_group.streams {
+        if let Some(streams) = own_group.get_current_streams() {
             required_members = required_members.union(self.server.send_probes(context, streams));
             result = self.server.send_slices(context, streams, state);
         }

@@ -93,7 +93,7 @@ impl Puller {
     }
 
     /// Moves to the next server: at once for as many servers as may be faulty, then with a delay.
-    fn select_next_server(&mut self, context: &mut Context) {
+    pub fn select_next_server(&mut self, context: &mut Context) {
         let Some(server) = self.get_server() else { return };
         self.unsubscribe(context);
         self.failed_server_count = self.failed_server_count.saturating_add(1);
@@ -172,6 +172,14 @@ impl Puller {
         self.inbox.discard_forged_slices();
         self.penalize_server(context);
         self.select_next_server(context);
+    }
+
+    /// Drops the slices under the old key of the source, which induction refuses, and subscribes again.
+    pub fn handle_handover(&mut self, context: &mut Context) {
+        self.reset_inbox();
+        if let Some(server) = self.get_server() {
+            self.select_server(context, server, Duration::ZERO);
+        }
     }
 
     pub fn handle_induction(&mut self) {

@@ -151,7 +151,7 @@ impl Replica {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         let (waiters, requests): (Vec<Waiter>, _) =
             requests.into_iter().map(|queued| (queued.waiter, (queued.id, queued.request))).unzip();
-        let mut payload = Payload { requests, slices };
+        let mut payload = Payload { requests, slices, ..Payload::default() };
         let mut statements = Vec::new();
         assert!(
             collect_statements(&payload, cluster, group, &mut statements),

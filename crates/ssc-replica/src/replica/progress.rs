@@ -84,6 +84,7 @@ impl Replica {
                 self.checkpoint_certificate_end = self.log.log.get_end();
             }
             let block = pipeline.apply_block();
+            self.follow_applied_history(now, block.header.height, &block.history);
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();

@@ -115,7 +115,7 @@ impl Group {
     }
 
     fn build_batch(&mut self, request: Request) -> Batch {
-        Batch::encode(0, Payload { requests: vec![(Default::default(), request)], slices: Vec::new() })
+        Batch::encode(0, Payload { requests: vec![(Default::default(), request)], ..Payload::default() })
     }
 
     /// Commits `block_count` blocks with one query each, which member 0 receives.

@@ -1,0 +1,126 @@
+//! The registry records that the replica knows, and their way into the replicated state.
+//!
+//! Records prove themselves, so connections and streams follow one as soon as it arrives. Execution follows only those
+//! that a block has ordered, so each replica submits the records that the certified state lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use ssc_crypto::RegistryHistory;
+use ssc_execution::Payload;
+use ssc_types::{Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
+
+use super::Replica;
+use crate::batch::{Batch, MAX_BATCH_RECORD_COUNT};
+use crate::message::PeerMessage;
+
+/// The interval at which records are submitted again while the certified state lacks them.
+const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// The maximum number of own uncertified batches with records.
+const MAX_RECORD_BATCH_COUNT: usize = 2;
+
+pub(super) struct KnownRegistry {
+    history: RegistryHistory,
+    /// The records in the state of the newest block that is certified and executed.
+    applied: RegistryHistory,
+    /// When the records that the certified state lacks are next submitted. `None` if it lacks none.
+    submission_time: Option<MonotonicTime>,
+}
+
+impl KnownRegistry {
+    pub fn new(genesis: Arc<Registry>) -> Self {
+        Self { history: genesis.clone().into(), applied: genesis.into(), submission_time: None }
+    }
+}
+
+/// Returns the registry version of `record` if it activates a protocol version that this build lacks.
+fn find_unsupported_update(record: &RegistryRecord) -> Option<u64> {
+    let RegistryRecord::Update(signed) = record else { return None };
+    let is_supported = SUPPORTED_PROTOCOL_VERSIONS.contains(&signed.update.find_activated_version()?);
+    (!is_supported).then_some(signed.update.version)
+}
+
+impl Replica {
+    /// Returns all verified records that the replica knows. They include those of [`Self::get_applied_registry`].
+    pub fn get_history(&self) -> &RegistryHistory {
+        &self.registry.history
+    }
+
+    /// Returns the registry in the state of the newest certified and executed block.
+    pub fn get_applied_registry(&self) -> &Arc<Registry> {
+        self.registry.applied.get_registry()
+    }
+
+    /// Adds the records of `other` that verify.
+    pub fn merge_history(&mut self, now: Now, other: &RegistryHistory) {
+        if self.registry.history.merge(other) {
+            self.handle_history_change(now);
+        }
+    }
+
+    /// Adds `record` if it verifies.
+    pub fn add_registry_record(&mut self, now: Now, record: RegistryRecord) {
+        match self.registry.history.add_record(record) {
+            Ok(true) => self.handle_history_change(now),
+            Ok(false) => {}
+            Err(error) => tracing::warn!("a registry record is refused: {error}"),
+        }
+    }
+
+    fn handle_history_change(&mut self, now: Now) {
+        let registry = self.registry.history.get_registry();
+        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&registry.protocol_version) {
+            tracing::error!("{}", ssc_execution::ExecutionError::UnsupportedProtocol(registry.protocol_version));
+        }
+        self.exchange.set_registry(now, registry.clone());
+        self.registry.submission_time = Some(now.monotonic);
+        self.wake_at(now.monotonic);
+    }
+
+    /// Takes over the records of a state that was opened at a checkpoint.
+    pub(super) fn follow_opened_state(&mut self, now: Now) {
+        if let Some(pipeline) = self.state.get_pipeline().filter(|pipeline| pipeline.peek_executed().is_none())
+            && pipeline.executor.get_history().get_records().len() > self.registry.applied.get_records().len()
+        {
+            let (height, history) = (pipeline.get_applied_header().height, pipeline.executor.get_history().clone());
+            self.follow_applied_history(now, height, &history);
+        }
+    }
+
+    /// Takes over the records of `applied`, the certified state at `height`.
+    pub(super) fn follow_applied_history(&mut self, now: Now, height: Height, applied: &RegistryHistory) {
+        if applied.get_records().len() <= self.registry.applied.get_records().len() {
+            return;
+        }
+        let Registry { version, protocol_version, .. } = **applied.get_registry();
+        tracing::info!(height, version, protocol_version, "the state has a new registry");
+        self.registry.applied = applied.clone();
+        self.merge_history(now, applied);
+        self.registry.submission_time = Some(now.monotonic);
+    }
+
+    /// Broadcasts the records that the certified state lacks. They precede the slices that need them.
+    ///
+    /// An activation that this build does not support is left out, so a group that lacks the new build keeps running.
+    pub(super) fn submit_registry_records(&mut self, now: Now) {
+        if !self.is_serving || !self.registry.submission_time.is_some_and(|time| self.check_due(now, time)) {
+            return;
+        }
+        let missing = || self.registry.history.iter_missing(self.registry.applied.get_position());
+        let end_version = missing().find_map(|record| find_unsupported_update(record)).unwrap_or(u64::MAX);
+        let records = missing()
+            .filter(|record| !matches!(&***record, RegistryRecord::Update(signed) if signed.update.version >= end_version));
+        let records = Vec::from_iter(records.take(MAX_BATCH_RECORD_COUNT).cloned());
+        self.registry.submission_time = (!records.is_empty()).then(|| now.monotonic + RESUBMISSION_INTERVAL);
+
+        let own_member = self.config.id.member;
+        let batch_count = self.pool.iter_sender(own_member).filter(|pooled| !pooled.batch.payload.records.is_empty()).count();
+        if !records.is_empty() && batch_count < MAX_RECORD_BATCH_COUNT {
+            let batch = Arc::new(Batch::encode(self.random.random(), Payload { records, ..Payload::default() }));
+            self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
+            self.pool.insert(now.monotonic, own_member, batch);
+        }
+        self.wake_at(now.monotonic);
+    }
+}
