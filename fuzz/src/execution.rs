@@ -103,7 +103,8 @@ impl Fixture {
             [Action::UploadModule(wasm.into()), fixture.build_action(DEPLOY, &[0]), fixture.build_action(DEPLOY, &[1])];
         for action in actions {
             let requests = vec![fixture.identify_request(build_request(usize::MAX, action))];
-            let (header, outcomes) = fixture.execute_block(START_TIME, &Payload { requests, ..Payload::default() }, None);
+            let (header, outcomes) =
+                fixture.execute_block(START_TIME, &Payload { requests, ..Payload::default() }, None);
             assert!(matches!(outcomes[..], [RequestOutcome::Completed(CallOutcome::Replied(_))]), "{outcomes:?}");
             fixture.executor.commit_block(&header);
         }

@@ -19,8 +19,16 @@ const MAX_REQUEST_DELAY_MS: u64 = 500;
 /// Returns the header at height 0. It binds all of `registry` that determines execution, and no member.
 pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
     let groups: Vec<_> = registry.groups.iter().map(|group| (group.first_slot, group.epoch, group.key)).collect();
-    let content =
-        (FORMAT_VERSION, registry.cluster, group, &registry.operators, &registry.monitors, &registry.namespaces, &registry.limits, groups);
+    let content = (
+        FORMAT_VERSION,
+        registry.cluster,
+        group,
+        &registry.operators,
+        &registry.monitors,
+        &registry.namespaces,
+        &registry.limits,
+        groups,
+    );
     let epoch = registry.get_scope(group).epoch;
     Header { epoch, block_digest: Digest::hash_value(Domain::Genesis, &content), ..Header::default() }
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use ssc_execution::Payload;
 use ssc_messaging::Slice;
-use ssc_types::{Bytes, ClusterId, Digest, GroupId, Limits, MAX_REQUEST_BYTES, RegistryRecord, Request, SignedStatement, codec};
+use ssc_types::{
+    Bytes, ClusterId, Digest, GroupId, Limits, MAX_REQUEST_BYTES, RegistryRecord, Request, SignedStatement, codec,
+};
 
 /// The size at which a batch is full. One more entry may exceed it.
 pub(crate) const FULL_BATCH_BYTES: usize = 512 << 10;
@@ -106,7 +108,10 @@ impl Batch {
     fn assemble(digest: Digest, encoded: Bytes, payload: Payload) -> Self {
         let requests = payload.requests.iter().map(|(_, request)| estimate_cost_us(request.count_signatures(), 0));
         let slice_cost_us = payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
-        let cost_us = requests.sum::<u64>() + slice_cost_us + payload.records.len() as u64 * RECORD_COST_US + encoded.len() as u64 / BYTES_PER_COST_US;
+        let cost_us = requests.sum::<u64>()
+            + slice_cost_us
+            + payload.records.len() as u64 * RECORD_COST_US
+            + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
         Self { digest, encoded, payload, cost_us, slice_bytes }
     }

@@ -22,7 +22,11 @@ pub fn load_history(genesis: &Arc<Registry>, tree: &StateTree) -> Result<Registr
 
 impl GroupState {
     /// Applies the records of a block, before all else in it. A stale, early or forged record changes nothing.
-    pub fn apply_registry_records(&mut self, tree: &mut StateTree, payloads: &[&Payload]) -> Result<(), ExecutionError> {
+    pub fn apply_registry_records(
+        &mut self,
+        tree: &mut StateTree,
+        payloads: &[&Payload],
+    ) -> Result<(), ExecutionError> {
         for record in payloads.iter().flat_map(|payload| &payload.records) {
             if self.history.check_record(record) == Ok(true) {
                 self.store_registry_record(tree, record.clone());

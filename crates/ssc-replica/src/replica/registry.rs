@@ -109,13 +109,15 @@ impl Replica {
         }
         let missing = || self.registry.history.iter_missing(self.registry.applied.get_position());
         let end_version = missing().find_map(|record| find_unsupported_update(record)).unwrap_or(u64::MAX);
-        let records = missing()
-            .filter(|record| !matches!(&***record, RegistryRecord::Update(signed) if signed.update.version >= end_version));
+        let records = missing().filter(
+            |record| !matches!(&***record, RegistryRecord::Update(signed) if signed.update.version >= end_version),
+        );
         let records = Vec::from_iter(records.take(MAX_BATCH_RECORD_COUNT).cloned());
         self.registry.submission_time = (!records.is_empty()).then(|| now.monotonic + RESUBMISSION_INTERVAL);
 
         let own_member = self.config.id.member;
-        let batch_count = self.pool.iter_sender(own_member).filter(|pooled| !pooled.batch.payload.records.is_empty()).count();
+        let batch_count =
+            self.pool.iter_sender(own_member).filter(|pooled| !pooled.batch.payload.records.is_empty()).count();
         if !records.is_empty() && batch_count < MAX_RECORD_BATCH_COUNT {
             let batch = Arc::new(Batch::encode(self.random.random(), Payload { records, ..Payload::default() }));
             self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
