@@ -11,6 +11,9 @@ const REJECTION_REASONS = [
   "NoSuchModule",
   "InvalidRequest",
   "IdempotencyKeyReused",
+  "Conflict",
+  "IncompatibleSchema",
+  "ServicePaused",
 ] as const;
 const FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"] as const;
 const UNKNOWN_REASONS = [

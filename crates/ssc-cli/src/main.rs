@@ -7,6 +7,7 @@ mod dev;
 mod fleet;
 mod gateway;
 mod key;
+mod management;
 mod output;
 mod reference;
 mod report;
@@ -44,7 +45,7 @@ enum Command {
     /// Run a local cluster until SIGINT or SIGTERM, and resume it if its directory exists
     Dev(dev::DevArguments),
     /// Create a service, or replace its module and keep its state
-    Deploy(request::DeployArguments),
+    Deploy(management::deploy::DeployArguments),
     /// Run an update method exactly once and print its certified reply
     Call(request::CallArguments),
     /// Run a query method and print its certified reply
@@ -52,7 +53,13 @@ enum Command {
     /// Sign an update and write it to a file, for a gateway
     Sign(request::SignArguments),
     /// Delete a service and its state
-    Delete(request::DeleteArguments),
+    Delete(management::service::ServiceArguments),
+    /// Create, list, pause, export and otherwise manage services
+    #[command(subcommand)]
+    Service(management::service::ServiceCommand),
+    /// List and pin the stored modules
+    #[command(subcommand)]
+    Module(management::module::ModuleCommand),
     /// Print the certified outcome of an earlier request, without running it
     Lookup(request::LookupArguments),
     /// Show the phase, role and height of every replica
@@ -126,11 +133,13 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
     match command {
         Command::Demo(arguments) => block_on(demo::run_demo(arguments, printer)),
         Command::Dev(arguments) => block_on(dev::run_dev(arguments, printer)),
-        Command::Deploy(arguments) => block_on(request::run_deploy(arguments, printer)),
+        Command::Deploy(arguments) => block_on(management::deploy::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
         Command::Query(arguments) => block_on(request::run_query(arguments, printer)),
         Command::Sign(arguments) => request::run_sign(arguments, printer),
-        Command::Delete(arguments) => block_on(request::run_delete(arguments, printer)),
+        Command::Delete(arguments) => block_on(management::service::run_delete(arguments, printer)),
+        Command::Service(command) => block_on(management::service::run_service_command(command, printer)),
+        Command::Module(command) => block_on(management::module::run_module_command(command, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
         Command::Key(command) => key::run_key_command(command, printer),

@@ -1,8 +1,8 @@
-//! The commands that send one request: `call`, `query`, `deploy`, `delete` and `lookup`; and `sign`, which stores one.
+//! The commands that send one request: `call`, `query` and `lookup`; and `sign`, which stores one.
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -52,28 +52,6 @@ pub struct SignArguments {
 }
 
 #[derive(Args)]
-pub struct DeployArguments {
-    /// The service, such as dev/counter
-    name: ServiceName,
-    /// The Wasm module
-    #[arg(value_name = "MODULE.wasm")]
-    module: PathBuf,
-    /// The parameters of the init method, or of the post_upgrade method if the service exists
-    #[arg(value_name = "JSON", allow_negative_numbers = true)]
-    argument: Option<String>,
-    #[command(flatten)]
-    request: RequestArguments,
-}
-
-#[derive(Args)]
-pub struct DeleteArguments {
-    /// The service
-    name: ServiceName,
-    #[command(flatten)]
-    request: RequestArguments,
-}
-
-#[derive(Args)]
 pub struct LookupArguments {
     /// The reference that an earlier command printed
     reference: Reference,
@@ -88,7 +66,7 @@ fn read_bounded(source: impl Read, max_bytes: usize) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn encode_argument(argument: Option<&str>) -> Result<Bytes> {
+pub fn encode_argument(argument: Option<&str>) -> Result<Bytes> {
     let text = match argument {
         Some("-") => (read_bounded(io::stdin(), MAX_JSON_BYTES).and_then(|bytes| Ok(String::from_utf8(bytes)?)))
             .context("cannot read the argument from standard input")?,
@@ -141,24 +119,24 @@ pub async fn run_query(
     Ok(Report::from_result(client.query(key.as_ref(), call).await)?.with_reference(None).print(printer, None))
 }
 
-pub async fn run_deploy(arguments: DeployArguments, printer: Printer) -> Result<ExitStatus> {
-    let DeployArguments { name, module, argument, request } = arguments;
-    let wasm = (File::open(&module).map_err(Into::into).and_then(|file| read_bounded(file, MAX_MODULE_BYTES)))
-        .with_context(|| format!("cannot read the module {}", module.display()))?;
-    let argument = encode_argument(argument.as_deref())?;
-    let client = request.create_client()?;
-    let (group, digest) = (client.get_registry().route_service(&name), Client::compute_module_digest(&wasm));
-    let success_text = format!("deployed {name} in group {group} with module {digest}");
-    let result = client.deploy(&request.load_key()?, name, wasm.into(), argument).await;
-    Ok(Report::from_result(result)?.print(printer, Some(&success_text)))
+/// Submits `action` to the group of `service`, and prints `success_text` or why it has not succeeded.
+pub async fn submit_action(
+    arguments: &RequestArguments,
+    service: &ServiceName,
+    action: Action,
+    success_text: &str,
+    printer: Printer,
+) -> Result<ExitStatus> {
+    let client = arguments.create_client()?;
+    let request =
+        client.prepare_request(Some(&arguments.load_key()?), client.get_registry().route_service(service), action);
+    Ok(submit_request(&client, request).await?.print(printer, Some(success_text)))
 }
 
-pub async fn run_delete(DeleteArguments { name, request }: DeleteArguments, printer: Printer) -> Result<ExitStatus> {
-    let client = request.create_client()?;
-    let success_text = format!("deleted {name}");
-    let group = client.get_registry().route_service(&name);
-    let request = client.prepare_request(Some(&request.load_key()?), group, Action::Delete(name));
-    Ok(submit_request(&client, request).await?.print(printer, Some(&success_text)))
+/// Reads a Wasm module.
+pub fn load_module(path: &Path) -> Result<Vec<u8>> {
+    (File::open(path).map_err(Into::into).and_then(|file| read_bounded(file, MAX_MODULE_BYTES)))
+        .with_context(|| format!("cannot read the module {}", path.display()))
 }
 
 pub async fn run_lookup(

@@ -5,9 +5,8 @@ use std::time::SystemTime;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Bytes, CallOutcome, CertifiedReplies, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
-    MethodCall, Nonce, Registry, Rejection, RejectionReason, ReplicaId, ReplicaStatus, RequestOutcome,
-    RequestReference, ServiceName, Timestamp,
+    Action, Bytes, CertifiedReplies, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce,
+    Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestReference, ServiceName, Timestamp,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -85,15 +84,8 @@ impl Client {
         argument: Bytes,
     ) -> Result<CertifiedOutcome, ClientError> {
         let module = Self::compute_module_digest(&wasm);
-        let deployment = self.deploy_uploaded_module(key, service.clone(), module, argument.clone()).await?;
-        let CallOutcome::Rejected(Rejection { reason: RejectionReason::NoSuchModule, .. }) = deployment.outcome else {
-            return Ok(deployment);
-        };
-        let upload = self.upload_module(key, deployment.group, wasm).await?;
-        match upload.outcome {
-            CallOutcome::Replied(_) => self.deploy_uploaded_module(key, service, module, argument).await,
-            _ => Ok(upload),
-        }
+        self.submit_with_module(key, &service, wasm, Action::Deploy { service: service.clone(), module, argument })
+            .await
     }
 
     /// Like [`Self::deploy`], for a module that the group of `service` already stores.
@@ -157,7 +149,7 @@ impl Client {
         proof.await.map_err(build_worker_error)
     }
 
-    async fn complete_request(
+    pub(crate) async fn complete_request(
         &self,
         request: PreparedRequest,
         signer: Option<&SigningKey>,
@@ -225,8 +217,12 @@ fn validate_request(registry: &Registry, request: &PreparedRequest) -> Result<()
     if registry.get_group(request.get_group()).is_none() {
         return Err(format!("group {} is not in the registry", request.get_group()));
     }
-    let (subject, limit) = match request.get_request().action {
+    let (subject, limit) = match &request.get_request().action {
         Action::UploadModule(_) => ("module", MAX_MODULE_BYTES),
+        Action::Manage { command, .. } => {
+            let (subject, _, limit) = command.measure_size();
+            (subject, limit)
+        }
         _ => ("argument", MAX_PAYLOAD_BYTES),
     };
     match request.get_payload_bytes() {

@@ -73,7 +73,8 @@ impl PreparedRequest {
             Action::Update(call) | Action::Query(call) => call.argument.len(),
             Action::Subscribe(subscription) => subscription.authorization.argument.len(),
             Action::UploadModule(payload) | Action::Deploy { argument: payload, .. } => payload.len(),
-            Action::Lookup(_) | Action::Delete(_) => 0,
+            Action::Manage { command, .. } => command.measure_size().1,
+            Action::Lookup(_) | Action::Delete(_) | Action::Inspect(_) | Action::PinModule { .. } => 0,
         }
     }
 }

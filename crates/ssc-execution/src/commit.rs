@@ -2,7 +2,7 @@
 
 use ssc_messaging::CreditWaiter;
 use ssc_runtime::Handle;
-use ssc_types::StateWrite;
+use ssc_types::{StateWrite, codec};
 
 use crate::context::BlockContext;
 use crate::cost::CALL_FUEL;
@@ -33,7 +33,8 @@ impl BlockContext<'_> {
             self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
         }
         for (timer_key, timer) in effects.timers {
-            self.insert_timer(timer_key, &Timer::Method(name.clone(), timer));
+            self.tree.put_new(&timer_key.build_method_key(service.id), codec::encode(&timer));
+            self.insert_timer(timer_key, &Timer::Method(name.clone(), service.id));
         }
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);

@@ -39,6 +39,7 @@ impl BlockContext<'_> {
         }
         self.state.update_unavailable_groups(self.registry, self.time);
         self.reclaim_deleted_services()?;
+        self.reclaim_unused()?;
         self.grant_all_credits()?;
         self.expire_credit_waits()?;
         self.fire_timers()?;

@@ -18,6 +18,14 @@ pub const DATA_BYTE_FUEL: u64 = 1;
 pub const OUTCOME_BYTE_FUEL: u64 = 2;
 /// Validating one byte of an uploaded module.
 pub const MODULE_BYTE_FUEL: u64 = 20;
+/// Reading and writing the records of a service and its modules for one deployment.
+pub const DEPLOYMENT_FUEL: u64 = 20_000;
+/// Describing one service or module.
+pub const DESCRIPTION_FUEL: u64 = 10_000;
+/// Exporting, importing, saving or examining one storage entry, beside its bytes.
+pub const STATE_ENTRY_FUEL: u64 = 1_000;
+/// Comparing one name or item with a schema.
+pub const SCHEMA_STEP_FUEL: u64 = 10;
 
 /// A task is long if it uses more than `max_block_fuel` divided by this. A block runs one per service.
 pub const LONG_TASK_DIVISOR: u64 = 8;

@@ -41,6 +41,8 @@ pub struct Counters {
     pub first_timer: Option<TimerKey>,
     /// Deleted services that are not fully reclaimed.
     pub deleted_service_count: u64,
+    /// Not after the first entry of [`Table::Retention`]. `None` if it has none.
+    pub first_retention_time: Option<Timestamp>,
     /// The time of the last block that executed.
     pub block_time: Timestamp,
     /// The time of the last block that followed a gap in the blocks of this group.

@@ -292,9 +292,9 @@ impl Host for TransactionHost<'_, '_> {
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError> {
         Ok(self.allocate_timer_key(delay_ms, self.registry.limits.max_timer_delay_ms).map(|timer_key| {
-            let TransactionState { service, effects, .. } = &mut *self.transaction;
+            let effects = &mut self.transaction.effects;
             effects.timer_bytes += u64::from(compute_task_bytes(argument.len()));
-            let timer = MethodTimer { service_id: service.id, method, argument: Bytes::copy_from_slice(argument) };
+            let timer = MethodTimer { method, argument: Bytes::copy_from_slice(argument) };
             effects.timers.push((timer_key, timer));
         }))
     }

@@ -59,8 +59,24 @@ pub enum Table {
     AbortingService = 0x37,
     /// Service ID → the next storage key of a deleted service to delete.
     ErasingService = 0x38,
+    /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
+    MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
+    /// Service ID → its controllers, previous module and storage formats.
+    Metadata = 0x50,
+    /// Module ID → its size, references and pins.
+    Module = 0x51,
+    /// Module ID → its storage schema, from its first deployment on.
+    ModuleSchema = 0x52,
+    /// Time of the last change, sequence → an unused module or an unfinished import.
+    Retention = 0x53,
+    /// Snapshot ID → snapshot.
+    Snapshot = 0x54,
+    /// Snapshot ID, key → the value that the key had at the time of the snapshot.
+    Preimage = 0x55,
+    /// Name → an unfinished import.
+    Import = 0x56,
 }
 
 impl Table {

@@ -1,90 +1,249 @@
-//! Uploading modules, and deploying and deleting services.
+//! The lifecycle of services: who may manage them, and the dispatch of their commands.
+//!
+//! A command is a task in the queue of its service, so it is ordered with that service's requests. It is authorized
+//! when it runs.
 
-use ssc_runtime::{Entry, validate_module};
+mod deployment;
+mod export;
+mod import;
+mod inspection;
+mod module_store;
+mod retention;
+mod schema;
+
+use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Digest, Domain, FailureReason, RejectionReason, ServiceName, StateError, StateRead,
-    StateWrite, codec,
+    Bytes, CallOutcome, Caller, Command, Digest, FieldFormat, MAX_CONTROLLER_COUNT, MethodName, RejectionReason,
+    ServiceName, StateError, StateWrite, Timestamp, Upgrade, codec,
 };
 
+use self::deployment::Deployment;
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::cost::{DATA_BYTE_FUEL, MODULE_BYTE_FUEL};
-use crate::invocation::Frame;
-use crate::keys::{Table, read_record};
+use crate::cost::DATA_BYTE_FUEL;
+use crate::keys::{Table, decode_record, read_required};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::Origin;
-use crate::transaction::{Step, build_failure, reject_missing_service};
+use crate::transaction::reject_missing_service;
 
-/// The outcome of a successful upload or deletion: CBOR `null`.
+/// The outcome of a command without a result: CBOR `null`.
 const SUCCESS: CallOutcome = CallOutcome::Replied(Bytes::from_static(&[0xf6]));
+
+/// What only management reads of a service. It is kept apart from [`Service`], which blocks rewrite.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Metadata {
+    controllers: Vec<Caller>,
+    previous_module_id: Option<u64>,
+    deployed_time: Timestamp,
+    /// Every format in which a stored value may have been written.
+    formats: Vec<FieldFormat>,
+    /// The checksum of the import that created the service.
+    import_checksum: Option<Digest>,
+}
+
+/// What a request or a call asks of the group about one service.
+pub enum Instruction {
+    /// Creates or upgrades it.
+    Deploy(Digest, Bytes),
+    Delete,
+    Command(Command),
+}
+
+/// Why a command ends early.
+pub enum CommandError {
+    Outcome(CallOutcome),
+    Local(ExecutionError),
+}
+
+impl<T: Into<ExecutionError>> From<T> for CommandError {
+    fn from(error: T) -> Self {
+        Self::Local(error.into())
+    }
+}
+
+type CommandResult<T = CallOutcome> = Result<T, CommandError>;
+
+fn reject(reason: RejectionReason, message: String) -> CommandError {
+    CommandError::Outcome(build_rejection(reason, message))
+}
+
+fn build_reply(value: &impl Serialize) -> CallOutcome {
+    CallOutcome::Replied(ssc_sdk::cbor::encode(value).into())
+}
+
+fn convert_result(result: CommandResult) -> Result<CallOutcome, ExecutionError> {
+    match result {
+        Ok(outcome) | Err(CommandError::Outcome(outcome)) => Ok(outcome),
+        Err(CommandError::Local(error)) => Err(error),
+    }
+}
+
+fn describe_caller(caller: &Caller) -> String {
+    match caller {
+        Caller::Anonymous => "an anonymous caller".into(),
+        Caller::User(key) => format!("key {key}"),
+        Caller::Device { device, .. } => format!("device {device}"),
+        Caller::Service(name) => format!("service {name}"),
+    }
+}
+
+pub fn reject_unauthorized(caller: &Caller, name: &ServiceName) -> CallOutcome {
+    let (caller, namespace) = (describe_caller(caller), name.get_namespace());
+    let message = format!("{caller} does not own the namespace {namespace} and is no controller of {name}");
+    build_rejection(RejectionReason::NotAuthorized, message)
+}
+
+impl Instruction {
+    /// Returns the instruction of a call to a reserved method. The argument is a module digest followed by CBOR.
+    pub fn parse_call(caller: &ServiceName, method: &MethodName, argument: &Bytes) -> Option<Self> {
+        let method = method.as_str().strip_prefix("__")?;
+        let (module, argument) = match argument.first_chunk() {
+            Some(digest) => (Digest(*digest), argument.slice(digest.len()..)),
+            None => (Digest::default(), Bytes::new()),
+        };
+        Some(Self::Command(match method {
+            "create" => Command::Create { module, argument, controllers: vec![Caller::Service(caller.clone())] },
+            "upgrade" => {
+                Command::Upgrade(Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() })
+            }
+            "delete" => return Some(Self::Delete),
+            _ => return None,
+        }))
+    }
+}
 
 impl BlockContext<'_> {
     /// Returns whether `caller` may manage and inspect the service `name`, which need not exist.
+    ///
+    /// The owners of its namespace and its controllers may. A service may also take a free name below its own.
     pub fn may_manage(&mut self, caller: &Caller, name: &ServiceName) -> Result<bool, StateError> {
-        Ok(matches!(caller, Caller::User(key) if self.registry.is_namespace_owner(name.get_namespace(), key)))
+        if matches!(caller, Caller::User(key) if self.registry.is_namespace_owner(name.get_namespace(), key)) {
+            return Ok(true);
+        }
+        Ok(match (self.state.services.find_service(self.tree, name)?, caller) {
+            (Some(service), _) => self.read_metadata(&service)?.controllers.contains(caller),
+            (None, Caller::Service(parent)) => {
+                name.as_str().strip_prefix(parent.as_str()).is_some_and(|suffix| suffix.starts_with('/'))
+            }
+            (None, _) => false,
+        })
     }
 
-    /// Stores `wasm` unless the group has it.
-    pub fn upload_module(&mut self, wasm: &[u8]) -> Result<CallOutcome, StateError> {
-        let digest = Digest::hash_parts(Domain::Module, &[wasm]);
-        let (id_key, wasm_bytes) = (Table::ModuleId.build_digest_key(&digest), wasm.len() as u64);
-        self.charge_fuel(wasm_bytes * DATA_BYTE_FUEL);
-        if self.tree.get(&id_key)?.is_some() {
-            return Ok(SUCCESS);
-        }
-        self.charge_fuel(wasm_bytes * MODULE_BYTE_FUEL);
-        if let Err(error) = validate_module(wasm) {
-            return Ok(build_rejection(RejectionReason::InvalidModule, error.to_string()));
-        }
-        let (counters, capacity_bytes) = (&mut self.state.counters, self.limits.group_storage_bytes);
-        if counters.storage_bytes + wasm_bytes > capacity_bytes {
-            let message = format!("the module exceeds the group's storage capacity of {capacity_bytes} bytes");
-            return Ok(build_failure(FailureReason::StorageFull, false, message));
-        }
-        counters.storage_bytes += wasm_bytes;
-        counters.last_module_id += 1;
-        let id = counters.last_module_id;
-        self.tree.put_new(&id_key, codec::encode(&id));
-        self.tree.put_new(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
-        self.tree.put_new(&Table::ModuleCode.build_key(&[id]), Bytes::copy_from_slice(wasm));
-        Ok(SUCCESS)
-    }
-
-    /// Creates the service or replaces its module, if and only if `init` or `post_upgrade` commits.
-    pub fn deploy_service(
+    /// Runs `instruction` and sends its outcome. `depth` is that of the call which carries it.
+    pub fn run_instruction(
         &mut self,
         name: &ServiceName,
         origin: Origin,
         caller: Caller,
-        module: &Digest,
-        argument: &[u8],
+        depth: u32,
+        instruction: Instruction,
     ) -> Result<(), ExecutionError> {
-        let Some(module_id) = read_record(self.tree, &Table::ModuleId.build_digest_key(module))? else {
-            let message = format!("group {} has no module {module}; upload it first", self.group);
-            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchModule, message))?);
+        if !self.may_manage(&caller, name)? {
+            return Ok(self.send_outcome(origin, reject_unauthorized(&caller, name))?);
+        }
+        let deployment = Deployment { name, origin, caller, depth };
+        // The invocation of `init` or `post_upgrade` sends its own outcome.
+        let result = match instruction {
+            Instruction::Deploy(module, argument) => self.deploy_service(deployment, module, argument).map(|()| None),
+            Instruction::Delete => self.delete_service(name).map(Some),
+            Instruction::Command(command) => self.run_command(deployment, command),
         };
-        let (service, entry) = match self.state.services.find_service(self.tree, name)? {
-            Some(service) => (Service { module_id, ..service }, Entry::PostUpgrade),
-            None => {
-                self.state.counters.last_service_id += 1;
-                let id = self.state.counters.last_service_id;
-                (Service { id, module_id, storage_bytes: 0, timer_count: 0, one_way_failure_count: 0 }, Entry::Init)
+        if let Some(result) = result.transpose() {
+            self.send_outcome(origin, convert_result(result)?)?;
+        }
+        Ok(())
+    }
+
+    fn run_command(&mut self, deployment: Deployment, command: Command) -> CommandResult<Option<CallOutcome>> {
+        let name = deployment.name;
+        let result = match command {
+            Command::Create { module, argument, controllers } => {
+                return self.create_service(deployment, &module, &argument, controllers).map(|()| None);
             }
+            Command::Upgrade(upgrade) => return self.upgrade_service(deployment, &upgrade).map(|()| None),
+            Command::UploadModule(wasm) => Ok(self.upload_module(&wasm)?),
+            Command::Pause => self.set_paused(name, true),
+            Command::Resume => self.set_paused(name, false),
+            Command::SetController { controller, is_controller } => {
+                self.set_controller(name, controller, is_controller)
+            }
+            Command::StartExport { allows_suspended } => self.start_export(name, allows_suspended),
+            Command::FinishExport(id) => self.finish_export(name, id),
+            Command::StartImport(plan) => self.start_import(name, plan),
+            Command::ImportPage { checksum, index, entries } => self.import_page(name, &checksum, index, &entries),
+            Command::FinishImport { checksum, may_replace, is_paused } => {
+                self.finish_import(name, &checksum, may_replace, is_paused)
+            }
+            Command::CancelImport => self.cancel_import(name),
         };
-        let frame = Frame { origin, caller, module_id, depth: 0, await_count: 0 };
-        self.start_invocation(Step { name, service, frame, entry, argument })
+        result.map(Some)
+    }
+
+    fn set_paused(&mut self, name: &ServiceName, is_paused: bool) -> CommandResult {
+        self.require_service(name)?;
+        self.state.scheduler.set_paused(name, is_paused);
+        Ok(SUCCESS)
+    }
+
+    fn set_controller(&mut self, name: &ServiceName, controller: Caller, is_controller: bool) -> CommandResult {
+        let service = self.require_service(name)?;
+        let mut metadata = self.read_metadata(&service)?;
+        metadata.controllers.retain(|other| *other != controller);
+        metadata.controllers.extend(is_controller.then_some(controller));
+        check_controllers(&metadata.controllers)?;
+        self.write_metadata(&service, &metadata);
+        Ok(SUCCESS)
     }
 
     /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
-    pub fn delete_service(&mut self, name: &ServiceName, origin: Origin) -> Result<(), StateError> {
-        let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return self.send_outcome(origin, reject_missing_service(name));
-        };
+    fn delete_service(&mut self, name: &ServiceName) -> CommandResult {
+        let service = self.require_service(name)?;
+        let previous_module_id = self.read_metadata(&service)?.previous_module_id;
+        for module_id in [service.module_id].into_iter().chain(previous_module_id) {
+            self.release_module(module_id)?;
+        }
+        self.tree.delete(&Table::Metadata.build_key(&[service.id]));
         self.state.services.set_service(name, None);
-        self.state.counters.deleted_service_count += 1;
-        let cursor = Table::Invocation.build_key(&[service.id]);
-        self.tree.put_new(&Table::AbortingService.build_key(&[service.id]), Bytes::copy_from_slice(&cursor));
-        self.send_outcome(origin, SUCCESS)
+        self.state.scheduler.set_paused(name, false);
+        self.start_reclaiming(service.id);
+        Ok(SUCCESS)
     }
+
+    fn require_service(&mut self, name: &ServiceName) -> CommandResult<Service> {
+        let service = self.state.services.find_service(self.tree, name)?;
+        service.ok_or_else(|| CommandError::Outcome(reject_missing_service(name)))
+    }
+
+    fn require_free_name(&mut self, name: &ServiceName) -> CommandResult<()> {
+        match self.state.services.find_service(self.tree, name)? {
+            Some(_) => Err(reject(RejectionReason::Conflict, format!("service {name} already exists"))),
+            None => Ok(()),
+        }
+    }
+
+    fn allocate_service(&mut self, module_id: u64) -> Service {
+        self.state.counters.last_service_id += 1;
+        Service { id: self.state.counters.last_service_id, module_id, ..Service::default() }
+    }
+
+    fn read_metadata(&self, service: &Service) -> Result<Metadata, StateError> {
+        let key = Table::Metadata.build_key(&[service.id]);
+        decode_record(&key, &read_required(self.tree, &key)?)
+    }
+
+    fn write_metadata(&mut self, service: &Service, metadata: &Metadata) {
+        let value = codec::encode(metadata);
+        self.charge_fuel(value.len() as u64 * DATA_BYTE_FUEL);
+        self.tree.put(&Table::Metadata.build_key(&[service.id]), value);
+    }
+}
+
+fn check_controllers(controllers: &[Caller]) -> CommandResult<()> {
+    let is_valid = |controller: &Caller| matches!(controller, Caller::User(_) | Caller::Service(_));
+    if controllers.len() > MAX_CONTROLLER_COUNT || !controllers.iter().all(is_valid) {
+        let message = format!("a service has at most {MAX_CONTROLLER_COUNT} controllers, each a key or a service");
+        return Err(reject(RejectionReason::InvalidRequest, message));
+    }
+    Ok(())
 }

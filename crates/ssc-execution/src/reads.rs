@@ -94,7 +94,7 @@ impl BlockContext<'_> {
     /// Returns the answer to a query or lookup that has expired or has been answered before.
     fn check_freshness(&self, origin: &RequestOrigin, request: &Request) -> Result<Option<RequestOutcome>, StateError> {
         let expired_outcome = match request.action {
-            Action::Query(_) | Action::Subscribe(_) => RequestOutcome::Expired,
+            Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) => RequestOutcome::Expired,
             Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
             _ => return Ok(None),
         };
@@ -123,6 +123,13 @@ impl BlockContext<'_> {
                 self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
             }
             _ if pass.is_first => return Ok(false),
+            Action::Inspect(_) if self.output.statistics.query_fuel_used >= self.limits.max_block_fuel => {
+                return Ok(false);
+            }
+            Action::Inspect(inspection) => {
+                let outcome = self.run_inspection(request.get_sender().expect("it is signed"), inspection)?;
+                self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
+            }
             Action::Lookup(reference) => {
                 let id = reference.compute_id(self.registry.cluster, self.group, request.get_sender());
                 let outcome = self.look_up_request(reference.expiry, &id)?;
@@ -218,7 +225,7 @@ impl BlockContext<'_> {
     }
 
     /// Runs a query of `service`, unless the query cache has its result.
-    fn run_resident_query(
+    pub fn run_resident_query(
         &mut self,
         call: &MethodCall,
         caller: &Caller,

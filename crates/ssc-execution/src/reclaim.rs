@@ -13,17 +13,23 @@ use crate::task::InvocationKey;
 use crate::transaction::build_failure;
 
 /// The size of the entries that one block visits in each of the two stages.
-const STAGE_BUDGET_BYTES: u64 = 2 << 20;
+pub const STAGE_BUDGET_BYTES: u64 = 2 << 20;
 /// What visiting an entry counts beside its size.
 const ENTRY_COST_BYTES: u64 = 1 << 10;
 
 /// The entries that one step visits, with their sizes, and the key at which the next step starts.
-struct Page {
-    entries: Vec<(Key, u64)>,
-    next_key: Option<Key>,
+pub struct Page {
+    pub entries: Vec<(Key, u64)>,
+    pub next_key: Option<Key>,
 }
 
 impl BlockContext<'_> {
+    /// Starts the removal of the service `service_id`, to which no name refers.
+    pub fn start_reclaiming(&mut self, service_id: u64) {
+        self.state.counters.deleted_service_count += 1;
+        self.advance_cursor(Table::AbortingService, service_id, Some(Table::Invocation.build_key(&[service_id])));
+    }
+
     pub fn reclaim_deleted_services(&mut self) -> Result<(), StateError> {
         if self.state.counters.deleted_service_count == 0 {
             return Ok(());
@@ -89,7 +95,7 @@ impl BlockContext<'_> {
         next_key.is_none()
     }
 
-    fn read_page(&self, start: &[u8], end: &[u8], budget_bytes: &mut u64) -> Result<Page, StateError> {
+    pub fn read_page(&self, start: &[u8], end: &[u8], budget_bytes: &mut u64) -> Result<Page, StateError> {
         let mut page = Page { entries: Vec::new(), next_key: None };
         scan_records(self.tree, start, end, |key, value| {
             if *budget_bytes == 0 {

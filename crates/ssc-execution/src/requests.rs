@@ -7,15 +7,16 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, Bytes, CallOutcome, Digest, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, PublicKey,
-    Registry, Rejection, RejectionReason, Request, RequestId, RequestOutcome, ServiceName, StateError, StateWrite,
-    SubscriptionRequest, Timestamp, UnknownReason, codec,
+    AUTHORIZATION_METHOD, Action, Bytes, CallOutcome, Caller, Digest, GroupId, MAX_INSPECTION_BYTES, MAX_MODULE_BYTES,
+    MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, PublicKey, Registry, Rejection, RejectionReason, Request, RequestId,
+    RequestOutcome, StateError, StateWrite, SubscriptionRequest, Timestamp, UnknownReason, codec,
 };
 
 use crate::context::BlockContext;
 use crate::delegation::{build_caller, check_delegation};
 use crate::idempotency::KeyStatus;
 use crate::keys::{Table, decode_record, read_record, read_required};
+use crate::management::reject_unauthorized;
 use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
 use crate::{Payload, RequestError};
 
@@ -45,6 +46,14 @@ pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) 
         Action::Deploy { service, argument, .. } => (Some(service), "argument", argument.len(), MAX_PAYLOAD_BYTES),
         Action::Delete(service) => (Some(service), "argument", 0, 0),
         Action::UploadModule(wasm) => (None, "module", wasm.len(), MAX_MODULE_BYTES),
+        Action::Manage { service, command } => {
+            let (subject, actual_bytes, max_bytes) = command.measure_size();
+            (Some(service), subject, actual_bytes, max_bytes)
+        }
+        Action::Inspect(inspection) => {
+            (inspection.get_service(), "inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES)
+        }
+        Action::PinModule { namespace, .. } => (None, "namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
         Action::Lookup(_) => return Ok(()),
     };
     if actual_bytes > max_bytes {
@@ -195,12 +204,19 @@ impl BlockContext<'_> {
             Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
             Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
             Action::UploadModule(wasm) => return self.accept_upload(&origin, sender, wasm).map(|()| false),
-            Action::Query(_) | Action::Lookup(_) | Action::Subscribe(_) => unreachable!("reads are not accepted"),
+            Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
+            Action::PinModule { module, namespace, is_pinned } => {
+                let outcome = self.pin_module(sender, module, namespace, *is_pinned)?;
+                self.complete_request(&origin, outcome);
+                return Ok(false);
+            }
+            Action::Query(_) | Action::Lookup(_) | Action::Subscribe(_) | Action::Inspect(_) => {
+                unreachable!("reads are not accepted")
+            }
         };
         let is_management = !matches!(operation, Operation::Update(_));
-        if is_management && !self.is_namespace_owner(sender, service) {
-            let message = format!("key {sender} does not own the namespace {}", service.get_namespace());
-            self.complete_request(&origin, build_rejection(RejectionReason::NotAuthorized, message));
+        if is_management && !self.may_manage(&Caller::User(*sender), service)? {
+            self.complete_request(&origin, reject_unauthorized(&Caller::User(*sender), service));
             return Ok(false);
         }
         let new_key = match request.get_idempotency_key().zip(request.action.get_call()) {
@@ -211,7 +227,9 @@ impl BlockContext<'_> {
             },
             None => None,
         };
-        if !self.state.scheduler.has_request_capacity(service, self.limits.max_queued_request_bytes) {
+        // A flood of updates must not keep out the command that pauses or repairs their service.
+        let max_bytes = self.limits.max_queued_request_bytes * if is_management { 2 } else { 1 };
+        if !self.state.scheduler.has_request_capacity(service, max_bytes) {
             self.answer_overloaded(&origin);
             return Ok(false);
         }
@@ -237,10 +255,6 @@ impl BlockContext<'_> {
             self.complete_request(origin, outcome);
         }
         Ok(())
-    }
-
-    fn is_namespace_owner(&self, key: &PublicKey, service: &ServiceName) -> bool {
-        self.registry.namespaces.get(service.get_namespace()).is_some_and(|owners| owners.contains(key))
     }
 
     pub fn answer_overloaded(&mut self, origin: &RequestOrigin) {

@@ -9,6 +9,9 @@
 //! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
 //! timers and one for requests. Each lane is a FIFO.
 //!
+//! The queue of a paused service runs only its resumptions and requests. While it has neither, it counts as empty and
+//! costs a block nothing, however many calls and timers wait in it.
+//!
 //! A queue that is created and emptied within one block is never stored.
 
 use std::cmp::Reverse;
@@ -52,6 +55,7 @@ struct QueueRecord {
     virtual_time: u64,
     sequence: u64,
     last_lane_id: LaneId,
+    is_paused: bool,
     request_bytes: u64,
     call_count: u64,
     call_bytes: u64,
@@ -74,14 +78,20 @@ struct Queue {
 }
 
 impl QueueRecord {
+    fn has_work(&self) -> bool {
+        self.lanes.iter().any(|lane| !self.is_paused || matches!(lane.id, LaneId::Resumes | LaneId::Requests))
+    }
+
     fn select_lane(&self, is_blocked: impl Fn(GroupId) -> bool) -> Option<usize> {
         if self.lanes.first()?.id == LaneId::Resumes {
             return Some(0);
         }
         let start = self.lanes.partition_point(|lane| lane.id <= self.last_lane_id);
-        (start..self.lanes.len())
-            .chain(0..start)
-            .find(|&index| !matches!(self.lanes[index].id, LaneId::Calls(group) if is_blocked(group)))
+        (start..self.lanes.len()).chain(0..start).find(|&index| match self.lanes[index].id {
+            LaneId::Calls(group) => !self.is_paused && !is_blocked(group),
+            LaneId::Timers => !self.is_paused,
+            LaneId::Resumes | LaneId::Requests => true,
+        })
     }
 }
 
@@ -100,6 +110,7 @@ pub struct Scheduler {
     activated: VecDeque<QueueIndex>,
     spare_buffers: Vec<VecDeque<Task>>,
     active_count: u64,
+    paused_count: u64,
     request_bytes: u64,
 }
 
@@ -116,7 +127,8 @@ impl Scheduler {
             queue.record = decode_record(key, value)?;
             queue.is_stored = true;
             scheduler.request_bytes += queue.record.request_bytes;
-            if queue.record.lanes.is_empty() {
+            scheduler.paused_count += u64::from(queue.record.is_paused);
+            if !queue.record.has_work() {
                 scheduler.list_queue(index);
             } else {
                 scheduler.active_count += 1;
@@ -155,6 +167,23 @@ impl Scheduler {
         self.find_record(service).filter(|record| record.request_bytes > 0).map(|record| record.oldest_request_time)
     }
 
+    /// Returns the number of queued calls to `service`.
+    pub fn count_calls(&self, service: &ServiceName) -> u64 {
+        self.find_record(service).map_or(0, |record| record.call_count)
+    }
+
+    pub fn is_paused(&self, service: &ServiceName) -> bool {
+        self.paused_count > 0 && self.find_record(service).is_some_and(|record| record.is_paused)
+    }
+
+    /// Pauses or resumes `service`, whose task is running.
+    pub fn set_paused(&mut self, service: &ServiceName, is_paused: bool) {
+        let queue = &mut self.queues[self.indices[service]];
+        assert_eq!(queue.status, Status::Running, "only a task of {service} pauses or resumes it");
+        let was_paused = std::mem::replace(&mut queue.record.is_paused, is_paused);
+        self.paused_count = self.paused_count + u64::from(is_paused) - u64::from(was_paused);
+    }
+
     /// Returns whether the next block can run a task.
     pub fn has_runnable_task(&self, is_blocked: impl Fn(GroupId) -> bool) -> bool {
         self.heap.iter().any(|Reverse((.., index))| self.queues[*index].record.select_lane(&is_blocked).is_some())
@@ -183,6 +212,7 @@ impl Scheduler {
         record.lanes[lane_index].push_task(task);
         queue.is_changed = true;
         match queue.status {
+            Status::Empty if !record.has_work() => {}
             Status::Empty => {
                 record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
                 self.active_count += 1;
@@ -250,7 +280,7 @@ impl Scheduler {
         queue.record.virtual_time = start_time + fuel;
         // The clock also advances while only new queues run, so that they cannot starve the older ones.
         self.clock.virtual_time = start_time + fuel / self.active_count;
-        if queue.record.lanes.is_empty() {
+        if !queue.record.has_work() {
             queue.status = Status::Empty;
             self.active_count -= 1;
         } else {
@@ -268,13 +298,15 @@ impl Scheduler {
             let queue = &mut self.queues[index];
             queue.is_listed = false;
             queue.has_run_long_task = false;
-            let is_kept = queue.status != Status::Empty || queue.record.virtual_time > debt_threshold;
+            let is_kept =
+                queue.status != Status::Empty || queue.record.is_paused || queue.record.virtual_time > debt_threshold;
             if if is_kept { queue.is_changed } else { queue.is_stored } {
                 writes.push((index, is_kept));
             }
             queue.is_changed = false;
             match queue.status {
                 Status::Blocked => self.insert_into_heap(index),
+                Status::Empty if queue.record.is_paused => {}
                 Status::Empty if is_kept => self.list_queue(index),
                 Status::Empty => {
                     self.indices.remove(&queue.service);
@@ -306,7 +338,8 @@ impl Scheduler {
 
     fn write_clock(&mut self, state: &mut impl StateWrite) {
         let key = Table::SchedulerClock.build_key(&[]);
-        if self.active_count > 0 {
+        let has_queues = self.active_count + self.paused_count > 0;
+        if has_queues {
             state.put(&key, codec::encode(&self.clock));
         } else {
             if self.is_clock_stored {
@@ -314,7 +347,7 @@ impl Scheduler {
             }
             self.clock = Clock::default();
         }
-        self.is_clock_stored = self.active_count > 0;
+        self.is_clock_stored = has_queues;
     }
 
     fn find_record(&self, service: &ServiceName) -> Option<&QueueRecord> {

@@ -9,7 +9,7 @@ use crate::keys::{Table, read_record};
 const MAX_CACHED_SERVICE_COUNT: usize = 50_000;
 
 /// A deployed service.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
     /// Never reused, so it tells a service from a later one of the same name.
     pub id: u64,
@@ -20,6 +20,8 @@ pub struct Service {
     pub timer_count: u64,
     /// Its one-way and dropped calls that were rejected or have failed.
     pub one_way_failure_count: u64,
+    /// The snapshot for which its writes save preimages, or 0.
+    pub snapshot_id: u64,
 }
 
 #[derive(Debug)]

@@ -51,6 +51,11 @@ impl StorageBuffer {
         self.growth_bytes
     }
 
+    /// Iterates over the written keys, as they are in the state tree.
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.writes.keys().map(|key| self.space.build_key(key))
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }

@@ -5,6 +5,7 @@ use ssc_runtime::Handle;
 use ssc_types::{Bytes, Caller, Digest, GroupId, MethodName, Nonce, RequestId, ServiceName, Timestamp};
 
 use crate::cost::TASK_OVERHEAD_BYTES;
+use crate::waits::TimerKey;
 
 /// Identifies an invocation within its group. Neither ID is ever reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +67,8 @@ pub enum Operation {
     Update(MethodName),
     Deploy(Digest),
     Delete,
+    /// The argument is the encoded command.
+    Manage,
 }
 
 /// An accepted request that has not started.
@@ -81,7 +84,6 @@ pub struct QueuedRequest {
 /// A timer that runs a method of the service that set it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MethodTimer {
-    pub service_id: u64,
     pub method: MethodName,
     pub argument: Bytes,
 }
@@ -91,7 +93,8 @@ pub struct MethodTimer {
 pub enum Task {
     Resume(InvocationKey),
     Request(QueuedRequest),
-    Timer(MethodTimer),
+    /// The ID of the service, and the key of its [`MethodTimer`].
+    Timer(u64, TimerKey),
     Call(QueuedCall),
 }
 
@@ -110,7 +113,7 @@ impl Task {
         match self {
             Self::Resume(_) => LaneId::Resumes,
             Self::Request(_) => LaneId::Requests,
-            Self::Timer(_) => LaneId::Timers,
+            Self::Timer(..) => LaneId::Timers,
             Self::Call(call) => LaneId::Calls(call.origin.group),
         }
     }

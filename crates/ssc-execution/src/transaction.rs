@@ -21,10 +21,12 @@ use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
 use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
-use crate::keys::read_required;
+use crate::keys::{decode_record, read_required};
+use crate::management::Instruction;
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{InvocationKey, MethodTimer, Operation, Origin, QueuedCall, QueuedRequest, Task, compute_task_bytes};
+use crate::waits::TimerKey;
 
 /// What a transaction runs.
 pub struct Step<'a> {
@@ -56,14 +58,20 @@ impl BlockContext<'_> {
         match task {
             Task::Resume(key) => self.resume_invocation(name, key),
             Task::Call(call) => self.start_call(name, call),
-            Task::Timer(timer) => self.start_timer(name, timer),
+            Task::Timer(service_id, key) => self.start_timer(name, service_id, key),
             Task::Request(QueuedRequest { origin, caller, operation, argument, .. }) => {
                 let origin = Origin::Request(origin);
-                match operation {
-                    Operation::Update(method) => self.start_method(name, origin, caller, 0, &method, &argument),
-                    Operation::Deploy(module) => self.deploy_service(name, origin, caller, &module, &argument),
-                    Operation::Delete => Ok(self.delete_service(name, origin)?),
-                }
+                let instruction = match operation {
+                    Operation::Update(_) if self.state.scheduler.is_paused(name) => {
+                        let message = format!("service {name} is paused");
+                        return Ok(self.send_outcome(origin, build_rejection(RejectionReason::ServicePaused, message))?);
+                    }
+                    Operation::Update(method) => return self.start_method(name, origin, caller, 0, &method, &argument),
+                    Operation::Deploy(module) => Instruction::Deploy(module, argument),
+                    Operation::Delete => Instruction::Delete,
+                    Operation::Manage => Instruction::Command(decode_record(b"queued command", &argument)?),
+                };
+                self.run_instruction(name, origin, caller, 0, instruction)
             }
         }
     }
@@ -75,13 +83,24 @@ impl BlockContext<'_> {
             let message = format!("the start deadline {} ms passed; the block time is {} ms", deadline.0, self.time.0);
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::DeadlinePassed, message))?);
         }
+        if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
+            return self.run_instruction(name, origin, Caller::Service(caller), depth, instruction);
+        }
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }
 
-    fn start_timer(&mut self, name: &ServiceName, timer: MethodTimer) -> Result<(), ExecutionError> {
+    fn start_timer(&mut self, name: &ServiceName, service_id: u64, key: TimerKey) -> Result<(), ExecutionError> {
+        let key = key.build_method_key(service_id);
+        let timer: MethodTimer = decode_record(&key, &read_required(self.tree, &key)?)?;
+        let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
+        if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
+            self.save_preimages(service, std::iter::once(key.clone()))?;
+        }
+        self.tree.delete(&key);
         let bytes = u64::from(compute_task_bytes(timer.argument.len()));
         self.state.counters.storage_bytes -= bytes;
-        let Some(mut service) = self.state.services.find_same_service(self.tree, name, timer.service_id)? else {
+        let Some(mut service) = service else {
+            self.charge_fuel(bytes * DATA_BYTE_FUEL);
             return Ok(());
         };
         service.timer_count -= 1;
@@ -109,10 +128,11 @@ impl BlockContext<'_> {
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
         };
         let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
-        self.start_invocation(Step { name, service, frame, entry: Entry::Method(method), argument })
+        self.start_invocation(Step { name, service, frame, entry: Entry::Method(method), argument }).map(drop)
     }
 
-    pub fn start_invocation(&mut self, step: Step) -> Result<(), ExecutionError> {
+    /// Returns whether the first transaction has replied.
+    pub fn start_invocation(&mut self, step: Step) -> Result<bool, ExecutionError> {
         let mut key = InvocationKey { service_id: step.service.id, invocation_id: 0 };
         let origin = step.frame.origin;
         let mut invocation = Invocation { service: step.name.clone(), suspension: None, slots: Slots::default() };
@@ -120,7 +140,9 @@ impl BlockContext<'_> {
         if !invocation.is_finished() {
             self.state.invocations.put_entry(self.tree, key, InvocationEntry::new(invocation));
         }
-        Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
+        let has_replied = matches!(outcome, Some(CallOutcome::Replied(_)));
+        outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?;
+        Ok(has_replied)
     }
 
     fn resume_invocation(&mut self, name: &ServiceName, mut key: InvocationKey) -> Result<(), ExecutionError> {
@@ -179,6 +201,9 @@ impl BlockContext<'_> {
             if key.invocation_id == 0 && slot_count > 0 {
                 key.invocation_id = self.state.counters.allocate_sequence();
                 transaction.key = *key;
+            }
+            if service.snapshot_id != 0 {
+                self.save_preimages(&mut transaction.service, transaction.effects.storage.iter_keys())?;
             }
             new_service = self.commit_effects(transaction);
         } else {
@@ -303,7 +328,7 @@ impl BlockContext<'_> {
 
     /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new
     /// work is refused before started work fails.
-    fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
+    pub fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
         let Ok(growth_bytes @ 1..) = u64::try_from(growth_bytes) else { return Ok(()) };
         for (subject, used_bytes, limit_bytes) in [
             ("the storage quota of the service", service.storage_bytes, self.limits.service_storage_bytes),

@@ -9,11 +9,10 @@ use crate::context::BlockContext;
 use crate::cost::WAITER_FUEL;
 use crate::invocation::SlotState;
 use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
-use crate::task::{InvocationKey, MethodTimer, Task};
+use crate::task::{InvocationKey, Task};
 
-/// The number and the size of the timers after which a block fires no more.
+/// The number of timers after which a block fires no more.
 const MAX_FIRED_TIMER_COUNT: usize = 2048;
-const MAX_FIRED_TIMER_BYTES: usize = 4 << 20;
 
 /// Orders timers by their due time, then by their creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,12 +25,17 @@ impl TimerKey {
     pub fn build_key(self) -> Key {
         Table::Timer.build_key(&[self.due_time.0, self.sequence])
     }
+
+    pub fn build_method_key(self, service_id: u64) -> Key {
+        Table::MethodTimer.build_key(&[service_id, self.due_time.0, self.sequence])
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Timer {
     Sleep(InvocationKey, Handle),
-    Method(ServiceName, MethodTimer),
+    /// The name and the ID of the service. The method and its argument are in [`Table::MethodTimer`].
+    Method(ServiceName, u64),
 }
 
 impl BlockContext<'_> {
@@ -46,23 +50,21 @@ impl BlockContext<'_> {
         let Some(first) = self.state.counters.first_timer.take_if(|first| first.due_time <= self.time) else {
             return Ok(());
         };
-        let (mut timers, mut bytes) = (Vec::new(), 0);
+        let mut timers = Vec::new();
         scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
             let timer_key =
                 TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
-            if timer_key.due_time > self.time || timers.len() == MAX_FIRED_TIMER_COUNT || bytes >= MAX_FIRED_TIMER_BYTES
-            {
+            if timer_key.due_time > self.time || timers.len() == MAX_FIRED_TIMER_COUNT {
                 self.state.counters.first_timer = Some(timer_key);
                 return Ok(false);
             }
-            bytes += value.len();
             timers.push((timer_key, decode_record(key, value)?));
             Ok(true)
         })?;
         for (timer_key, timer) in timers {
             self.tree.delete(&timer_key.build_key());
             match timer {
-                Timer::Method(service, timer) => self.state.scheduler.push_task(&service, Task::Timer(timer)),
+                Timer::Method(name, id) => self.state.scheduler.push_task(&name, Task::Timer(id, timer_key)),
                 Timer::Sleep(key, handle) => {
                     let name = self.complete_wait(key, handle, SlotState::Ready)?;
                     if let Some(mut service) =

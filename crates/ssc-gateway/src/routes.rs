@@ -166,6 +166,7 @@ fn decode_request(registry: &Registry, group: Option<GroupId>, bytes: &[u8]) -> 
         Action::Update(MethodCall { service, .. })
         | Action::Query(MethodCall { service, .. })
         | Action::Deploy { service, .. }
+        | Action::Manage { service, .. }
         | Action::Delete(service) => group.unwrap_or_else(|| registry.route_service(service)),
         _ => group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?,
     };

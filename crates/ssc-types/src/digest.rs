@@ -56,6 +56,8 @@ pub enum Domain {
     IdempotentCall = 42,
     /// A leaf of the reply tree that holds events.
     Events = 43,
+    /// A frame of the export of a service, with the checksum before it.
+    Export = 56,
     /// An update of the registry.
     RegistryUpdate = 24,
     /// The session, the transcript or a message of a key generation.

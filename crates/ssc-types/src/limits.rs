@@ -83,6 +83,8 @@ pub struct Limits {
     pub service_storage_bytes: u64,
     /// The total size of the storage and the modules of a group.
     pub group_storage_bytes: u64,
+    /// How long an unused module or an import without progress is kept.
+    pub reclaim_delay_ms: u64,
 }
 
 impl Default for Limits {
@@ -121,6 +123,7 @@ impl Default for Limits {
             stream_ack_bytes: 256 << 10,
             service_storage_bytes: 64 << 30,
             group_storage_bytes: 1 << 40,
+            reclaim_delay_ms: 3_600_000,
         }
     }
 }
@@ -184,6 +187,7 @@ impl Limits {
             stream_ack_bytes: 1, 1 << 40;
             service_storage_bytes: 1, 1 << 56;
             group_storage_bytes: 1, 1 << 56;
+            reclaim_delay_ms: 1, 1 << 40;
         }
         Ok(())
     }

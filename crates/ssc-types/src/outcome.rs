@@ -46,6 +46,12 @@ pub enum RejectionReason {
     InvalidRequest = 6,
     /// An earlier update with the same idempotency key had another method or argument.
     IdempotencyKeyReused = 7,
+    /// The service is not in the state that the command requires: it exists, or runs another module, for example.
+    Conflict = 8,
+    /// The module could not read the stored data of the service.
+    IncompatibleSchema = 9,
+    /// The service is paused. Only an update is rejected for this; a call waits.
+    ServicePaused = 10,
 }
 
 /// The proof that a call or request never ran and never will.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_array;
 use crate::{
-    ClusterId, Digest, Domain, GroupId, MethodName, PublicKey, Purpose, Scope, ServiceName, Signature, SignedStatement,
-    Statement, SubscriptionRequest, Timestamp,
+    ClusterId, Command, Digest, Domain, GroupId, Inspection, MethodName, PublicKey, Purpose, Scope, ServiceName,
+    Signature, SignedStatement, Statement, SubscriptionRequest, Timestamp,
 };
 
 define_byte_array!(
@@ -59,6 +59,24 @@ pub enum Action {
     Delete(ServiceName),
     /// Asks a service for its events. The reply is a [`crate::Grant`].
     Subscribe(SubscriptionRequest),
+    /// Runs a command of an owner or a controller at most once.
+    Manage {
+        /// The service.
+        service: ServiceName,
+        /// The command.
+        command: Command,
+    },
+    /// Reads what the group knows about services and modules, as a certified read.
+    Inspect(Inspection),
+    /// Keeps an uploaded module although no service uses it, or ends that.
+    PinModule {
+        /// The digest of the module.
+        module: Digest,
+        /// A namespace that the sender owns. Each has its own pin.
+        namespace: String,
+        /// Whether the pin exists afterwards.
+        is_pinned: bool,
+    },
 }
 
 impl Action {
@@ -78,7 +96,7 @@ impl Action {
 
     /// Returns whether the action is answered in the block that orders it, and has no record of its outcome.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Query(_) | Self::Lookup(_) | Self::Subscribe(_))
+        matches!(self, Self::Query(_) | Self::Lookup(_) | Self::Subscribe(_) | Self::Inspect(_))
     }
 
     /// Returns the digest of the action together with the `options` of its request.

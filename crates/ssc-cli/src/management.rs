@@ -1,0 +1,49 @@
+//! The commands that manage services and modules: `deploy`, `service` and `module`.
+
+pub mod deploy;
+mod export;
+pub mod module;
+pub mod service;
+
+use anyhow::Result;
+use ssc_client::{ManagementError, ReplyError};
+use ssc_types::RejectionReason;
+
+use crate::output::{ExitStatus, Printer, print_error};
+
+/// Returns the exit code that `docs/cli.md` gives to the request which caused `error`.
+fn get_exit_status(error: &ManagementError) -> ExitStatus {
+    use ssc_client::ClientError::{Expired, Unavailable, Unknown};
+    match error {
+        ManagementError::Reply(ReplyError::Rejected(_)) | ManagementError::Client(Expired { .. }) => {
+            ExitStatus::NotExecuted
+        }
+        ManagementError::Reply(ReplyError::Failed(_)) => ExitStatus::Failed,
+        ManagementError::Client(Unknown { .. } | Unavailable { .. }) => ExitStatus::Unknown,
+        _ => ExitStatus::Error,
+    }
+}
+
+fn is_rejected_for(error: &ManagementError, reason: RejectionReason) -> bool {
+    matches!(error, ManagementError::Reply(ReplyError::Rejected(rejection)) if rejection.reason == reason)
+}
+
+/// Prints a [`ManagementError`] in `result`, and returns its exit code.
+fn report_error(result: Result<ExitStatus>, printer: Printer) -> Result<ExitStatus> {
+    let Err(error) = result else { return result };
+    let Some(status) = error.downcast_ref().map(get_exit_status) else { return Err(error) };
+    let message = format!("{error:#}");
+    print_error(&message);
+    printer.print_json(&serde_json::json!({ "error": message }));
+    Ok(status)
+}
+
+/// Prints `rows` in aligned columns.
+fn print_table<const N: usize>(printer: Printer, titles: [&str; N], rows: impl Iterator<Item = [String; N]>) {
+    let rows = Vec::from_iter([titles.map(String::from)].into_iter().chain(rows));
+    let widths: [usize; N] = std::array::from_fn(|index| rows.iter().map(|row| row[index].len()).max().unwrap_or(0));
+    for row in &rows {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        printer.print_text(String::from_iter(cells).trim_end());
+    }
+}

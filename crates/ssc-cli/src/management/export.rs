@@ -1,0 +1,82 @@
+//! `ssc service export` and `ssc service import`.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde_json::json;
+use ssc_client::{ImportOptions, ManagementError};
+use ssc_types::ImportProgress;
+use tempfile::NamedTempFile;
+
+use super::service::ServiceArguments;
+use crate::output::{ExitStatus, Printer};
+use crate::signal::StopSignals;
+
+#[derive(Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// The file to create. It appears only once it is complete
+    file: PathBuf,
+    /// Export even while invocations are suspended; the file has their committed writes, and they never finish in it
+    #[arg(long)]
+    allow_suspended: bool,
+}
+
+#[derive(Args)]
+pub struct ImportArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// The file that `ssc service export` wrote
+    file: PathBuf,
+    /// Delete an existing service of that name once the import is complete; its controllers stay
+    #[arg(long)]
+    replace: bool,
+    /// Leave the service paused
+    #[arg(long)]
+    paused: bool,
+}
+
+pub async fn run_export(arguments: ExportArguments, printer: Printer) -> Result<ExitStatus> {
+    let ExportArguments { service: ServiceArguments { name, request }, file: path, allow_suspended } = arguments;
+    let describe_error = || format!("cannot export {name} to {}", path.display());
+    ensure!(!path.exists(), "{}: the file exists", describe_error());
+    let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
+    let file = NamedTempFile::new_in(directory).with_context(describe_error)?;
+    let (client, key, mut signals) = (request.create_client()?, request.load_key()?, StopSignals::install()?);
+    let result = tokio::select! {
+        result = client.export_service(&key, name.clone(), allow_suspended, file.as_file()) => result,
+        () = signals.wait_for_signal() => Err(ManagementError::Invalid("interrupted by a signal".into())),
+    };
+    let (header, checksum) = result.with_context(describe_error)?;
+    let persist_file = || {
+        file.as_file().sync_all()?;
+        let bytes = file.persist_noclobber(&path)?.metadata()?.len();
+        File::open(directory)?.sync_all().map(|()| bytes)
+    };
+    let bytes = persist_file().with_context(describe_error)?;
+    let report = json!({
+        "bytes": bytes,
+        "checksum": checksum,
+        "time_ms": header.snapshot.time,
+        "has_suspended_invocations": header.snapshot.has_suspended_invocations,
+    });
+    printer.print_result(&report, format_args!("exported {name} to {} ({bytes} bytes)", path.display()));
+    Ok(ExitStatus::Success)
+}
+
+pub async fn run_import(arguments: ImportArguments, printer: Printer) -> Result<ExitStatus> {
+    let ImportArguments { service: ServiceArguments { name, request }, file: path, replace, paused } = arguments;
+    let describe_error = || format!("cannot import {name} from {}", path.display());
+    let file = File::open(&path).with_context(describe_error)?;
+    let (client, options) = (request.create_client()?, ImportOptions { may_replace: replace, is_paused: paused });
+    let result = client.import_service(&request.load_key()?, name.clone(), options, file).await;
+    let (header, progress) = result.with_context(describe_error)?;
+    let was_finished = progress == ImportProgress::Finished;
+    let report = json!({ "source": header.service, "time_ms": header.snapshot.time, "was_finished": was_finished });
+    let verb = if was_finished { "already imported" } else { "imported" };
+    printer.print_result(&report, format_args!("{verb} {name} from the export of {}", header.service));
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,186 @@
+//! `ssc service`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+use ssc_client::Client;
+use ssc_types::{Action, Caller, Command, ServiceDescription, ServiceName};
+
+use super::export::{ExportArguments, ImportArguments, run_export, run_import};
+use super::{print_table, report_error};
+use crate::cluster::RequestArguments;
+use crate::output::{ExitStatus, Printer};
+use crate::report::Report;
+use crate::request::load_module;
+use crate::request::{encode_argument, submit_action};
+
+#[derive(Subcommand)]
+pub enum ServiceCommand {
+    /// Create a service; unlike `ssc deploy`, never replace the module of an existing one
+    Create(CreateArguments),
+    /// List the services that the key may manage
+    List(ListArguments),
+    /// Show the module, state, controllers and size of a service
+    Describe(ServiceArguments),
+    /// Start no further invocation: calls and timers wait, and updates are rejected
+    Pause(ServiceArguments),
+    /// End a pause
+    Resume(ServiceArguments),
+    /// Delete a service and its state
+    Delete(ServiceArguments),
+    /// Let a key or a service manage a service
+    AddController(ControllerArguments),
+    /// Revoke a controller
+    RemoveController(ControllerArguments),
+    /// Write the module, storage and timers of a running service to a file
+    Export(ExportArguments),
+    /// Create a service from an export, or resume doing so
+    Import(ImportArguments),
+    /// Discard an unfinished import
+    CancelImport(ServiceArguments),
+}
+
+#[derive(Args)]
+pub struct ServiceArguments {
+    /// The service
+    pub name: ServiceName,
+    #[command(flatten)]
+    pub request: RequestArguments,
+}
+
+#[derive(Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// The Wasm module, or a crate directory to build
+    #[arg(value_name = "MODULE")]
+    module: PathBuf,
+    /// The parameters of the init method
+    #[arg(value_name = "JSON", allow_negative_numbers = true)]
+    argument: Option<String>,
+    /// A public key or a service that may manage it; may be repeated
+    #[arg(long = "controller", value_name = "CONTROLLER", value_parser = parse_controller)]
+    controllers: Vec<Caller>,
+}
+
+#[derive(Args)]
+pub struct ListArguments {
+    /// The start of the names
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    #[command(flatten)]
+    request: RequestArguments,
+}
+
+#[derive(Args)]
+pub struct ControllerArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// A public key or a service
+    #[arg(value_parser = parse_controller)]
+    controller: Caller,
+}
+
+fn parse_controller(text: &str) -> Result<Caller, &'static str> {
+    let controller = text.parse().ok().map(Caller::User).or_else(|| text.parse().ok().map(Caller::Service));
+    controller.ok_or("expected a public key of 64 hexadecimal digits, or a service name")
+}
+
+fn format_controller(controller: &Caller) -> String {
+    match controller {
+        Caller::Anonymous => "anonymous".into(),
+        Caller::User(key) | Caller::Device { account: key, .. } => key.to_string(),
+        Caller::Service(name) => name.to_string(),
+    }
+}
+
+fn get_state(service: &ServiceDescription) -> &'static str {
+    if service.is_paused { "paused" } else { "running" }
+}
+
+fn list_properties(client: &Client, service: &ServiceDescription) -> [(&'static str, Value); 12] {
+    [
+        ("name", json!(service.name)),
+        ("group", json!(client.get_registry().route_service(&service.name))),
+        ("state", json!(get_state(service))),
+        ("service_type", json!(service.service_type)),
+        ("module", json!(service.module)),
+        ("previous_module", json!(service.previous_module)),
+        ("controllers", service.controllers.iter().map(format_controller).collect()),
+        ("deployed_time_ms", json!(service.deployed_time_ms)),
+        ("storage_bytes", json!(service.storage_bytes)),
+        ("timer_count", json!(service.timer_count)),
+        ("suspended_bytes", json!(service.suspended_bytes)),
+        ("queued_call_count", json!(service.queued_call_count)),
+    ]
+}
+
+pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> Result<ExitStatus> {
+    let manage = async |ServiceArguments { name, request }, command, verb: &str| {
+        let success_text = format!("{verb} {name}");
+        submit_action(&request, &name.clone(), Action::Manage { service: name, command }, &success_text, printer).await
+    };
+    let set_controller = async |ControllerArguments { service, controller }, is_controller, verb: &str| {
+        let verb = format!("{verb} the controller {} of", format_controller(&controller));
+        manage(service, Command::SetController { controller, is_controller }, &verb).await
+    };
+    let result = match command {
+        ServiceCommand::Create(arguments) => run_create(arguments, printer).await,
+        ServiceCommand::List(arguments) => run_list(arguments, printer).await,
+        ServiceCommand::Describe(arguments) => run_describe(arguments, printer).await,
+        ServiceCommand::Pause(arguments) => manage(arguments, Command::Pause, "paused").await,
+        ServiceCommand::Resume(arguments) => manage(arguments, Command::Resume, "resumed").await,
+        ServiceCommand::Delete(arguments) => run_delete(arguments, printer).await,
+        ServiceCommand::AddController(arguments) => set_controller(arguments, true, "added").await,
+        ServiceCommand::RemoveController(arguments) => set_controller(arguments, false, "removed").await,
+        ServiceCommand::Export(arguments) => run_export(arguments, printer).await,
+        ServiceCommand::Import(arguments) => run_import(arguments, printer).await,
+        ServiceCommand::CancelImport(arguments) => {
+            manage(arguments, Command::CancelImport, "no import is staged for").await
+        }
+    };
+    report_error(result, printer)
+}
+
+async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<ExitStatus> {
+    let CreateArguments { service: ServiceArguments { name, request }, module, argument, controllers } = arguments;
+    let (wasm, argument) = (load_module(&module)?, encode_argument(argument.as_deref())?);
+    let (client, module) = (request.create_client()?, Client::compute_module_digest(&wasm));
+    let action = Action::Manage { service: name.clone(), command: Command::Create { module, argument, controllers } };
+    let result = client.submit_with_module(&request.load_key()?, &name, wasm.into(), action).await;
+    let success_text =
+        format!("created {name} in group {} with module {module}", client.get_registry().route_service(&name));
+    Ok(Report::from_result(result)?.print(printer, Some(&success_text)))
+}
+
+pub async fn run_delete(ServiceArguments { name, request }: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
+    submit_action(&request, &name, Action::Delete(name.clone()), &format!("deleted {name}"), printer).await
+}
+
+async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Printer) -> Result<ExitStatus> {
+    let client = request.create_client()?;
+    let services = client.list_services(&request.load_key()?, &prefix).await?;
+    if printer.is_json {
+        let objects = services.iter().map(|service| Value::from_iter(list_properties(&client, service)));
+        printer.print_json(&json!({ "services": Vec::from_iter(objects) }));
+    }
+    let rows = services.iter().map(|service| {
+        let (name, module) = (service.name.to_string(), hex::encode(&service.module.0[..6]));
+        [name, get_state(service).into(), service.service_type.clone(), module, service.storage_bytes.to_string()]
+    });
+    print_table(printer, ["NAME", "STATE", "TYPE", "MODULE", "BYTES"], rows);
+    Ok(ExitStatus::Success)
+}
+
+async fn run_describe(ServiceArguments { name, request }: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
+    let client = request.create_client()?;
+    let properties = list_properties(&client, &client.describe_service(&request.load_key()?, name).await?);
+    for (name, value) in &properties {
+        let text = value.as_str().map_or_else(|| value.to_string(), String::from);
+        printer.print_text(format_args!("{name:19}{text}"));
+    }
+    printer.print_json(&Value::from_iter(properties));
+    Ok(ExitStatus::Success)
+}

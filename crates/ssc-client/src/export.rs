@@ -1,0 +1,95 @@
+//! The export and import of the state of one service, in requests of bounded size.
+
+use std::io::{Read, Seek, Write};
+
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    Action, Bytes, Command, Digest, ImportPlan, ImportProgress, Inspection, RejectionReason, ServiceName,
+    SnapshotDescription, SnapshotPage,
+};
+
+use crate::export_file::{ExportReader, ExportWriter};
+use crate::{Client, ExportHeader, ManagementError};
+
+/// How many blocks an export tries, to find an instant without suspended invocations.
+const SNAPSHOT_ATTEMPT_COUNT: u32 = 50;
+
+/// The options of [`Client::import_service`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImportOptions {
+    /// Whether to delete an existing service of that name, in the same step in which the import takes its place.
+    pub may_replace: bool,
+    /// Whether the service starts paused.
+    pub is_paused: bool,
+}
+
+impl Client {
+    /// Writes the module, storage and timers that `service` had at one instant to `output`. The service keeps running.
+    ///
+    /// An export cannot contain suspended invocations, so it is rejected if there always are some, unless
+    /// `allows_suspended` is set. Returns the header and the checksum.
+    pub async fn export_service(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        allows_suspended: bool,
+        output: impl Write,
+    ) -> Result<(ExportHeader, Digest), ManagementError> {
+        let mut attempt_count = 0;
+        let snapshot: SnapshotDescription = loop {
+            let outcome = self.manage(key, service.clone(), Command::StartExport { allows_suspended }).await?;
+            attempt_count += 1;
+            if attempt_count == SNAPSHOT_ATTEMPT_COUNT || !outcome.is_rejected_for(RejectionReason::Conflict) {
+                break outcome.decode_reply()?;
+            }
+        };
+        let (group, id) = (self.get_registry().route_service(&service), snapshot.id);
+        let wasm = self.inspect(key, group, Inspection::ReadModule(service.clone(), snapshot.module)).await?;
+        let header = ExportHeader { service: service.clone(), snapshot, wasm };
+        let mut writer = ExportWriter::start(output, &header)?;
+        let mut next_cursor = Some(Bytes::new());
+        while let Some(cursor) = next_cursor {
+            let inspection = Inspection::ReadSnapshot { service: service.clone(), id, cursor };
+            let page: SnapshotPage = self.inspect(key, group, inspection).await?;
+            writer.write_frame(&page.entries)?;
+            next_cursor = page.next;
+        }
+        let checksum = writer.finish()?;
+        // The file is complete, and the snapshot expires by itself.
+        if let Err(error) = self.manage(key, service, Command::FinishExport(id)).await {
+            tracing::warn!("cannot release snapshot {id}: {error}");
+        }
+        Ok((header, checksum))
+    }
+
+    /// Creates `service` from an export, without running `init`. Until the last request, nothing of it is visible.
+    ///
+    /// It verifies `input` before the first request. After an error, the same call continues where it stopped. Returns
+    /// the header, and how far an earlier call had come.
+    pub async fn import_service(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        ImportOptions { may_replace, is_paused }: ImportOptions,
+        mut input: impl Read + Seek,
+    ) -> Result<(ExportHeader, ImportProgress), ManagementError> {
+        let (mut reader, header) = ExportReader::start(&mut input)?;
+        let initial_checksum = reader.checksum;
+        while reader.read_frame()?.is_some() {}
+        let (checksum, SnapshotDescription { module, formats, .. }) = (reader.checksum, header.snapshot.clone());
+        let command = Command::StartImport(ImportPlan { module, formats, initial_checksum, checksum, may_replace });
+        let action = Action::Manage { service: service.clone(), command };
+        let progress = self.submit_with_module(key, &service, header.wasm.clone(), action).await?.decode_reply()?;
+        let ImportProgress::Staged(staged_count) = progress else { return Ok((header, progress)) };
+        input.rewind()?;
+        let (mut reader, _) = ExportReader::start(&mut input)?;
+        for index in 0.. {
+            let Some(entries) = reader.read_frame()? else { break };
+            if index >= staged_count {
+                self.require_success(key, service.clone(), Command::ImportPage { checksum, index, entries }).await?;
+            }
+        }
+        self.require_success(key, service, Command::FinishImport { checksum, may_replace, is_paused }).await?;
+        Ok((header, progress))
+    }
+}

@@ -1,0 +1,166 @@
+//! The management of services and modules, for the owners of a namespace and the controllers of a service.
+
+use futures_util::future::try_join_all;
+use serde::de::DeserializeOwned;
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    Action, Bytes, CallOutcome, Command, Digest, GroupId, Inspection, ModuleDescription, Rejection, RejectionReason,
+    ServiceDescription, ServiceName, ServicePage,
+};
+
+use crate::{CertifiedOutcome, Client, ClientError, ReplyError};
+
+/// Why an operation of one or more management requests has not succeeded.
+#[derive(Debug, thiserror::Error)]
+pub enum ManagementError {
+    /// A request has no certified outcome.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// A request was rejected or has failed.
+    #[error(transparent)]
+    Reply(#[from] ReplyError),
+    /// The file of an export could not be read or written.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The input is invalid. Nothing was changed.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl CertifiedOutcome {
+    /// Returns whether the request was rejected for `expected_reason`.
+    pub fn is_rejected_for(&self, expected_reason: RejectionReason) -> bool {
+        matches!(self.outcome, CallOutcome::Rejected(Rejection { reason, .. }) if reason == expected_reason)
+    }
+}
+
+impl Client {
+    /// Runs `command` on `service` at most once.
+    pub async fn manage(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        command: Command,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.get_registry().route_service(&service);
+        self.submit(self.prepare_request(Some(key), group, Action::Manage { service, command })).await
+    }
+
+    /// Like [`Self::manage`], but any outcome other than a reply is an error.
+    pub(crate) async fn require_success(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+        command: Command,
+    ) -> Result<(), ManagementError> {
+        Ok(self.manage(key, service, command).await?.get_reply().map(drop)?)
+    }
+
+    /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
+    pub async fn submit_with_module(
+        &self,
+        key: &SigningKey,
+        service: &ServiceName,
+        wasm: Bytes,
+        action: Action,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.get_registry().route_service(service);
+        let outcome = self.submit(self.prepare_request(Some(key), group, action.clone())).await?;
+        if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
+            return Ok(outcome);
+        }
+        let upload = self.manage(key, service.clone(), Command::UploadModule(wasm)).await?;
+        match upload.outcome {
+            CallOutcome::Replied(_) => self.submit(self.prepare_request(Some(key), group, action)).await,
+            _ => Ok(upload),
+        }
+    }
+
+    /// Runs `inspection` in `group` as a certified read, and decodes the reply that its variant documents.
+    pub async fn inspect<T: DeserializeOwned>(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        inspection: Inspection,
+    ) -> Result<T, ManagementError> {
+        let request = self.prepare_request(Some(key), group, Action::Inspect(inspection));
+        Ok(self.complete_request(request, Some(key)).await?.decode_reply()?)
+    }
+
+    /// Returns the state of `service`.
+    pub async fn describe_service(
+        &self,
+        key: &SigningKey,
+        service: ServiceName,
+    ) -> Result<ServiceDescription, ManagementError> {
+        self.inspect(key, self.get_registry().route_service(&service), Inspection::DescribeService(service)).await
+    }
+
+    /// Returns, in the order of their names, the services that start with `prefix` and that `key` may manage.
+    pub async fn list_services(
+        &self,
+        key: &SigningKey,
+        prefix: &str,
+    ) -> Result<Vec<ServiceDescription>, ManagementError> {
+        let list_group = async |group| {
+            let (mut services, mut start) = (Vec::new(), None);
+            loop {
+                let inspection = Inspection::ListServices { prefix: prefix.into(), start };
+                let page: ServicePage = self.inspect(key, group, inspection).await?;
+                services.extend(page.services);
+                start = page.next;
+                if start.is_none() {
+                    return Ok::<_, ManagementError>(services);
+                }
+            }
+        };
+        let mut services = try_join_all(self.list_groups().into_iter().map(list_group)).await?.concat();
+        services.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        Ok(services)
+    }
+
+    /// Returns the modules of each group, in the order of the groups.
+    pub async fn list_modules(&self, key: &SigningKey) -> Result<Vec<Vec<ModuleDescription>>, ManagementError> {
+        let list_group = async |group| {
+            let mut modules = Vec::<ModuleDescription>::new();
+            loop {
+                let inspection = Inspection::ListModules(modules.last().map(|last| last.module));
+                let page: Vec<ModuleDescription> = self.inspect(key, group, inspection).await?;
+                if page.is_empty() {
+                    return Ok(modules);
+                }
+                modules.extend(page);
+            }
+        };
+        try_join_all(self.list_groups().into_iter().map(list_group)).await
+    }
+
+    /// Stores `wasm` in every group and pins it for `namespace`, so that services can create services from it.
+    pub async fn pin_module(&self, key: &SigningKey, namespace: &str, wasm: Bytes) -> Result<Digest, ManagementError> {
+        let module = Self::compute_module_digest(&wasm);
+        let pin_in_group = async |group| {
+            self.upload_module(key, group, wasm.clone()).await?.get_reply()?;
+            let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: true };
+            self.submit(self.prepare_request(Some(key), group, action)).await?.get_reply()?;
+            Ok::<_, ManagementError>(())
+        };
+        try_join_all(self.list_groups().into_iter().map(pin_in_group)).await.map(|_| module)
+    }
+
+    /// Removes the pin of `namespace` in every group. It is an error if no group has `module`.
+    pub async fn unpin_module(&self, key: &SigningKey, namespace: &str, module: Digest) -> Result<(), ManagementError> {
+        let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: false };
+        let unpin_in_group = |group| self.submit(self.prepare_request(Some(key), group, action.clone()));
+        let outcomes = try_join_all(self.list_groups().into_iter().map(unpin_in_group)).await?;
+        let is_missing = |outcome: &CertifiedOutcome| outcome.is_rejected_for(RejectionReason::NoSuchModule);
+        let is_missing_everywhere = outcomes.iter().all(is_missing);
+        for outcome in outcomes.iter().filter(|outcome| is_missing_everywhere || !is_missing(outcome)) {
+            outcome.get_reply()?;
+        }
+        Ok(())
+    }
+
+    fn list_groups(&self) -> Vec<GroupId> {
+        self.get_registry().iter_groups().map(|(group, _)| group).collect()
+    }
+}

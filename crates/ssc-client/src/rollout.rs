@@ -1,0 +1,142 @@
+//! Upgrades of all services under a prefix.
+//!
+//! A rollout keeps no state of its own: it lists the services, and upgrades each on the condition that it still runs
+//! the listed module. So running it again resumes it, and two rollouts never overwrite each other unnoticed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use ssc_crypto::SigningKey;
+use ssc_types::{Bytes, Command, Digest, GroupId, ServiceDescription, ServiceName, Upgrade};
+
+use crate::{Client, ManagementError};
+
+/// The upgrades in progress per group. They share its blocks with the load.
+const CONCURRENCY_PER_GROUP: usize = 128;
+
+/// What [`Client::run_rollout`] does.
+#[derive(Clone, Debug)]
+pub struct Rollout {
+    /// The start of the service names.
+    pub prefix: String,
+    /// Where the services go.
+    pub direction: RolloutDirection,
+    /// The CBOR argument of `post_upgrade`.
+    pub argument: Bytes,
+    /// [`Upgrade::unchecked_fields`].
+    pub unchecked_fields: Vec<String>,
+}
+
+/// Whether a rollout goes to a module or away from it.
+#[derive(Clone, Debug)]
+pub enum RolloutDirection {
+    /// Upgrades the services to a module.
+    Upgrade {
+        /// The module.
+        wasm: Bytes,
+        /// The share of the services that run it afterwards, up to 100. A larger share includes every smaller one.
+        percent: f64,
+        /// Selects the services that run this module. Without it, all must have the same service type.
+        from_module: Option<Digest>,
+    },
+    /// Returns each service that runs this module to the one that it ran before.
+    Undo(Digest),
+}
+
+/// The result of a rollout.
+#[derive(Debug, Default)]
+pub struct RolloutReport {
+    /// The services under the prefix.
+    pub service_count: usize,
+    /// Those that this rollout has changed.
+    pub changed_count: usize,
+    /// Those that it has not tried, because their group did not answer or did not store the module.
+    pub skipped_count: usize,
+    /// Those whose upgrade was rejected or has failed, so that they are unchanged, or whose outcome is unknown.
+    pub failures: Vec<(ServiceName, ManagementError)>,
+}
+
+/// A service, its module, and the module to which it goes.
+type Change = (ServiceName, Digest, Digest);
+
+impl Rollout {
+    fn plan_changes(&self, mut services: Vec<ServiceDescription>) -> Result<Vec<Change>, ManagementError> {
+        let (wasm, percent, from_module) = match &self.direction {
+            RolloutDirection::Upgrade { wasm, percent, from_module } => (wasm, *percent, *from_module),
+            RolloutDirection::Undo(module) => {
+                services.retain(|service| service.module == *module);
+                let plan_change = |service: ServiceDescription| Some((service.name, *module, service.previous_module?));
+                return Ok(services.into_iter().filter_map(plan_change).collect());
+            }
+        };
+        let module = Client::compute_module_digest(wasm);
+        if let Some(from_module) = from_module {
+            services.retain(|service| [from_module, module].contains(&service.module));
+        }
+        let types = BTreeSet::from_iter(services.iter().map(|service| &service.service_type));
+        if from_module.is_none() && types.len() > 1 {
+            let message = format!("the services under {} have different types: {types:?}", self.prefix);
+            return Err(ManagementError::Invalid(format!("{message}; use a longer prefix, or select them by module")));
+        }
+        // The high bits of the hash select the group.
+        services.sort_by_cached_key(|service| service.name.compute_hash() as u32);
+        services.truncate((services.len() as f64 * percent / 100.0).ceil() as usize);
+        services.retain(|service| service.module != module);
+        Ok(services.into_iter().map(|service| (service.name, service.module, module)).collect())
+    }
+}
+
+impl Client {
+    /// Runs `rollout`, in all groups at once. Each upgrade is atomic, and a failed one does not stop the others.
+    pub async fn run_rollout(&self, key: &SigningKey, rollout: &Rollout) -> Result<RolloutReport, ManagementError> {
+        let services = self.list_services(key, &rollout.prefix).await?;
+        if services.is_empty() {
+            let message =
+                format!("key {} manages no service that starts with {}", key.get_public_key(), rollout.prefix);
+            return Err(ManagementError::Invalid(message));
+        }
+        let mut report = RolloutReport { service_count: services.len(), ..RolloutReport::default() };
+        let mut changes = BTreeMap::<GroupId, Vec<Change>>::new();
+        for change in rollout.plan_changes(services)? {
+            report.skipped_count += 1;
+            changes.entry(self.get_registry().route_service(&change.0)).or_default().push(change);
+        }
+        let groups = changes.into_values().map(|changes| self.apply_changes(key, rollout, changes));
+        for (name, result) in join_all(groups).await.into_iter().flatten() {
+            report.skipped_count -= 1;
+            match result {
+                Ok(()) => report.changed_count += 1,
+                Err(error) => report.failures.push((name, error)),
+            }
+        }
+        report.failures.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        Ok(report)
+    }
+
+    /// Applies the `changes` of one group until one has no certified outcome.
+    async fn apply_changes(
+        &self,
+        key: &SigningKey,
+        rollout: &Rollout,
+        changes: Vec<Change>,
+    ) -> Vec<(ServiceName, Result<(), ManagementError>)> {
+        if let RolloutDirection::Upgrade { wasm, .. } = &rollout.direction {
+            let name = changes[0].0.clone();
+            if let Err(error) = self.require_success(key, name.clone(), Command::UploadModule(wasm.clone())).await {
+                return vec![(name, Err(error))];
+            }
+        }
+        let is_stopped = &AtomicBool::new(false);
+        let apply_change = |(name, current_module, module): Change| async move {
+            let (argument, unchecked_fields) = (rollout.argument.clone(), rollout.unchecked_fields.clone());
+            let upgrade = Upgrade { module, argument, expected_module: Some(current_module), unchecked_fields };
+            let result = self.require_success(key, name.clone(), Command::Upgrade(upgrade)).await;
+            is_stopped.fetch_or(matches!(result, Err(ManagementError::Client(_))), Ordering::Relaxed);
+            (name, result)
+        };
+        let changes = changes.into_iter().take_while(|_| !is_stopped.load(Ordering::Relaxed));
+        stream::iter(changes.map(apply_change)).buffer_unordered(CONCURRENCY_PER_GROUP).collect().await
+    }
+}

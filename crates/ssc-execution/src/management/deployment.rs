@@ -1,0 +1,94 @@
+//! Creating and upgrading a service. Either takes effect if and only if `init` or `post_upgrade` commits.
+
+use ssc_runtime::Entry;
+use ssc_types::{Bytes, Caller, Digest, RejectionReason, ServiceName, Upgrade};
+
+use super::{CommandResult, Metadata, check_controllers, reject};
+use crate::context::BlockContext;
+use crate::cost::DEPLOYMENT_FUEL;
+use crate::invocation::Frame;
+use crate::services::Service;
+use crate::task::Origin;
+use crate::transaction::Step;
+
+/// Who deploys which service, and where the outcome goes.
+pub struct Deployment<'a> {
+    pub name: &'a ServiceName,
+    pub origin: Origin,
+    pub caller: Caller,
+    pub depth: u32,
+}
+
+impl BlockContext<'_> {
+    pub(super) fn deploy_service(
+        &mut self,
+        deployment: Deployment,
+        module: Digest,
+        argument: Bytes,
+    ) -> CommandResult<()> {
+        if self.state.services.find_service(self.tree, deployment.name)?.is_none() {
+            return self.create_service(deployment, &module, &argument, Vec::new());
+        }
+        let upgrade = Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() };
+        self.upgrade_service(deployment, &upgrade)
+    }
+
+    pub(super) fn create_service(
+        &mut self,
+        deployment: Deployment,
+        module: &Digest,
+        argument: &[u8],
+        controllers: Vec<Caller>,
+    ) -> CommandResult<()> {
+        self.require_free_name(deployment.name)?;
+        check_controllers(&controllers)?;
+        let module_id = self.require_module(module)?;
+        let formats = self.load_schema(deployment.name, module_id)?.formats;
+        let service = self.allocate_service(module_id);
+        if self.run_deployment(deployment, service, Entry::Init, argument)? {
+            self.acquire_module(module_id)?;
+            let metadata = Metadata { controllers, deployed_time: self.time, formats, ..Metadata::default() };
+            self.write_metadata(&service, &metadata);
+        }
+        Ok(())
+    }
+
+    pub(super) fn upgrade_service(&mut self, deployment: Deployment, upgrade: &Upgrade) -> CommandResult<()> {
+        let name = deployment.name;
+        let service = self.require_service(name)?;
+        let current_module = self.read_module_digest(service.module_id)?;
+        if let Some(expected) = upgrade.expected_module.filter(|expected| *expected != current_module) {
+            let message = format!("service {name} runs module {current_module}; expected {expected}");
+            return Err(reject(RejectionReason::Conflict, message));
+        }
+        let module_id = self.require_module(&upgrade.module)?;
+        let mut metadata = self.read_metadata(&service)?;
+        let new_formats = self.load_schema(name, module_id)?.formats;
+        self.add_formats(name, &service, &mut metadata.formats, new_formats, &upgrade.unchecked_fields)?;
+        if !self.run_deployment(deployment, Service { module_id, ..service }, Entry::PostUpgrade, &upgrade.argument)? {
+            return Ok(());
+        }
+        if module_id != service.module_id {
+            self.acquire_module(module_id)?;
+            if let Some(older_module_id) = metadata.previous_module_id.replace(service.module_id) {
+                self.release_module(older_module_id)?;
+            }
+        }
+        metadata.deployed_time = self.time;
+        self.write_metadata(&service, &metadata);
+        Ok(())
+    }
+
+    /// Runs `entry` and sends its outcome. Returns whether it has committed, and so has stored `service`.
+    fn run_deployment(
+        &mut self,
+        Deployment { name, origin, caller, depth }: Deployment,
+        service: Service,
+        entry: Entry,
+        argument: &[u8],
+    ) -> CommandResult<bool> {
+        self.charge_fuel(DEPLOYMENT_FUEL);
+        let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
+        Ok(self.start_invocation(Step { name, service, frame, entry, argument })?)
+    }
+}

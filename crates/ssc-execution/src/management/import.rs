@@ -1,0 +1,205 @@
+//! Imports. Pages are staged under a service ID that no name refers to, so nothing can run on a partial state.
+//!
+//! The last command compares the checksum of the staged pages with the announced one, and binds the name in one step.
+
+use serde::{Deserialize, Serialize};
+use ssc_runtime::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use ssc_types::{
+    Bytes, Digest, FailureReason, ImportPlan, ImportProgress, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName,
+    StateEntry, StateError, StateWrite, Timestamp, codec, extend_export_checksum,
+};
+
+use super::retention::{Retained, Retention};
+use super::{CommandError, CommandResult, Metadata, SUCCESS, build_reply, reject};
+use crate::context::BlockContext;
+use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
+use crate::keys::{Table, build_storage_prefix, join_key, read_record};
+use crate::services::Service;
+use crate::storage::compute_entry_bytes;
+use crate::task::{MethodTimer, compute_task_bytes};
+use crate::transaction::build_failure;
+use crate::waits::{Timer, TimerKey};
+
+/// Bounds the work of one page. An export has at most 12,288 entries per page.
+const MAX_PAGE_ENTRY_COUNT: usize = 16_384;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Import {
+    plan: ImportPlan,
+    service: Service,
+    page_count: u64,
+    /// The checksum of the staged pages.
+    checksum: Digest,
+    last_key: Option<Bytes>,
+    /// The staged timers, which are not scheduled yet.
+    timers: Vec<TimerKey>,
+    changed_time: Timestamp,
+}
+
+fn reject_page(cause: impl std::fmt::Display) -> CommandError {
+    reject(RejectionReason::InvalidRequest, format!("invalid page of an import: {cause}"))
+}
+
+impl BlockContext<'_> {
+    pub(super) fn start_import(&mut self, name: &ServiceName, plan: ImportPlan) -> CommandResult {
+        if !plan.may_replace {
+            if let Some(service) = self.state.services.find_service(self.tree, name)?
+                && self.read_metadata(&service)?.import_checksum == Some(plan.checksum)
+            {
+                return Ok(build_reply(&ImportProgress::Finished));
+            }
+            self.require_free_name(name)?;
+        }
+        let earlier_import = self.find_import(name)?;
+        if let Some(import) = earlier_import.as_ref().filter(|import| import.plan.checksum == plan.checksum) {
+            return Ok(build_reply(&ImportProgress::Staged(import.page_count)));
+        }
+        super::schema::check_formats(&plan.formats).map_err(|cause| reject(RejectionReason::InvalidRequest, cause))?;
+        let module_id = self.require_module(&plan.module)?;
+        self.load_schema(name, module_id)?;
+        if let Some(import) = earlier_import {
+            self.discard_import(name, import)?;
+        }
+        self.acquire_module(module_id)?;
+        let service = self.allocate_service(module_id);
+        self.schedule_reclaim(self.time, &Retained::Import(name.clone(), service.id));
+        let (checksum, changed_time) = (plan.initial_checksum, self.time);
+        let import =
+            Import { plan, service, page_count: 0, checksum, last_key: None, timers: Vec::new(), changed_time };
+        self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
+        Ok(build_reply(&ImportProgress::Staged(0)))
+    }
+
+    pub(super) fn import_page(
+        &mut self,
+        name: &ServiceName,
+        checksum: &Digest,
+        index: u64,
+        page: &[u8],
+    ) -> CommandResult {
+        let mut import = self.require_import(name, checksum)?;
+        if index < import.page_count {
+            return Ok(SUCCESS);
+        }
+        if index > import.page_count {
+            return Err(reject_page(format_args!("its index is {index}; expected {}", import.page_count)));
+        }
+        self.charge_fuel(2 * page.len() as u64 * DATA_BYTE_FUEL);
+        if !postcard::take_from_bytes(page).is_ok_and(|(count, _): (usize, _)| count <= MAX_PAGE_ENTRY_COUNT) {
+            return Err(reject_page(format_args!("expected at most {MAX_PAGE_ENTRY_COUNT} entries")));
+        }
+        let entries: Vec<StateEntry> = codec::decode(page).map_err(reject_page)?;
+        self.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
+        let (mut writes, mut growth_bytes) = (Vec::new(), 0);
+        let storage_prefix = build_storage_prefix(import.service.id);
+        for entry in entries {
+            match entry {
+                StateEntry::Timer { due_time, method, argument } => {
+                    let max_count = self.limits.max_service_timer_count;
+                    if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
+                        return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
+                    }
+                    let due_time = due_time.min(self.time.add_ms(self.limits.max_timer_delay_ms));
+                    let key = TimerKey { due_time, sequence: self.state.counters.allocate_sequence() };
+                    import.timers.push(key);
+                    growth_bytes += u64::from(compute_task_bytes(argument.len()));
+                    let timer = MethodTimer { method, argument };
+                    writes.push((key.build_method_key(import.service.id), codec::encode(&timer)));
+                }
+                StateEntry::Value { key, value } => {
+                    if key.len() > MAX_KEY_BYTES
+                        || value.len() > MAX_VALUE_BYTES
+                        || import.last_key.as_ref() >= Some(&key)
+                    {
+                        return Err(reject_page("an entry is too large or out of order"));
+                    }
+                    let tree_key = join_key(&storage_prefix, &key);
+                    growth_bytes += compute_entry_bytes(&tree_key, &value);
+                    import.last_key = Some(key);
+                    writes.push((tree_key, value));
+                }
+            }
+        }
+        // An exported service may have used the headroom of suspended invocations.
+        self.check_growth(&import.service, growth_bytes as i64, true)
+            .map_err(|message| CommandError::Outcome(build_failure(FailureReason::StorageFull, false, message)))?;
+        writes.into_iter().for_each(|(key, value)| self.tree.put_new(&key, value));
+        self.state.counters.storage_bytes += growth_bytes;
+        import.service.storage_bytes += growth_bytes;
+        import.checksum = extend_export_checksum(&import.checksum, page);
+        (import.page_count, import.changed_time) = (index + 1, self.time);
+        self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
+        Ok(SUCCESS)
+    }
+
+    pub(super) fn finish_import(
+        &mut self,
+        name: &ServiceName,
+        checksum: &Digest,
+        may_replace: bool,
+        is_paused: bool,
+    ) -> CommandResult {
+        let import = self.require_import(name, checksum)?;
+        if import.checksum != *checksum {
+            let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
+            return Err(reject(RejectionReason::InvalidRequest, message));
+        }
+        let mut controllers = Vec::new();
+        if may_replace && let Some(replaced) = self.state.services.find_service(self.tree, name)? {
+            controllers = self.read_metadata(&replaced)?.controllers;
+            self.delete_service(name)?;
+        }
+        self.require_free_name(name)?;
+        self.close_import(name, &import);
+        let service = Service { timer_count: import.timers.len() as u64, ..import.service };
+        self.state.services.set_service(name, Some(service));
+        self.state.scheduler.set_paused(name, is_paused);
+        let (formats, deployed_time, import_checksum) = (import.plan.formats, self.time, Some(*checksum));
+        self.write_metadata(
+            &service,
+            &Metadata { controllers, previous_module_id: None, deployed_time, formats, import_checksum },
+        );
+        Ok(SUCCESS)
+    }
+
+    pub(super) fn cancel_import(&mut self, name: &ServiceName) -> CommandResult {
+        if let Some(import) = self.find_import(name)? {
+            self.discard_import(name, import)?;
+        }
+        Ok(SUCCESS)
+    }
+
+    /// Discards the import with the service ID `id` if it has had no page for long enough.
+    pub(super) fn reclaim_import(&mut self, name: &ServiceName, id: u64) -> Result<Retention, StateError> {
+        match self.find_import(name)?.filter(|import| import.service.id == id) {
+            Some(import) if !self.is_reclaim_due(import.changed_time) => Ok(Retention::Since(import.changed_time)),
+            Some(import) => self.discard_import(name, import).map(|()| Retention::Ended),
+            None => Ok(Retention::Ended),
+        }
+    }
+
+    /// Treats the staged state as a deleted service, whose timers do nothing but free their space.
+    fn discard_import(&mut self, name: &ServiceName, import: Import) -> Result<(), StateError> {
+        self.close_import(name, &import);
+        self.start_reclaiming(import.service.id);
+        self.release_module(import.service.module_id)
+    }
+
+    fn close_import(&mut self, name: &ServiceName, import: &Import) {
+        self.tree.delete(&Table::Import.build_name_key(name));
+        self.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
+        for key in &import.timers {
+            self.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));
+        }
+    }
+
+    fn find_import(&self, name: &ServiceName) -> Result<Option<Import>, StateError> {
+        read_record(self.tree, &Table::Import.build_name_key(name))
+    }
+
+    fn require_import(&self, name: &ServiceName, checksum: &Digest) -> CommandResult<Import> {
+        self.find_import(name)?.filter(|import| import.plan.checksum == *checksum).ok_or_else(|| {
+            reject(RejectionReason::Conflict, format!("the import into {name} was finished, cancelled or replaced"))
+        })
+    }
+}

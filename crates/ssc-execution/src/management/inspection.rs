@@ -1,0 +1,121 @@
+//! The certified reads of management. They change no state.
+
+use ssc_types::{
+    CallOutcome, Caller, Digest, Inspection, ModuleDescription, PublicKey, RejectionReason, ServiceDescription,
+    ServiceName, ServicePage,
+};
+
+use super::{CommandError, CommandResult, build_reply, convert_result, reject, reject_unauthorized};
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::cost::{DESCRIPTION_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
+use crate::keys::{Table, build_record_error, decode_record, join_key, read_required, scan_records};
+use crate::requests::measure_outcome;
+
+/// The number of services or modules that one page examines.
+const PAGE_ENTRY_COUNT: usize = 256;
+
+impl BlockContext<'_> {
+    /// Answers `inspection`, and charges it to the budget of the block's queries.
+    pub fn run_inspection(
+        &mut self,
+        sender: &PublicKey,
+        inspection: &Inspection,
+    ) -> Result<CallOutcome, ExecutionError> {
+        let outcome = convert_result(self.evaluate_inspection(sender, inspection))?;
+        self.output.statistics.query_fuel_used += TASK_FUEL + measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
+        Ok(outcome)
+    }
+
+    fn evaluate_inspection(&mut self, sender: &PublicKey, inspection: &Inspection) -> CommandResult {
+        let caller = Caller::User(*sender);
+        if let Some(name) = inspection.get_service()
+            && !self.may_manage(&caller, name)?
+        {
+            return Err(CommandError::Outcome(reject_unauthorized(&caller, name)));
+        }
+        Ok(match inspection {
+            Inspection::ListServices { prefix, start } => {
+                build_reply(&self.list_services(&caller, prefix, start.as_ref())?)
+            }
+            Inspection::DescribeService(name) => build_reply(&self.describe_service(name)?),
+            Inspection::ReadModule(name, module) => {
+                let description = self.describe_service(name)?;
+                if description.module != *module && description.previous_module != Some(*module) {
+                    return Err(reject(RejectionReason::NoSuchModule, format!("{name} does not use module {module}")));
+                }
+                build_reply(&read_required(self.tree, &Table::ModuleCode.build_key(&[self.require_module(module)?]))?)
+            }
+            Inspection::ReadSnapshot { service, id, cursor } => {
+                let (page, visited_count) = self.read_snapshot(service, *id, cursor)?;
+                self.output.statistics.query_fuel_used += visited_count as u64 * STATE_ENTRY_FUEL;
+                build_reply(&page)
+            }
+            Inspection::ListModules(after) => build_reply(&self.list_modules(sender, after.as_ref())?),
+        })
+    }
+
+    /// The names are those at the start of the block, which includes every acknowledged change.
+    fn list_services(
+        &mut self,
+        caller: &Caller,
+        prefix: &str,
+        start: Option<&ServiceName>,
+    ) -> CommandResult<ServicePage> {
+        let first_key = join_key(&Table::Service.build_key(&[]), prefix.as_bytes());
+        let end = join_key(&first_key, &[0xff]);
+        let start = start.map(|name| Table::Service.build_name_key(name)).unwrap_or_default().max(first_key);
+        let mut names = Vec::<ServiceName>::new();
+        scan_records(self.tree, &start, &end.max(start.clone()), |key, _| {
+            names.push(String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?);
+            Ok(names.len() <= PAGE_ENTRY_COUNT)
+        })?;
+        let next = if names.len() > PAGE_ENTRY_COUNT { names.pop() } else { None };
+        self.output.statistics.query_fuel_used += names.len() as u64 * DESCRIPTION_FUEL;
+        let mut services = Vec::new();
+        for name in &names {
+            if self.state.services.find_service(self.tree, name)?.is_some() && self.may_manage(caller, name)? {
+                services.push(self.describe_service(name)?);
+            }
+        }
+        Ok(ServicePage { services, next })
+    }
+
+    fn describe_service(&mut self, name: &ServiceName) -> CommandResult<ServiceDescription> {
+        let service = self.require_service(name)?;
+        let metadata = self.read_metadata(&service)?;
+        Ok(ServiceDescription {
+            name: name.clone(),
+            service_type: self.find_schema(service.module_id)?.unwrap_or_default().service_type,
+            module: self.read_module_digest(service.module_id)?,
+            previous_module: metadata.previous_module_id.map(|id| self.read_module_digest(id)).transpose()?,
+            is_paused: self.state.scheduler.is_paused(name),
+            controllers: metadata.controllers,
+            deployed_time_ms: metadata.deployed_time.0,
+            storage_bytes: service.storage_bytes,
+            timer_count: service.timer_count,
+            suspended_bytes: self.state.invocations.get_suspended_bytes(service.id),
+            queued_call_count: self.state.scheduler.count_calls(name),
+        })
+    }
+
+    fn list_modules(&mut self, sender: &PublicKey, after: Option<&Digest>) -> CommandResult<Vec<ModuleDescription>> {
+        if !self.registry.namespaces.values().any(|owners| owners.contains(sender)) {
+            return Err(reject(RejectionReason::NotAuthorized, format!("key {sender} owns no namespace")));
+        }
+        let start = after
+            .map_or(Table::ModuleId.build_key(&[]), |digest| join_key(&Table::ModuleId.build_digest_key(digest), &[0]));
+        let mut ids = Vec::new();
+        scan_records(self.tree, &start, &Table::ModuleId.get_end_key(), |key, value| {
+            ids.push(decode_record(key, value)?);
+            Ok(ids.len() < PAGE_ENTRY_COUNT)
+        })?;
+        self.output.statistics.query_fuel_used += ids.len() as u64 * DESCRIPTION_FUEL;
+        let describe_module = |id| {
+            let (module, record) = (self.read_module_digest(id)?, self.read_module_record(id)?);
+            let (bytes, reference_count, pins) = (record.bytes, record.reference_count, Vec::from_iter(record.pins));
+            Ok(ModuleDescription { module, bytes, reference_count, pins })
+        };
+        ids.into_iter().map(describe_module).collect()
+    }
+}

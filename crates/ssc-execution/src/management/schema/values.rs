@@ -1,0 +1,146 @@
+//! Decides whether a type reads one stored value.
+
+use minicbor::Decoder;
+use minicbor::data::Type;
+use ssc_sdk::schema::{Node, NodeIndex, StructField};
+
+use super::Budget;
+use super::compatibility::count_parts;
+
+/// Twice the nesting that the SDK decodes, because an option is a level only here.
+const MAX_DEPTH: u32 = 128;
+const POSITIVE_BIGNUM_TAG: u64 = 2;
+const NEGATIVE_BIGNUM_TAG: u64 = 3;
+
+struct Checker<'a> {
+    nodes: &'a [Node],
+    decoder: Decoder<'a>,
+    budget: &'a mut Budget,
+    has_unknown_field: bool,
+}
+
+/// Returns whether `value` has a field that the first of `nodes` skips, or `None` if that type does not decode `value`
+/// or `budget` is used up.
+pub fn check_value(nodes: &[Node], value: &[u8], budget: &mut Budget) -> Option<bool> {
+    let mut checker = Checker { nodes, decoder: Decoder::new(value), budget, has_unknown_field: false };
+    checker.check_item(0, 0).map(|()| checker.has_unknown_field)
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl Checker<'_> {
+    fn check_item(&mut self, index: NodeIndex, depth: u32) -> Option<()> {
+        let node = &self.nodes[index];
+        require(depth < MAX_DEPTH && self.budget.take_steps(1))?;
+        let (decoder, depth) = (&mut self.decoder, depth + 1);
+        match node {
+            Node::Any => self.skip_item(),
+            Node::Unit => decoder.null().ok(),
+            Node::Bool => decoder.bool().ok().map(drop),
+            Node::Unsigned(bits) => self.check_integer(*bits, false),
+            Node::Signed(bits) => self.check_integer(*bits - 1, true),
+            Node::Float(32) => decoder.f32().ok().map(drop),
+            Node::Float(_) => decoder.f64().ok().map(drop),
+            Node::Char => decoder.char().ok().map(drop),
+            Node::Text => decoder.str().ok().map(drop),
+            Node::Bytes(length) => require([0, decoder.bytes().ok()?.len()].contains(length)),
+            Node::Option(_) if decoder.datatype().ok()? == Type::Null => decoder.null().ok(),
+            Node::Option(content) => self.check_item(*content, depth),
+            Node::List(element) => {
+                let count = decoder.array().ok()?;
+                self.check_each(count, |this| this.check_item(*element, depth))
+            }
+            Node::Tuple(elements) => {
+                let (count, mut elements) = (decoder.array().ok()?, elements.iter());
+                self.check_each(count, |this| this.check_item(*elements.next()?, depth))?;
+                require(elements.next().is_none())
+            }
+            Node::Map(key, value) => {
+                let count = decoder.map().ok()?;
+                self.check_each(count, |this| {
+                    this.check_item(*key, depth).and_then(|()| this.check_item(*value, depth))
+                })
+            }
+            Node::Struct(fields, denies_unknown) => {
+                self.check_struct(fields, *denies_unknown, count_parts(node), depth)
+            }
+            Node::Enum(variants) => {
+                require(self.budget.take_steps(variants.len()))?;
+                let has_content = decoder.datatype().ok()? != Type::String;
+                require(!has_content || decoder.map().ok()? == Some(1))?;
+                let name = decoder.str().ok()?;
+                match variants.iter().find(|variant| variant.0 == name)?.1 {
+                    Some(content) if has_content => self.check_item(content, depth),
+                    content => require(content.is_none() && !has_content),
+                }
+            }
+        }
+    }
+
+    fn skip_item(&mut self) -> Option<()> {
+        let start = self.decoder.position();
+        self.decoder.skip().ok()?;
+        require(self.budget.take_steps((self.decoder.position() - start) / 4))
+    }
+
+    /// `magnitude_bits` excludes the sign.
+    fn check_integer(&mut self, magnitude_bits: u8, is_signed: bool) -> Option<()> {
+        let (is_negative, magnitude) = if self.decoder.datatype().ok()? == Type::Tag {
+            let (tag, bytes) = (self.decoder.tag().ok()?.as_u64(), self.decoder.bytes().ok()?);
+            require(
+                [POSITIVE_BIGNUM_TAG, NEGATIVE_BIGNUM_TAG].contains(&tag) && bytes.len() <= 16 && magnitude_bits > 64,
+            )?;
+            (tag == NEGATIVE_BIGNUM_TAG, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte)))
+        } else {
+            let value = i128::from(self.decoder.int().ok()?);
+            (value < 0, value.max(!value) as u128)
+        };
+        require((is_signed || !is_negative) && u128::BITS - magnitude.leading_zeros() <= magnitude_bits.into())
+    }
+
+    /// A stored field that the type does not know is an error if the type also misses one: it may be a renamed field.
+    fn check_struct(
+        &mut self,
+        fields: &[StructField],
+        denies_unknown: bool,
+        name_count: usize,
+        depth: u32,
+    ) -> Option<()> {
+        require(self.budget.take_steps(name_count))?;
+        let (count, mut is_present, mut has_unknown_field) =
+            (self.decoder.map().ok()?, vec![false; fields.len()], false);
+        self.check_each(count, |this| {
+            require(this.budget.take_steps(name_count))?;
+            let name = this.decoder.str().ok()?;
+            match fields.iter().position(|field| field.names.iter().any(|known| known == name)) {
+                Some(index) if std::mem::replace(&mut is_present[index], true) => None,
+                Some(index) => this.check_item(fields[index].node, depth),
+                None => {
+                    has_unknown_field = true;
+                    require(!denies_unknown).and_then(|()| this.skip_item())
+                }
+            }
+        })?;
+        self.has_unknown_field |= has_unknown_field;
+        require(
+            fields
+                .iter()
+                .zip(is_present)
+                .all(|(field, is_present)| is_present || !(field.is_required || has_unknown_field)),
+        )
+    }
+
+    /// Calls `check` per element or entry of a container. A `count` of `None` means that a break ends it.
+    fn check_each(&mut self, count: Option<u64>, mut check: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
+        if let Some(count) = count {
+            return (0..count).try_for_each(|_| check(self));
+        }
+        while self.decoder.datatype().ok()? != Type::Break {
+            check(self)?;
+        }
+        self.decoder.set_position(self.decoder.position() + 1);
+        Some(())
+    }
+}

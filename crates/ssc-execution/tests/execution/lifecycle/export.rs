@@ -1,0 +1,173 @@
+//! Snapshots under concurrent writes, and staged imports.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+fn start_export(cluster: &mut Cluster, service: &str) -> SnapshotDescription {
+    cluster.call_command(service, Command::StartExport { allows_suspended: false })
+}
+
+fn read_page(cluster: &mut Cluster, service: &str, id: u64, cursor: Bytes) -> RequestOutcome {
+    cluster.run_inspection(OWNER, Inspection::ReadSnapshot { service: service.parse().unwrap(), id, cursor })
+}
+
+/// Calls `change` before each page.
+fn read_pages(cluster: &mut Cluster, service: &str, id: u64, mut change: impl FnMut(&mut Cluster)) -> Vec<Bytes> {
+    let (mut pages, mut next) = (Vec::new(), Some(Bytes::new()));
+    while let Some(cursor) = next {
+        change(cluster);
+        let page: SnapshotPage = decode_reply(&read_page(cluster, service, id, cursor));
+        pages.push(page.entries);
+        next = page.next;
+    }
+    pages
+}
+
+fn decode_pages(pages: &[Bytes]) -> Vec<StateEntry> {
+    pages.iter().flat_map(|page| codec::decode::<Vec<StateEntry>>(page).unwrap()).collect()
+}
+
+fn export_pages(cluster: &mut Cluster, service: &str) -> (SnapshotDescription, Vec<Bytes>) {
+    let snapshot = start_export(cluster, service);
+    let pages = read_pages(cluster, service, snapshot.id, |_| {});
+    (snapshot, pages)
+}
+
+fn build_plan(snapshot: &SnapshotDescription, pages: &[Bytes], may_replace: bool) -> ImportPlan {
+    let (module, formats, initial_checksum) = (snapshot.module, snapshot.formats.clone(), Digest::default());
+    let checksum = pages.iter().fold(initial_checksum, |checksum, page| extend_export_checksum(&checksum, page));
+    ImportPlan { module, formats, initial_checksum, checksum, may_replace }
+}
+
+fn build_page(plan: &ImportPlan, pages: &[Bytes], index: usize) -> Command {
+    Command::ImportPage { checksum: plan.checksum, index: index as u64, entries: pages[index].clone() }
+}
+
+fn build_finish(plan: &ImportPlan) -> Command {
+    Command::FinishImport { checksum: plan.checksum, may_replace: plan.may_replace, is_paused: false }
+}
+
+/// Sets the scores with `keys`, each about 400 bytes, or deletes them.
+fn set_scores(cluster: &mut Cluster, service: &str, keys: impl Iterator<Item = i32>, value: Option<u32>) {
+    let entries = Vec::from_iter(keys.map(|key| (("p".repeat(400), key), value)));
+    entries.chunks(500).for_each(|entries| cluster.call_update::<()>(service, "set_scores", (entries,)));
+}
+
+#[test]
+fn snapshot_is_unaffected_by_writes_deletions_and_timers() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    set_scores(&mut cluster, &service, (0..10_000).step_by(2), Some(1));
+    cluster.run_update(&service, "set_timers", (500, false));
+    let (_, expected_pages) = export_pages(&mut cluster, &service);
+    let expected = decode_pages(&expected_pages);
+    assert!(expected_pages.len() > 3 && matches!(expected[1], StateEntry::Timer { .. }));
+
+    let snapshot = start_export(&mut cluster, &service);
+    cluster.run_update(&service, "set_timers", (2000, false));
+    cluster.run_rounds(20);
+    assert_eq!(cluster.list_lines(&service)[0], "timer");
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let pages = read_pages(&mut cluster, &service, snapshot.id, |cluster| {
+        for value in [Some(2), None] {
+            let start = random.random_range(0..8000);
+            set_scores(cluster, &service, start..start + 2000, value);
+        }
+    });
+    assert!(decode_pages(&pages) == expected);
+    assert!(pages.iter().all(|page| page.len() < MAX_PAYLOAD_BYTES));
+
+    let (later, later_pages) = export_pages(&mut cluster, &service);
+    assert!(decode_pages(&later_pages) != expected);
+    assert_eq!(
+        expect_rejection(&read_page(&mut cluster, &service, snapshot.id, Bytes::new())),
+        RejectionReason::Conflict
+    );
+    cluster.time = cluster.time.add_ms(3_600_000);
+    assert_eq!(expect_rejection(&read_page(&mut cluster, &service, later.id, Bytes::new())), RejectionReason::Conflict);
+    cluster.finish_test();
+}
+
+#[test]
+fn export_with_a_suspended_invocation_needs_consent() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    cluster.submit_update(&service, "append_after_sleep", ("x", 500));
+    let outcome = cluster.run_command(&service, Command::StartExport { allows_suspended: false });
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    let snapshot: SnapshotDescription = cluster.call_command(&service, Command::StartExport { allows_suspended: true });
+    assert!(snapshot.has_suspended_invocations);
+    cluster.finish_test();
+}
+
+#[test]
+fn import_is_invisible_until_its_checksum_matches_and_can_be_resumed() {
+    let (mut cluster, [source, existing]) = Cluster::with_services(build_limits(), [0, 1]);
+    set_scores(&mut cluster, &source, 0..3000, Some(1));
+    cluster.run_update(&source, "set_timers", (5000, false));
+    let (snapshot, pages) = export_pages(&mut cluster, &source);
+    let (target, plan) = (cluster.find_name(1, "dev/copy"), build_plan(&snapshot, &pages, false));
+    let start_import =
+        |cluster: &mut Cluster| cluster.call_command::<ImportProgress>(&target, Command::StartImport(plan.clone()));
+    for index in 0..pages.len() {
+        assert_eq!(start_import(&mut cluster), ImportProgress::Staged(index as u64));
+        assert_eq!(
+            expect_rejection(&cluster.run_command(&target, build_finish(&plan))),
+            RejectionReason::InvalidRequest
+        );
+        assert_eq!(expect_rejection(&cluster.run_update(&target, "append", ("x",))), RejectionReason::NoSuchService);
+        (0..2).for_each(|_| cluster.call_command(&target, build_page(&plan, &pages, index)));
+    }
+    cluster.call_command::<()>(&target, build_finish(&plan));
+    assert_eq!(start_import(&mut cluster), ImportProgress::Finished);
+    assert!(export_pages(&mut cluster, &target).1 == pages);
+    assert_eq!(cluster.describe_service(&target).storage_bytes, cluster.describe_service(&source).storage_bytes);
+
+    let outcome = cluster.run_command(&existing, Command::StartImport(plan.clone()));
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    let plan = build_plan(&snapshot, &pages, true);
+    cluster.run_command(&existing, Command::StartImport(plan.clone()));
+    (0..pages.len()).for_each(|index| cluster.call_command(&existing, build_page(&plan, &pages, index)));
+    assert_eq!(cluster.call_update::<u64>(&existing, "append", ("replaced later",)), 1);
+    cluster.call_command::<()>(&existing, build_finish(&plan));
+    cluster.drain_work();
+    for service in [target, existing] {
+        assert_eq!(cluster.list_lines(&service)[0], "timer");
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn invalid_cancelled_and_abandoned_imports_leave_nothing() {
+    let limits = Limits { reclaim_delay_ms: 1000, service_storage_bytes: 100_000, ..build_limits() };
+    let (mut cluster, [source]) = Cluster::with_services(limits, [0]);
+    cluster.run_update(&source, "set_timers", (200, false));
+    let (snapshot, pages) = export_pages(&mut cluster, &source);
+    cluster.drain_work();
+    let (storage_bytes, plan) = (cluster.groups[0].statistics.storage_bytes, build_plan(&snapshot, &pages, false));
+    for target in ["dev/cancelled", "dev/abandoned"] {
+        cluster.run_command(target, Command::StartImport(plan.clone()));
+        assert_eq!(
+            expect_rejection(&cluster.run_command(target, build_page(&plan, &pages, 1))),
+            RejectionReason::InvalidRequest
+        );
+        (0..pages.len()).for_each(|index| cluster.call_command(target, build_page(&plan, &pages, index)));
+    }
+    let mut import_entries = |entries| {
+        let command = Command::ImportPage { checksum: plan.checksum, index: pages.len() as u64, entries };
+        cluster.run_command("dev/cancelled", command)
+    };
+    let encode_value = |key: &'static [u8], bytes| {
+        codec::encode(&[StateEntry::Value { key: key.into(), value: vec![0; bytes].into() }][..])
+    };
+    for entries in [encode_value(b"earlier key", 1), encode_value(&[b'z'; 513], 1), vec![1, 9].into()] {
+        assert_eq!(expect_rejection(&import_entries(entries)), RejectionReason::InvalidRequest);
+    }
+    assert_eq!(expect_failure(&import_entries(encode_value(b"z", 200_000))), (FailureReason::StorageFull, false));
+    assert!(cluster.groups[0].statistics.storage_bytes > storage_bytes);
+    cluster.call_command::<()>("dev/cancelled", Command::CancelImport);
+    cluster.list_modules_after(1500);
+    assert_eq!(cluster.groups[0].statistics.storage_bytes, storage_bytes);
+    assert_eq!(expect_rejection(&cluster.run_command("dev/abandoned", build_finish(&plan))), RejectionReason::Conflict);
+    cluster.finish_test();
+}

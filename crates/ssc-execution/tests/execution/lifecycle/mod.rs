@@ -1,0 +1,234 @@
+//! Controllers, pauses, creation by services and the deletion of modules.
+
+mod export;
+mod schema;
+
+use serde::de::DeserializeOwned;
+use ssc_sdk::{CallError, ModuleDigest};
+use ssc_types::*;
+
+use crate::harness::*;
+
+const NOTEBOOK_V1: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v1.wasm");
+const NOTEBOOK_V2: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v2.wasm");
+
+impl Cluster {
+    fn submit_command(&mut self, sender: PublicKey, service: &str, command: Command) -> RequestId {
+        let action = Action::Manage { service: service.parse().unwrap(), command };
+        self.submit_action(self.route_name(service), Some(sender), action)
+    }
+
+    fn run_command(&mut self, service: &str, command: Command) -> RequestOutcome {
+        let id = self.submit_command(OWNER, service, command);
+        self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    fn call_command<T: DeserializeOwned>(&mut self, service: &str, command: Command) -> T {
+        decode_reply(&self.run_command(service, command))
+    }
+
+    fn run_deploy(&mut self, service: &str, module: Digest) -> RequestOutcome {
+        let id = self.submit_deploy(service, module, ());
+        self.wait_for_outcome(id)
+    }
+
+    fn run_inspection(&mut self, sender: PublicKey, inspection: Inspection) -> RequestOutcome {
+        let group = inspection.get_service().map_or(GroupId(0), |name| self.registry.route_service(name));
+        let id = self.submit_action(group, Some(sender), Action::Inspect(inspection));
+        self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    fn describe_service(&mut self, service: &str) -> ServiceDescription {
+        decode_reply(&self.run_inspection(OWNER, Inspection::DescribeService(service.parse().unwrap())))
+    }
+
+    /// Returns the modules of group 0 after `duration_ms` with one block per round.
+    fn list_modules_after(&mut self, duration_ms: u64) -> Vec<Digest> {
+        for _ in 0..duration_ms / BLOCK_INTERVAL_MS {
+            self.run_inspection(OWNER, Inspection::ListModules(None));
+        }
+        let modules: Vec<ModuleDescription> = decode_reply(&self.run_inspection(OWNER, Inspection::ListModules(None)));
+        modules.into_iter().map(|description| description.module).collect()
+    }
+}
+
+fn build_upgrade(module: Digest, expected_module: Option<Digest>, unchecked_fields: &[&str]) -> Command {
+    let unchecked_fields = unchecked_fields.iter().map(|field| field.to_string()).collect();
+    Command::Upgrade(Upgrade { module, argument: encode_cbor(&()), expected_module, unchecked_fields })
+}
+
+#[test]
+fn controller_manages_only_its_service_and_only_until_it_is_revoked() {
+    let (mut cluster, [service, other]) = Cluster::with_services(build_limits(), [0, 0]);
+    let set_controller = |is_controller| Command::SetController { controller: Caller::User(USER), is_controller };
+    let list_names = |cluster: &mut Cluster| {
+        let inspection = Inspection::ListServices { prefix: "dev/".into(), start: None };
+        let page: ServicePage = decode_reply(&cluster.run_inspection(USER, inspection));
+        Vec::from_iter(page.services.iter().map(|service| service.name.to_string()))
+    };
+    assert_eq!(list_names(&mut cluster), [""; 0]);
+    cluster.call_command::<()>(&service, set_controller(true));
+    assert_eq!(list_names(&mut cluster), [&*service]);
+    let module = Digest::hash_parts(Domain::Module, &[NOTEBOOK_V1]);
+    for command in [Command::UploadModule(NOTEBOOK_V1.into()), build_upgrade(module, None, &[]), Command::Pause] {
+        let id = cluster.submit_command(USER, &other, command.clone());
+        assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::NotAuthorized);
+        let id = cluster.submit_command(USER, &service, command);
+        cluster.wait_for_reply::<()>(id);
+    }
+    let outcome = cluster.run_inspection(USER, Inspection::DescribeService(other.parse().unwrap()));
+    assert_eq!(expect_rejection(&outcome), RejectionReason::NotAuthorized);
+
+    cluster.submit_command(OWNER, &service, set_controller(false));
+    let same_block = cluster.submit_command(USER, &service, Command::Resume);
+    assert_eq!(expect_rejection(&cluster.wait_for_outcome(same_block)), RejectionReason::NotAuthorized);
+    cluster.call_command::<()>(&service, Command::Resume);
+    cluster.finish_test();
+}
+
+#[test]
+fn listing_returns_each_name_under_the_prefix_once() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let mut names = Vec::from_iter((0..600).map(|index| format!("dev/a/{index:03}")));
+    cluster.deploy_services(&[&names[..], &["dev/a".into(), "dev/b/0".into()]].concat(), NOTEBOOK_V1, ());
+    cluster.submit_delete(&names.remove(7));
+    let (mut listed, mut start) = (Vec::new(), None);
+    while listed.is_empty() || start.is_some() {
+        let inspection = Inspection::ListServices { prefix: "dev/a/".into(), start };
+        let page: ServicePage = decode_reply(&cluster.run_inspection(OWNER, inspection));
+        listed.extend(page.services.iter().map(|service| service.name.to_string()));
+        start = page.next;
+    }
+    assert_eq!(listed, names);
+    cluster.finish_test();
+}
+
+#[test]
+fn pause_holds_calls_in_order_and_refuses_further_ones_at_the_sender() {
+    let limits = Limits { callee_credit_count: 100, ..build_limits() };
+    let (mut cluster, [remote, service, local]) = Cluster::with_services(limits, [0, 1, 1]);
+    let sleeper = cluster.submit_update(&service, "append_after_sleep", ("started", 100));
+    cluster.submit_update(&service, "set_timers", (100, false));
+    cluster.call_command::<()>(&service, Command::Pause);
+    assert_eq!(expect_rejection(&cluster.run_update(&service, "append", ("x",))), RejectionReason::ServicePaused);
+    let remote_calls = cluster.submit_update(&remote, "append_to_all", ([&service], 50));
+    let local_call = cluster.submit_update(&local, "append_before", (&service, u64::MAX >> 1));
+    assert_eq!(cluster.wait_for_reply::<u64>(sleeper), 1, "a started invocation finishes");
+    cluster.run_rounds(400);
+    assert_eq!(cluster.groups[1].replica.executor.get_next_work_time(), None, "waiting calls cause no blocks");
+    assert_eq!(cluster.groups[1].statistics.backlogged_service_count, 0);
+    assert_eq!(cluster.list_lines(&service), ["started"]);
+    let description = cluster.describe_service(&service);
+    assert_eq!((description.is_paused, description.queued_call_count, description.timer_count), (true, 41, 2));
+    let other_call: Result<u64, CallError> = cluster.call_update(&remote, "append_before", (&local, u64::MAX >> 1));
+    assert_eq!(other_call, Ok(1), "other callees keep their credit");
+
+    cluster.call_command::<()>(&service, Command::Resume);
+    let results: Vec<Result<u64, CallError>> = cluster.wait_for_reply(remote_calls);
+    assert!(results[..40].iter().all(Result::is_ok), "{results:?}");
+    assert!(results[40..].iter().all(|result| *result == Err(ssc_sdk::Refusal::NoCredit.into())), "{results:?}");
+    assert!(cluster.wait_for_reply::<Result<u64, CallError>>(local_call).is_ok());
+    let lines = cluster.list_lines(&service);
+    assert!(lines.iter().filter_map(|line| line.parse::<u32>().ok()).eq(0..40), "{lines:?}");
+    assert!(lines.contains(&"timer".to_owned()));
+    cluster.finish_test();
+}
+
+#[test]
+fn deleting_a_paused_service_rejects_its_waiting_calls() {
+    let (mut cluster, [caller, service]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.call_command::<()>(&service, Command::Pause);
+    let call = cluster.submit_update(&caller, "append_before", (&service, u64::MAX >> 1));
+    cluster.run_rounds(10);
+    cluster.submit_delete(&service);
+    assert!(matches!(cluster.wait_for_reply(call), Err::<u64, _>(CallError::Rejected(_))));
+    cluster.finish_test();
+}
+
+#[test]
+fn service_manages_the_services_that_it_creates_in_any_group() {
+    let mut cluster = Cluster::new(2, build_limits());
+    let [factory, stranger] = ["dev/factory", "dev/stranger"].map(String::from);
+    cluster.deploy_services(&[factory.clone(), stranger.clone()], NOTEBOOK_V1, ());
+    let [old, new] = [NOTEBOOK_V1, NOTEBOOK_V2].map(|wasm| ModuleDigest(cluster.upload_module(wasm).0));
+    for child in [0, 1].map(|group| cluster.find_name(group, &factory)) {
+        let mut run = |caller: &str, method, module| {
+            let result: Result<(), CallError> = match module {
+                Some(module) => cluster.call_update(caller, method, (&child, module)),
+                None => cluster.call_update(caller, method, (&child,)),
+            };
+            result.map_err(|error| error.to_string())
+        };
+        assert!(run(&stranger, "create_notebook", Some(old)).unwrap_err().contains("no controller"));
+        assert!(run(&factory, "create_notebook", Some(ModuleDigest([0; 32]))).unwrap_err().contains("no module"));
+        assert_eq!(run(&factory, "create_notebook", Some(old)), Ok(()));
+        assert!(run(&factory, "create_notebook", Some(old)).unwrap_err().contains("already exists"));
+        assert!(run(&stranger, "delete_notebook", None).unwrap_err().contains("no controller"));
+        assert_eq!(run(&factory, "upgrade_notebook", Some(new)), Ok(()));
+        assert_eq!(cluster.describe_service(&child).module, Digest(new.0));
+        assert_eq!(cluster.call_update::<Result<(), CallError>>(&factory, "delete_notebook", (&child,)), Ok(()));
+        assert_eq!(expect_rejection(&cluster.run_update(&child, "add_tag", (0, ""))), RejectionReason::NoSuchService);
+    }
+    let sibling: Result<(), CallError> = cluster.call_update(&factory, "create_notebook", ("dev/factory2", old));
+    assert!(matches!(sibling, Err(CallError::Rejected(_))), "{sibling:?}");
+    cluster.finish_test();
+}
+
+#[test]
+fn module_is_deleted_once_no_service_undo_continuation_or_pin_needs_it() {
+    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 200, ..build_limits() });
+    let sort_digests =
+        |digests: &[Digest]| Vec::from_iter(std::collections::BTreeSet::from_iter(digests.iter().copied()));
+    let [first, second, third] = [TEST_SERVICE, NOTEBOOK_V1, NOTEBOOK_V2].map(|wasm| cluster.upload_module(wasm));
+    decode_reply::<()>(&cluster.run_deploy("dev/a", first));
+    let sleeper = cluster.submit_update("dev/a", "append_after_sleep", ("first module", 2000));
+    for module in [second, third] {
+        decode_reply::<()>(&cluster.run_deploy("dev/a", module));
+    }
+    assert_eq!(
+        expect_rejection(&cluster.run_command("dev/a", build_upgrade(first, Some(second), &[]))),
+        RejectionReason::Conflict
+    );
+    assert_eq!(cluster.list_modules_after(1000), sort_digests(&[first, second, third]));
+    assert_eq!(cluster.wait_for_reply::<u64>(sleeper), 1);
+    assert_eq!(cluster.list_modules_after(500), sort_digests(&[second, third]));
+    assert_eq!(expect_rejection(&cluster.run_deploy("dev/b", first)), RejectionReason::NoSuchModule);
+
+    let set_pin = |cluster: &mut Cluster, sender, namespace: &str, is_pinned| {
+        let action = Action::PinModule { module: third, namespace: namespace.into(), is_pinned };
+        let id = cluster.submit_action(GroupId(0), Some(sender), action);
+        cluster.wait_for_outcome(id)
+    };
+    decode_reply::<()>(&set_pin(&mut cluster, OWNER, "dev", true));
+    decode_reply::<()>(&set_pin(&mut cluster, OWNER, "beryl", false));
+    assert_eq!(expect_rejection(&set_pin(&mut cluster, USER, "dev", false)), RejectionReason::NotAuthorized);
+    cluster.submit_delete("dev/a");
+    assert_eq!(cluster.list_modules_after(500), [third]);
+    decode_reply::<()>(&set_pin(&mut cluster, OWNER, "dev", false));
+    assert_eq!(cluster.list_modules_after(500), []);
+    assert_eq!(cluster.groups[0].statistics.storage_bytes, 0);
+    cluster.deploy_services(&["dev/a".into()], TEST_SERVICE, ());
+    cluster.finish_test();
+}
+
+#[test]
+fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
+    let limits = Limits { reclaim_delay_ms: 1, ..build_limits() };
+    let mut cluster = Cluster::new(1, limits);
+    let deploy = |cluster: &mut Cluster, name, wasm: &'static [u8]| {
+        cluster.submit_command(OWNER, name, Command::UploadModule(wasm.into()));
+        decode_reply::<()>(&cluster.run_deploy(name, Digest::hash_parts(Domain::Module, &[wasm])));
+    };
+    deploy(&mut cluster, "dev/busy", NOTEBOOK_V1);
+    (0..4000).for_each(|id| _ = cluster.submit_update("dev/busy", "set_text_later", (id, "", 3000)));
+    deploy(&mut cluster, "dev/late", TEST_SERVICE);
+    let sleeper = cluster.submit_update("dev/late", "append_after_sleep", ("first module", 1000));
+    deploy(&mut cluster, "dev/late", NOTEBOOK_V1);
+    deploy(&mut cluster, "dev/late", NOTEBOOK_V2);
+    assert_eq!(cluster.list_modules_after(500).len(), 3);
+    assert_eq!(cluster.wait_for_reply::<u64>(sleeper), 1);
+    assert_eq!(cluster.list_modules_after(500).len(), 2);
+    cluster.finish_test();
+}

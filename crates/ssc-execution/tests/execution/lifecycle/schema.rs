@@ -1,0 +1,207 @@
+//! Deployments that could not read the stored data. The SDK's own decoder is the oracle.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::schema::{DescribeField, Schema};
+use ssc_sdk::storage::{Field, Value};
+use ssc_sdk::{Cell, Log, Map, cbor};
+
+use super::*;
+
+/// Uploads a module with the one storage field `data` of type `F`. Its method `put` stores its argument there.
+fn upload_field<F: Field + DescribeField>(cluster: &mut Cluster) -> Digest {
+    let mut schema = Schema::default();
+    F::open("data\0").describe_field(&mut schema);
+    let schema = cbor::encode(&schema);
+    let (length, escaped) = (schema.len(), String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}"))));
+    let text = format!(
+        r#"(module
+             (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+             (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
+             (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+             (memory (export "memory") 1) (data (i32.const 0) "data\00\f6{escaped}")
+             (func (export "ssc_query___schema") (call $reply (i32.const 6) (i32.const {length}) (i32.const 0)))
+             (func (export "ssc_update_put")
+               (call $put (i32.const 0) (i32.const 5) (i32.const 8192) (call $get_argument (i32.const 8192) (i32.const 8192)))
+               (call $reply (i32.const 5) (i32.const 1) (i32.const 0))))"#
+    );
+    cluster.upload_module(wat::parse_str(text).unwrap().leak())
+}
+
+/// Returns the reason if the deployment is refused.
+fn deploy_field<F: Field + DescribeField>(cluster: &mut Cluster, service: &str) -> Result<(), String> {
+    let module = upload_field::<F>(cluster);
+    convert_outcome(cluster.run_deploy(service, module))
+}
+
+fn convert_outcome(outcome: RequestOutcome) -> Result<(), String> {
+    match outcome {
+        RequestOutcome::Completed(CallOutcome::Rejected(Rejection {
+            reason: RejectionReason::IncompatibleSchema,
+            message,
+        })) => Err(message),
+        outcome => Ok(decode_reply(&outcome)),
+    }
+}
+
+#[track_caller]
+fn assert_refused(result: Result<(), String>, expected: &str) {
+    assert!(result.as_ref().is_err_and(|message| message.contains(expected)), "{result:?} lacks {expected:?}");
+}
+
+/// Stores `value` as `Old` and upgrades to `New`, which must succeed if and only if `New` decodes it.
+fn upgrade_value<Old: Value, New: Value>(cluster: &mut Cluster, value: Old) -> Result<(), String> {
+    cluster.submit_delete("dev/a");
+    deploy_field::<Cell<Old>>(cluster, "dev/a").unwrap();
+    cluster.call_update::<()>("dev/a", "put", &value);
+    let result = deploy_field::<Cell<New>>(cluster, "dev/a");
+    assert_eq!(result.is_ok(), cbor::decode::<New>(&cbor::encode(&value)).is_ok(), "{result:?}");
+    result
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Base {
+    id: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct WithDefault<T: Default> {
+    id: u32,
+    #[serde(default)]
+    extra: T,
+}
+
+#[derive(Serialize, Deserialize)]
+struct WithRequired {
+    id: u32,
+    extra: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Renamed {
+    #[serde(alias = "id")]
+    number: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Strict {
+    id: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Tree {
+    Leaf(u8),
+    Branch(Vec<Tree>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum WiderTree {
+    Empty,
+    Leaf(i16),
+    Branch(Vec<WiderTree>),
+}
+
+#[test]
+fn upgrade_is_refused_exactly_if_a_stored_value_does_not_decode() {
+    let cluster = &mut Cluster::new(1, build_limits());
+    upgrade_value::<_, Option<i64>>(cluster, u32::MAX).unwrap();
+    upgrade_value::<_, u8>(cluster, 255u64).unwrap();
+    upgrade_value::<_, i8>(cluster, -128i128).unwrap();
+    upgrade_value::<_, i128>(cluster, u128::MAX >> 1).unwrap();
+    upgrade_value::<_, Vec<u16>>(cluster, (1u8, 2u16)).unwrap();
+    upgrade_value::<_, WithDefault<String>>(cluster, Base::default()).unwrap();
+    upgrade_value::<_, Renamed>(cluster, Base::default()).unwrap();
+    upgrade_value::<_, WiderTree>(cluster, Tree::Branch(vec![Tree::Leaf(255)])).unwrap();
+    upgrade_value::<_, Tree>(cluster, WiderTree::Branch(vec![WiderTree::Leaf(255)])).unwrap();
+    for (result, expected) in [
+        (upgrade_value::<_, u8>(cluster, 256u64), "field `data`: `value` was u64 and is u8, and a stored value"),
+        (upgrade_value::<_, i8>(cluster, 128u8), "was u8 and is i8"),
+        (upgrade_value::<_, u64>(cluster, -1i8), "was i8 and is u64"),
+        (upgrade_value::<_, i128>(cluster, u128::MAX), "was u128 and is i128"),
+        (upgrade_value::<_, u8>(cluster, None::<u8>), "was an option and is u8"),
+        (upgrade_value::<_, (u8, u8, u8)>(cluster, (1u8, 2u8)), "was a tuple of 2 and is a tuple of 3"),
+        (upgrade_value::<_, ssc_sdk::PublicKey>(cluster, ssc_sdk::Bytes(vec![1])), "is a string of 32 bytes"),
+        (upgrade_value::<_, Vec<WithRequired>>(cluster, vec![Base::default()]), "`value[]` has the new field `extra`"),
+        (upgrade_value::<_, Strict>(cluster, WithDefault::<u8>::default()), "denies the stored field `extra`"),
+        (upgrade_value::<_, Tree>(cluster, WiderTree::Branch(vec![WiderTree::Empty])), "lacks the variant `Empty`"),
+        (upgrade_value::<_, BTreeMap<u8, bool>>(cluster, BTreeMap::from([(1u8, 'x')])), "was char and is bool"),
+    ] {
+        assert_refused(result, expected);
+    }
+}
+
+#[test]
+fn formats_of_earlier_versions_count_across_upgrades_and_rollbacks() {
+    let mut cluster = Cluster::new(1, build_limits());
+    deploy_field::<Cell<Base>>(&mut cluster, "dev/a").unwrap();
+    cluster.call_update::<()>("dev/a", "put", Base::default());
+    deploy_field::<Cell<WithDefault<u32>>>(&mut cluster, "dev/a").unwrap();
+    assert_refused(deploy_field::<Cell<WithRequired>>(&mut cluster, "dev/a"), "new field `extra` without a default");
+
+    cluster.call_update::<()>("dev/a", "put", WithDefault::<u32>::default());
+    deploy_field::<Cell<Base>>(&mut cluster, "dev/a").unwrap();
+    let without_schema =
+        cluster.upload_module(wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap().leak());
+    decode_reply::<()>(&cluster.run_deploy("dev/a", without_schema));
+    assert_refused(
+        deploy_field::<Cell<WithDefault<String>>>(&mut cluster, "dev/a"),
+        "`value.extra` was u32 and is text",
+    );
+    assert_eq!(cluster.describe_service("dev/a").module, without_schema);
+
+    deploy_field::<Cell<Renamed>>(&mut cluster, "dev/a").unwrap();
+    cluster.call_update::<()>("dev/a", "put", Renamed { number: Some(1) });
+    assert_refused(deploy_field::<Cell<Base>>(&mut cluster, "dev/a"), "field `id`, which was stored as `number`");
+    let module = upload_field::<Cell<Base>>(&mut cluster);
+    let outcome = cluster.run_command("dev/a", build_upgrade(module, None, &["missing"]));
+    assert_eq!(expect_rejection(&outcome), RejectionReason::InvalidRequest);
+    cluster.call_command::<()>("dev/a", build_upgrade(module, None, &["data"]));
+    cluster.finish_test();
+}
+
+#[test]
+fn keys_may_change_only_while_the_field_is_empty() {
+    let mut cluster = Cluster::new(1, build_limits());
+    deploy_field::<Log<u8>>(&mut cluster, "dev/a").unwrap();
+    deploy_field::<Map<(u32, String), u8>>(&mut cluster, "dev/a").unwrap();
+    cluster.call_update::<()>("dev/a", "put", 1);
+    deploy_field::<Map<(u32, ssc_sdk::ServiceName), u8>>(&mut cluster, "dev/a").unwrap();
+    let result = deploy_field::<Map<(u64, String), u8>>(&mut cluster, "dev/a");
+    assert_refused(result, "its keys were (u32,String) and are (u64,String), and the field is not empty");
+    cluster.finish_test();
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+struct Note {
+    text: String,
+    status: String,
+    tags: Vec<String>,
+}
+
+#[test]
+fn old_code_keeps_newer_fields_or_fails() {
+    let (mut cluster, service) = (Cluster::new(1, build_limits()), "dev/a");
+    cluster.deploy_services(&[service.into()], NOTEBOOK_V1, ());
+    let [old, new] = [NOTEBOOK_V1, NOTEBOOK_V2].map(|wasm| cluster.upload_module(wasm));
+    let build_note =
+        |text: &str, status: &str| Note { text: text.into(), status: status.into(), tags: vec!["tag".into()] };
+    let [open, archived] = [1, 2].map(|id| cluster.submit_update(service, "set_text_later", (id, "suspended", 500)));
+    decode_reply::<()>(&cluster.run_deploy(service, new));
+    [1, 2].into_iter().for_each(|id| cluster.call_update(service, "add_tag", (id, "tag")));
+    assert_refused(convert_outcome(cluster.run_deploy(service, old)), "a suspended invocation may still write");
+    cluster.call_update::<()>(service, "set_status", (2, "Archived"));
+    cluster.wait_for_reply::<Result<(), ()>>(open).unwrap();
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(archived)), (FailureReason::Trapped, true));
+    assert_eq!(cluster.call_query::<Note>(service, "get_note", (1,)), build_note("suspended", "Open"));
+    assert_eq!(cluster.call_query::<Note>(service, "get_note", (2,)), build_note("", "Archived"));
+
+    assert_refused(convert_outcome(cluster.run_deploy(service, old)), "`value.status` lacks the variant `Archived`");
+    cluster.call_update::<()>(service, "set_status", (2, "Open"));
+    decode_reply::<()>(&cluster.run_deploy(service, old));
+    cluster.call_update::<()>(service, "set_text", (2, "rolled back"));
+    decode_reply::<()>(&cluster.run_deploy(service, new));
+    assert_eq!(cluster.call_query::<Note>(service, "get_note", (2,)), build_note("rolled back", "Open"));
+    cluster.finish_test();
+}

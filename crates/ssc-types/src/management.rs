@@ -1,0 +1,258 @@
+//! The commands and inspections with which owners and controllers manage services. Their replies are CBOR.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Caller, Digest, Domain, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodName, ServiceName, Timestamp, codec};
+
+/// The maximum number of controllers of a service.
+pub const MAX_CONTROLLER_COUNT: usize = 16;
+
+/// The maximum size of an encoded [`Inspection`].
+pub const MAX_INSPECTION_BYTES: usize = 1024;
+
+/// Changes one service. It runs in order with the service's requests, and replies with null unless stated otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Stores a module in the group of the service.
+    UploadModule(Bytes),
+    /// Creates the service, which must not exist.
+    Create {
+        /// The digest of an uploaded module.
+        module: Digest,
+        /// The CBOR argument of `init`.
+        argument: Bytes,
+        /// Who may manage the service beside the owners of its namespace.
+        controllers: Vec<Caller>,
+    },
+    /// Replaces the module of the service, which must exist.
+    Upgrade(Upgrade),
+    /// Starts no further invocation: calls and timers wait, and updates are rejected.
+    Pause,
+    /// Ends a pause.
+    Resume,
+    /// Adds a controller, or removes it.
+    SetController {
+        /// A user or a service.
+        controller: Caller,
+        /// Whether it is a controller afterwards.
+        is_controller: bool,
+    },
+    /// Takes a snapshot, which replaces any earlier one of the service. The reply is a [`SnapshotDescription`].
+    StartExport {
+        /// Whether to take it even if invocations are suspended, which a snapshot cannot contain.
+        allows_suspended: bool,
+    },
+    /// Releases the snapshot with this ID.
+    FinishExport(u64),
+    /// Starts to stage a state, or continues the same import. The reply is an [`ImportProgress`].
+    StartImport(ImportPlan),
+    /// Stages one page of an import. A page that is already staged changes nothing.
+    ImportPage {
+        /// [`ImportPlan::checksum`].
+        checksum: Digest,
+        /// The number of earlier pages.
+        index: u64,
+        /// The encoded [`StateEntry`]s.
+        entries: Bytes,
+    },
+    /// Makes the staged state that of the service, if its pages have this [`ImportPlan::checksum`].
+    FinishImport {
+        /// [`ImportPlan::checksum`].
+        checksum: Digest,
+        /// Whether an existing service is deleted. Otherwise it is an error.
+        may_replace: bool,
+        /// Whether the service starts paused.
+        is_paused: bool,
+    },
+    /// Discards the staged state.
+    CancelImport,
+}
+
+impl Command {
+    /// Returns the part that is nearest to a size limit, its size and that limit.
+    pub fn measure_size(&self) -> (&'static str, usize, usize) {
+        match self {
+            Self::UploadModule(wasm) => ("module", wasm.len(), MAX_MODULE_BYTES),
+            Self::Create { argument, .. } | Self::Upgrade(Upgrade { argument, .. })
+                if argument.len() > MAX_PAYLOAD_BYTES =>
+            {
+                ("argument", argument.len(), MAX_PAYLOAD_BYTES)
+            }
+            _ => ("command", codec::compute_encoded_size(self), MAX_MODULE_BYTES),
+        }
+    }
+}
+
+/// The parameters of [`Command::Upgrade`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The digest of an uploaded module.
+    pub module: Digest,
+    /// The CBOR argument of `post_upgrade`.
+    pub argument: Bytes,
+    /// If set, the upgrade is rejected unless the service runs this module.
+    pub expected_module: Option<Digest>,
+    /// The storage fields whose data is not checked against the schema of the module.
+    pub unchecked_fields: Vec<String>,
+}
+
+/// A format in which a storage field was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldFormat {
+    /// The prefix of the field's keys.
+    pub prefix: String,
+    /// The CBOR encoding of an `ssc_sdk::schema::FieldSchema`.
+    pub schema: Bytes,
+}
+
+/// The parameters of [`Command::StartImport`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportPlan {
+    /// The digest of an uploaded module.
+    pub module: Digest,
+    /// [`SnapshotDescription::formats`].
+    pub formats: Vec<FieldFormat>,
+    /// The checksum before the first page.
+    pub initial_checksum: Digest,
+    /// The checksum after the last page, by [`extend_export_checksum`]. It identifies the import.
+    pub checksum: Digest,
+    /// Whether the service may exist.
+    pub may_replace: bool,
+}
+
+/// Returns the checksum of an export after the page `entries`.
+pub fn extend_export_checksum(checksum: &Digest, entries: &[u8]) -> Digest {
+    Digest::hash_parts(Domain::Export, &[&checksum.0, entries])
+}
+
+/// The reply to [`Command::StartImport`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ImportProgress {
+    /// This many pages are staged.
+    Staged(u64),
+    /// The service exists and was created by this import.
+    Finished,
+}
+
+/// The reply to [`Command::StartExport`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotDescription {
+    /// Names the snapshot in its group.
+    pub id: u64,
+    /// The block time at which it was taken.
+    pub time: Timestamp,
+    /// The module of the service.
+    pub module: Digest,
+    /// The formats that the stored values may have.
+    pub formats: Vec<FieldFormat>,
+    /// Whether invocations were suspended.
+    pub has_suspended_invocations: bool,
+}
+
+/// A part of the state of a service. Timers come first, in the order of their due time, and then values by key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are the parameters of set_timer and storage_put")]
+pub enum StateEntry {
+    /// A timer that has not started.
+    Timer { due_time: Timestamp, method: MethodName, argument: Bytes },
+    /// A storage entry.
+    Value { key: Bytes, value: Bytes },
+}
+
+/// A certified read of what a group knows about the services that the sender may manage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inspection {
+    /// Returns a [`ServicePage`].
+    ListServices {
+        /// The start of the names.
+        prefix: String,
+        /// [`ServicePage::next`] of the previous page.
+        start: Option<ServiceName>,
+    },
+    /// Returns a [`ServiceDescription`].
+    DescribeService(ServiceName),
+    /// Returns the current or the previous module of a service as a byte string.
+    ReadModule(ServiceName, Digest),
+    /// Returns a [`SnapshotPage`].
+    ReadSnapshot {
+        /// The service.
+        service: ServiceName,
+        /// [`SnapshotDescription::id`].
+        id: u64,
+        /// [`SnapshotPage::next`] of the previous page, or empty.
+        cursor: Bytes,
+    },
+    /// Returns the next [`ModuleDescription`]s after this digest; none at the end. The sender must own a namespace.
+    ListModules(Option<Digest>),
+}
+
+impl Inspection {
+    /// Returns the service whose group must answer, if there is one.
+    pub fn get_service(&self) -> Option<&ServiceName> {
+        match self {
+            Self::DescribeService(service) | Self::ReadModule(service, _) | Self::ReadSnapshot { service, .. } => {
+                Some(service)
+            }
+            Self::ListServices { .. } | Self::ListModules(_) => None,
+        }
+    }
+}
+
+/// The reply to [`Inspection::ListServices`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServicePage {
+    /// In the order of their names.
+    pub services: Vec<ServiceDescription>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<ServiceName>,
+}
+
+/// The state of a service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceDescription {
+    /// The name.
+    pub name: ServiceName,
+    /// The name of the service struct, or empty if the module has no schema.
+    pub service_type: String,
+    /// The module on which invocations start.
+    pub module: Digest,
+    /// The module before the last upgrade to another one.
+    pub previous_module: Option<Digest>,
+    /// Whether it is paused.
+    pub is_paused: bool,
+    /// Who may manage it beside the owners of its namespace.
+    pub controllers: Vec<Caller>,
+    /// The block time of its last deployment or import.
+    pub deployed_time_ms: u64,
+    /// The size of its storage and timers.
+    pub storage_bytes: u64,
+    /// Its pending timers and sleeps.
+    pub timer_count: u64,
+    /// The size of its suspended invocations.
+    pub suspended_bytes: u64,
+    /// The calls to it that have not started.
+    pub queued_call_count: u64,
+}
+
+/// The reply to [`Inspection::ReadSnapshot`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPage {
+    /// The encoding of a list of [`StateEntry`]s.
+    pub entries: Bytes,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Bytes>,
+}
+
+/// A module that a group stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModuleDescription {
+    /// The digest.
+    pub module: Digest,
+    /// The size.
+    pub bytes: u64,
+    /// The services that run it or can be rolled back to it, and the imports that name it.
+    pub reference_count: u64,
+    /// The namespaces that have pinned it.
+    pub pins: Vec<String>,
+}
