@@ -112,8 +112,9 @@ export class Client {
   private readonly gateways: Gateways;
   /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
   private clockOffsetMs = 0;
+  private readonly options: ClientOptions;
 
-  constructor(private readonly options: ClientOptions) {
+  constructor(options: ClientOptions) {
     const { clusterKeys, signer, delegation } = options;
     validateClusterKeys(clusterKeys);
     if (!globalThis.crypto?.subtle)
@@ -121,7 +122,9 @@ export class Client {
     if (delegation && (!signer || encodeHex(signer.publicKey) !== delegation.device.toLowerCase())) {
       throw new RangeError(`the delegation needs the signer of the device ${delegation.device}`);
     }
-    this.gateways = new Gateways(options);
+    // Handovers change the entries of this copy.
+    this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
+    this.gateways = new Gateways(this.options);
   }
 
   /** Returns the local time, corrected if a group has shown that it is wrong. */

@@ -113,6 +113,15 @@ export class VerificationError extends Error {
   override name = "VerificationError";
 }
 
+/** A header is not of the epoch whose key the client has. During a handover, an honest gateway can cause this too. */
+export class EpochError extends VerificationError {
+  override name = "EpochError";
+
+  constructor(actual: number, expected: number) {
+    super(`the header has epoch ${actual}; expected epoch ${expected}`);
+  }
+}
+
 /** A gateway responded with a status other than 200, which proves nothing. */
 export class GatewayError extends Error {
   override name = "GatewayError";

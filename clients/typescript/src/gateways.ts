@@ -4,10 +4,11 @@
  */
 
 import { GatewayError, UnknownOutcomeError, isRefusal } from "./errors.js";
+import { followHandovers } from "./handover.js";
 import type { ClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
 import type { PreparedRequest } from "./request.js";
-import { Exchange, waitForDelay } from "./transport.js";
+import { type Attempt, Exchange, waitForDelay } from "./transport.js";
 import { verifyResponse } from "./verification.js";
 
 const INITIAL_BACKOFF_MS = 50;
@@ -16,7 +17,7 @@ const MAX_BACKOFF_MS = 2000;
 const MAX_RETRY_AFTER_MS = 5000;
 
 export interface ConnectionOptions {
-  /** The output of `ssc cluster export`, from a source that you trust. */
+  /** The output of `ssc cluster export`, from a source that you trust. The client follows later handovers. */
   clusterKeys: ClusterKeys;
   /** The URLs of one or more gateways. After a failure the client moves to the next. */
   gateways: readonly string[];
@@ -24,7 +25,7 @@ export interface ConnectionOptions {
   timeoutMs?: number;
   /** When an attempt is given up. The default is 15 s, which is above the default timeout of a gateway. */
   attemptTimeoutMs?: number;
-  /** Is told of each failed attempt. A `VerificationError` means that `gateway` is faulty. */
+  /** Is told of each failed attempt. A `VerificationError`, except an `EpochError`, means that `gateway` is faulty. */
   onAttemptError?: (error: Error, gateway: string) => void;
 }
 
@@ -61,10 +62,11 @@ export class Gateways {
     let retryAfterMs = 0;
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
-      exchange.setTimeout(Math.min(attemptTimeoutMs, getRemainingMs()));
+      const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
+      exchange.setTimeout(attempt.timeoutMs);
       let error: Error;
       try {
-        const outcome = await this.runAttempt(exchange, gateways[index]!, request, isStreamed);
+        const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient =
           outcome.kind === "unknown" &&
@@ -94,11 +96,12 @@ export class Gateways {
     }
   }
 
-  private async runAttempt(exchange: Exchange, gateway: string, request: PreparedRequest, isStreamed: boolean) {
+  private async runAttempt(exchange: Exchange, attempt: Attempt, request: PreparedRequest, isStreamed: boolean) {
     const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
-    await exchange.postRequest(gateway, path, request.body);
-    const response = isStreamed ? await exchange.readFrame() : await exchange.readBody();
-    return verifyResponse(this.options.clusterKeys, request, response ?? new Uint8Array());
+    await exchange.postRequest(attempt.gateway, path, request.body);
+    const response = (isStreamed ? await exchange.readFrame() : await exchange.readBody()) ?? new Uint8Array();
+    await followHandovers(this.options.clusterKeys, request.group, response, attempt);
+    return verifyResponse(this.options.clusterKeys, request, response);
   }
 
   private reportFault(index: number, error: Error): void {

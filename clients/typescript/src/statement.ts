@@ -10,6 +10,7 @@ export const Domain = {
   Action: 3,
   Request: 4,
   Reply: 5,
+  Details: 6,
   Body: 7,
   Header: 8,
   Outcome: 14,

@@ -8,6 +8,13 @@ const MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 const MAX_DETAIL_BYTES = 300;
 const BINARY_TYPE = "application/octet-stream";
 
+/** Where one attempt of an operation goes, and what ends it. */
+export interface Attempt {
+  gateway: string;
+  timeoutMs: number;
+  signal: AbortSignal | undefined;
+}
+
 /** A request and its response, whose bytes are not verified. Close it in any case. */
 export class Exchange {
   private readonly controller = new AbortController();

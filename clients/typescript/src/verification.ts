@@ -1,7 +1,7 @@
 /** The verification of a gateway's response (docs/protocol.md, "Verifying replies"). */
 
 import { DecodeError, Reader, decodeHex, encodeUint, joinBytes } from "./bytes.js";
-import { VerificationError } from "./errors.js";
+import { EpochError, VerificationError } from "./errors.js";
 import type { ClusterKeys } from "./keys.js";
 import { type CertifiedOutcome, readOutcome } from "./outcome.js";
 import type { PreparedRequest } from "./request.js";
@@ -60,18 +60,26 @@ export function verifyResponse(
 export async function verifyCertificate(
   keys: ClusterKeys,
   group: number,
-  { epoch, height, timeMs, details, streamRoot, signature, leafCount }: Header,
+  header: Header,
   leaf: Uint8Array,
   leafIndex: number,
   reader: Reader,
 ): Promise<void> {
+  const replyRoot = await computeRoot(leaf, leafIndex, header.leafCount, reader);
+  reader.expectEnd();
+  await verifyHeader(keys, group, header, replyRoot);
+}
+
+/** Checks that the key of `group` in `keys` has signed the header that has `replyRoot`. */
+export async function verifyHeader(
+  keys: ClusterKeys,
+  group: number,
+  { epoch, height, timeMs, details, streamRoot, signature }: Omit<Header, "leafCount">,
+  replyRoot: Uint8Array,
+): Promise<void> {
   const trusted = keys.groups[group];
   if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
-  if (epoch !== trusted.epoch) {
-    throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
-  }
-  const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
-  reader.expectEnd();
+  if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
   const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
   const header = await computeHash(Domain.Header, body, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import * as ssc from "ssc-client";
 
 import { joinBytes } from "../src/bytes.js";
+import { applyHandovers } from "../src/handover.js";
 import { ActionKind, encodeCall, prepareRequest } from "../src/request.js";
 import { ROOT } from "./harness.js";
 
@@ -78,6 +79,23 @@ test("no change of a response yields another outcome", async () => {
   await assertRefused(ssc.verifyResponse(keys, { ...update, id: fillBytes(32, 0) }, response));
   await assertRefused(ssc.verifyResponse(keys, { ...update, group: 0 }, response));
   await assertRefused(ssc.verifyResponse({ ...keys, cluster: "12".repeat(16) }, update, response));
+});
+
+test("a chain of handovers leads to the current key, and no change of it to another", async () => {
+  const handovers = findVector("handovers");
+  const chain = ssc.decodeHex(handovers.body);
+  const followChain = async (chain: Uint8Array) => {
+    const first = { first_slot: 256 * group, epoch: handovers.epoch, key: handovers.key };
+    const oldKeys = { ...keys, groups: keys.groups.with(group, first) };
+    await Promise.all([applyHandovers(oldKeys, group, chain), applyHandovers(oldKeys, group, chain)]);
+    return oldKeys;
+  };
+  assert.deepEqual(await followChain(chain), keys);
+  for (const [index, byte] of chain.entries()) {
+    const result = await followChain(chain.with(index, byte ^ 1)).catch((error: unknown) => error);
+    // A certificate that names an earlier epoch is skipped.
+    if (!(result instanceof ssc.VerificationError)) assert.ok((result as ssc.ClusterKeys).groups[group]!.epoch < epoch);
+  }
 });
 
 test("CBOR has the bytes of the Rust client", () => {

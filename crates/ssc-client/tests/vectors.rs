@@ -59,6 +59,19 @@ fn certify_outcome(registry: &Registry, request: &PreparedRequest, reply: Reply,
     replies
 }
 
+/// Describes the two handovers that lead `group` to `last_key` in [`EPOCH`].
+fn describe_handovers(cluster: ClusterId, group: GroupId, last_key: PublicKey) -> Value {
+    let [first, second] = [1, 2].map(|seed| ssc_crypto::deal_group_key(1, [seed; 32]));
+    let mut registry = Registry { cluster, ..ssc_crypto::deal_cluster(&[1], |_| "host:1".into(), [1; 32]).0 };
+    registry.groups = vec![Group { epoch: EPOCH - 2, key: first.0, ..registry.groups[0].clone() }; 256];
+    let mut history = ssc_crypto::RegistryHistory::from(registry);
+    for (key, shares) in [(second.0, &first.1), (last_key, &second.1)] {
+        history.add_record(ssc_crypto::sign_handover(history.get_registry(), group, key, shares)).unwrap();
+    }
+    let chain = Vec::from_iter(history.iter_handovers(group).map(codec::encode));
+    json!({ "vector": "handovers", "key": first.0, "epoch": EPOCH - 2, "body": hex::encode(codec::encode(&chain)) })
+}
+
 /// The cluster has 256 groups of 256 slots with one key. Seeds, nonce and call are those of `docs/protocol.md`.
 fn build_vectors() -> Vec<Value> {
     let mut registry = ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]).0;
@@ -84,6 +97,7 @@ fn build_vectors() -> Vec<Value> {
         vectors
             .push(json!({ "vector": "response", "outcome": expected, "body": hex::encode(codec::encode(&replies)) }));
     }
+    vectors.push(describe_handovers(registry.cluster, group_id, group.key));
     let value = r#"[23,24,256,65536,4294967296,-25,18446744073709551615,-18446744073709551617,0.5,null,true,"é",
         {"$bytes":"00ff"},{"b":[],"a":{"$map":[[1,false]]}}]"#;
     vectors.push(json!({ "vector": "cbor", "body": hex::encode(convert_to_cbor(value).unwrap()) }));

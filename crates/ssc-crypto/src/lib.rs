@@ -4,6 +4,7 @@ mod merkle;
 mod random;
 mod registry_history;
 mod signing;
+mod test_records;
 mod threshold;
 mod verification;
 
@@ -11,5 +12,6 @@ pub use merkle::*;
 pub use random::*;
 pub use registry_history::*;
 pub use signing::*;
+pub use test_records::*;
 pub use threshold::*;
 pub use verification::*;

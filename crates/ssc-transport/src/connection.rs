@@ -270,9 +270,12 @@ impl Connection {
         let expects_records = |(_, cursor): &(_, RecordCursor)| {
             !cursor.is_ignored && !context.history.get_position().covers(&cursor.position)
         };
+        let expects_records = self.hello.as_ref().is_some_and(expects_records);
         match self.verify_claim(context) {
+            // One of the records may be the handover that ends this ID.
+            Ok(Remote::Replica(id)) if expects_records && id != id.strip_offset() => {}
             Ok(remote) => self.remote = Some(remote),
-            Err(_) if self.hello.as_ref().is_some_and(expects_records) => {}
+            Err(_) if expects_records => {}
             Err(error) => return Err(error),
         }
         Ok(self.remote)

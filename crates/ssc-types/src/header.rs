@@ -26,6 +26,10 @@ pub struct CheckpointId {
 pub struct Handover {
     /// The height of the handover block, from which the next epoch continues.
     pub height: Height,
+    /// The view of that block, which is the first view of the next epoch.
+    pub view: View,
+    /// The digest of that block.
+    pub block_digest: Digest,
     /// The group key of the next epoch.
     pub key: PublicKey,
     /// The members of the next epoch.

@@ -300,6 +300,12 @@ var EventsWithheldError = class extends Error {
 var VerificationError = class extends Error {
   name = "VerificationError";
 };
+var EpochError = class extends VerificationError {
+  name = "EpochError";
+  constructor(actual, expected) {
+    super(`the header has epoch ${actual}; expected epoch ${expected}`);
+  }
+};
 var GatewayError = class extends Error {
   constructor(status, retryAfterMs, detail) {
     super(`the gateway responded with status ${status}: ${detail}`);
@@ -312,6 +318,36 @@ var GatewayError = class extends Error {
 };
 function isRefusal(error) {
   return error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status);
+}
+
+// src/statement.ts
+var Domain = {
+  MerkleNode: 1,
+  Name: 2,
+  Action: 3,
+  Request: 4,
+  Reply: 5,
+  Details: 6,
+  Body: 7,
+  Header: 8,
+  Outcome: 14,
+  Delegation: 40,
+  Events: 43
+};
+var Purpose = { Request: 1, Header: 2, Delegation: 3 };
+var MAX_SERVICE_NAME_BYTES = 128;
+function isServicePrefix(text2) {
+  const isSegment = (segment) => /^[a-z0-9_.-]+$/.test(segment) && segment !== "." && segment !== "..";
+  return text2.length <= MAX_SERVICE_NAME_BYTES && text2.split("/").every(isSegment);
+}
+async function computeHash(domain, ...parts) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
+}
+function buildStatement(keys, purpose, group, epoch, digest) {
+  const scope = new DataView(new ArrayBuffer(6));
+  scope.setUint16(0, group, true);
+  scope.setUint32(2, epoch, true);
+  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
 }
 
 // src/transport.ts
@@ -411,7 +447,10 @@ var REJECTION_REASONS = [
   "InvalidModule",
   "NoSuchModule",
   "InvalidRequest",
-  "IdempotencyKeyReused"
+  "IdempotencyKeyReused",
+  "Conflict",
+  "IncompatibleSchema",
+  "ServicePaused"
 ];
 var FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"];
 var UNKNOWN_REASONS = [
@@ -441,35 +480,6 @@ function readCallOutcome(reader) {
   }
 }
 
-// src/statement.ts
-var Domain = {
-  MerkleNode: 1,
-  Name: 2,
-  Action: 3,
-  Request: 4,
-  Reply: 5,
-  Body: 7,
-  Header: 8,
-  Outcome: 14,
-  Delegation: 40,
-  Events: 43
-};
-var Purpose = { Request: 1, Header: 2, Delegation: 3 };
-var MAX_SERVICE_NAME_BYTES = 128;
-function isServicePrefix(text2) {
-  const isSegment = (segment) => /^[a-z0-9_.-]+$/.test(segment) && segment !== "." && segment !== "..";
-  return text2.length <= MAX_SERVICE_NAME_BYTES && text2.split("/").every(isSegment);
-}
-async function computeHash(domain, ...parts) {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
-}
-function buildStatement(keys, purpose, group, epoch, digest) {
-  const scope = new DataView(new ArrayBuffer(6));
-  scope.setUint16(0, group, true);
-  scope.setUint32(2, epoch, true);
-  return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
-}
-
 // src/verification.ts
 function readHeader(reader) {
   const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
@@ -495,14 +505,15 @@ function verifyResponse(keys, request, response) {
     return { ...outcome, group: request.group, height: header.height, timeMs: header.timeMs };
   });
 }
-async function verifyCertificate(keys, group, { epoch, height, timeMs, details, streamRoot, signature, leafCount }, leaf, leafIndex, reader) {
+async function verifyCertificate(keys, group, header, leaf, leafIndex, reader) {
+  const replyRoot = await computeRoot(leaf, leafIndex, header.leafCount, reader);
+  reader.expectEnd();
+  await verifyHeader(keys, group, header, replyRoot);
+}
+async function verifyHeader(keys, group, { epoch, height, timeMs, details, streamRoot, signature }, replyRoot) {
   const trusted = keys.groups[group];
   if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
-  if (epoch !== trusted.epoch) {
-    throw new VerificationError(`the header has epoch ${epoch}; expected epoch ${trusted.epoch}`);
-  }
-  const replyRoot = await computeRoot(leaf, leafIndex, leafCount, reader);
-  reader.expectEnd();
+  if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
   const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
   const header = await computeHash(Domain.Header, body, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
@@ -528,6 +539,52 @@ async function computeRoot(node, index, size, reader) {
   return node;
 }
 
+// src/handover.ts
+var SIGNATURE_BYTES = 64;
+async function applyHandover(keys, group, certificate) {
+  const reader = new Reader(certificate.subarray(0, -SIGNATURE_BYTES));
+  const [epoch, view, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint(), reader.readUint()];
+  const isApplied = () => epoch < keys.groups[group].epoch;
+  if (isApplied()) return;
+  const digests = reader.readFixed(96);
+  const checkpoint = [encodeUint(reader.readUint()), reader.readFixed(32)];
+  const [replyRoot, streamRoot] = [reader.readFixed(32), reader.readFixed(32)];
+  const handover = reader.bytes.subarray(reader.offset);
+  if (reader.readByte() !== 1) throw new VerificationError(`the certificate of epoch ${epoch} has no handover`);
+  reader.readUint();
+  reader.readUint();
+  reader.readFixed(32);
+  const key = encodeHex(reader.readFixed(32));
+  const fields = [encodeUint(epoch), encodeUint(view), digests, ...checkpoint, handover];
+  const details = await computeHash(Domain.Details, ...fields);
+  const signature = certificate.subarray(-SIGNATURE_BYTES);
+  if (isApplied()) return;
+  await verifyHeader(keys, group, { epoch, height, timeMs, details, streamRoot, signature }, replyRoot);
+  if (!isApplied()) keys.groups[group] = { ...keys.groups[group], epoch: epoch + 1, key };
+}
+function applyHandovers(keys, group, chain) {
+  return refuseMalformed(async () => {
+    const reader = new Reader(chain);
+    for (let count = reader.readUint(); count > 0; count--) await applyHandover(keys, group, reader.readBytes());
+    reader.expectEnd();
+  });
+}
+async function followHandovers(keys, group, response, source) {
+  const targetEpoch = await refuseMalformed(() => Promise.resolve(new Reader(response).readUint()));
+  const deadlineMs = performance.now() + source.timeoutMs;
+  for (let epoch; (epoch = keys.groups[group]?.epoch ?? targetEpoch) < targetEpoch; ) {
+    const exchange = new Exchange(source.signal);
+    exchange.setTimeout(Math.ceil(deadlineMs - performance.now()));
+    try {
+      await exchange.postRequest(source.gateway, `/v1/handovers?group=${group}&epoch=${epoch}`, new Uint8Array());
+      await applyHandovers(keys, group, await exchange.readBody());
+    } finally {
+      exchange.close();
+    }
+    if (keys.groups[group].epoch === epoch) throw new EpochError(targetEpoch, epoch);
+  }
+}
+
 // src/gateways.ts
 var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
@@ -548,10 +605,11 @@ var Gateways = class {
     let retryAfterMs = 0;
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
-      exchange.setTimeout(Math.min(attemptTimeoutMs, getRemainingMs()));
+      const attempt = { gateway: gateways[index], timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
+      exchange.setTimeout(attempt.timeoutMs);
       let error;
       try {
-        const outcome = await this.runAttempt(exchange, gateways[index], request, isStreamed);
+        const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
         if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
@@ -577,11 +635,12 @@ var Gateways = class {
       request = await prepareRead?.() ?? request;
     }
   }
-  async runAttempt(exchange, gateway, request, isStreamed) {
+  async runAttempt(exchange, attempt, request, isStreamed) {
     const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
-    await exchange.postRequest(gateway, path, request.body);
-    const response = isStreamed ? await exchange.readFrame() : await exchange.readBody();
-    return verifyResponse(this.options.clusterKeys, request, response ?? new Uint8Array());
+    await exchange.postRequest(attempt.gateway, path, request.body);
+    const response = (isStreamed ? await exchange.readFrame() : await exchange.readBody()) ?? new Uint8Array();
+    await followHandovers(this.options.clusterKeys, request.group, response, attempt);
+    return verifyResponse(this.options.clusterKeys, request, response);
   }
   reportFault(index, error) {
     const { gateways, onAttemptError } = this.options;
@@ -871,8 +930,11 @@ function getReplyValue(request, outcome) {
   }
 }
 var Client = class {
+  gateways;
+  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
+  clockOffsetMs = 0;
+  options;
   constructor(options) {
-    this.options = options;
     const { clusterKeys, signer, delegation } = options;
     validateClusterKeys(clusterKeys);
     if (!globalThis.crypto?.subtle)
@@ -880,12 +942,9 @@ var Client = class {
     if (delegation && (!signer || encodeHex(signer.publicKey) !== delegation.device.toLowerCase())) {
       throw new RangeError(`the delegation needs the signer of the device ${delegation.device}`);
     }
-    this.gateways = new Gateways(options);
+    this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
+    this.gateways = new Gateways(this.options);
   }
-  options;
-  gateways;
-  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
-  clockOffsetMs = 0;
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs() {
     return Date.now() + this.clockOffsetMs;

@@ -14,6 +14,7 @@ use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
 use ssc_types::*;
 
 pub const TEST_SERVICE: &[u8] = include_bytes!("../../../../examples/modules/test-service.wasm");
+pub const OPERATOR_SEED: [u8; 32] = [9; 32];
 pub const OWNER: PublicKey = PublicKey([1; 32]);
 pub const USER: PublicKey = PublicKey([2; 32]);
 pub const BLOCK_INTERVAL_MS: u64 = 25;
@@ -143,6 +144,7 @@ impl Cluster {
         let (mut registry, _) = ssc_crypto::deal_cluster(&vec![1; group_count], |id| id.to_string(), [3; 32]);
         registry.namespaces.extend(["dev", "beryl"].map(|namespace| (namespace.to_owned(), vec![OWNER])));
         registry.limits = limits;
+        registry.operators = Operators::new([ssc_crypto::SigningKey::from_seed(OPERATOR_SEED).get_public_key()]);
         registry.validate().unwrap();
         let registry = Arc::new(registry);
         let groups = registry.iter_groups().map(|(group, _)| TestGroup {

@@ -10,5 +10,6 @@ mod module_loads;
 mod query_cache;
 mod random;
 mod read_errors;
+mod registry;
 mod requests;
 mod scheduling;

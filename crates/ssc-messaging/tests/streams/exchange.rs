@@ -151,3 +151,23 @@ fn backup_keeps_pulling_when_the_first_puller_resends_an_inducted_slice() {
     }
     assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
 }
+
+#[test]
+fn streams_lose_and_repeat_nothing_across_handovers_and_need_no_timeout() {
+    for interval in 7..12 {
+        let mut network = Network::new(&[4, 7], ExchangeSettings::default());
+        let messages = Vec::from_iter((0..100u32).map(u32::to_le_bytes));
+        for (index, message) in messages.iter().enumerate() {
+            network.push_message(0, 1, message);
+            network.push_message(1, 0, message);
+            network.run_for(10);
+            if index % interval == 5 {
+                network.hand_over((index / interval % 2) as u16);
+            }
+        }
+        network.run_for(200);
+        for direction in [(0, 1), (1, 0)] {
+            assert_eq!(network.inducted[&direction], Vec::from_iter(messages.iter().map(|message| &message[..])));
+        }
+    }
+}

@@ -31,10 +31,26 @@ impl TestGroup {
     pub fn certify_block(&mut self, time_ms: u64) {
         let stream_root = self.streams.finish_block(&mut self.state, Timestamp(time_ms)).unwrap().get_root();
         let height = self.certificate.header.height + 1;
-        let header = Header { height, time: Timestamp(time_ms), stream_root, ..Header::default() };
+        let header = Header {
+            epoch: self.registry.get_scope(self.id).epoch,
+            height,
+            time: Timestamp(time_ms),
+            stream_root,
+            ..Header::default()
+        };
         let statement = self.registry.get_scope(self.id).build_statement(Purpose::Header, &header.compute_digest());
         let signature = sign_with_shares(self.keys.iter().map(|keys| &keys.group_share), &statement);
         self.certificate = Certificate { header, signature };
+    }
+
+    /// Gives the group a new key, and returns the registry of its next epoch.
+    pub fn hand_over(&mut self) -> Arc<Registry> {
+        let mut registry = Registry::clone(&self.registry);
+        let group = &mut registry.groups[self.id.to_index()];
+        let (key, shares) = ssc_crypto::deal_group_key(self.keys.len(), [group.epoch as u8; 32]);
+        (group.epoch, group.key) = (group.epoch + 1, key);
+        self.keys.iter_mut().zip(shares).for_each(|(keys, share)| keys.group_share = share);
+        registry.into()
     }
 
     pub fn build_slice(&self, destination: GroupId, start_index: u64, max_bytes: usize) -> Slice {

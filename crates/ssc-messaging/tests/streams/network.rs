@@ -91,6 +91,14 @@ impl Network {
         self.changed_groups.insert(GroupId(source));
     }
 
+    /// Ends the epoch of `group` while packets and batches with its old key are in flight.
+    pub fn hand_over(&mut self, group: u16) {
+        let (registry, now) = (self.groups[usize::from(group)].hand_over(), self.get_now());
+        self.groups.iter_mut().for_each(|group| group.registry = registry.clone());
+        self.exchanges.values_mut().for_each(|exchange| exchange.set_registry(now, registry.clone()));
+        self.changed_groups.insert(GroupId(group));
+    }
+
     pub fn count_inducted(&self, source: u16, destination: u16) -> usize {
         self.inducted.get(&(source, destination)).map_or(0, Vec::len)
     }

@@ -1,5 +1,7 @@
 //! Endpoints on loopback sockets, driven by one thread.
 
+mod registry;
+
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;

@@ -1,0 +1,176 @@
+//! Which records a history accepts, and that their order does not matter.
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use ssc_crypto::*;
+use ssc_types::*;
+
+struct Fixture {
+    genesis: Registry,
+    history: RegistryHistory,
+    operators: Vec<SigningKey>,
+    shares: Vec<Vec<GroupKeyShare>>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (mut genesis, keys) = deal_cluster(&[4, 7], |id| format!("host{id}:1"), [1; 32]);
+        let operators = Vec::from_iter((1..=3).map(|seed| SigningKey::from_seed([seed; 32])));
+        genesis.operators = Operators::new(operators.iter().map(SigningKey::get_public_key));
+        let shares = keys.into_iter().map(|keys| keys.into_iter().map(|keys| keys.group_share).collect()).collect();
+        Self { history: genesis.clone().into(), genesis, operators, shares }
+    }
+
+    fn sign_change(&self, change: RegistryChange) -> RegistryRecord {
+        sign_changes(self.history.get_registry(), vec![change], &self.operators[..2])
+    }
+
+    fn apply_change(&mut self, change: RegistryChange) {
+        assert_eq!(self.history.add_record(self.sign_change(change)), Ok(true));
+    }
+
+    fn hand_over(&mut self, group: u16) {
+        let (shares, seed) = (&mut self.shares[usize::from(group)], self.history.get_records().len() as u8);
+        let (key, next_shares) = deal_group_key(shares.len(), [seed; 32]);
+        let record = sign_handover(self.history.get_registry(), GroupId(group), key, shares);
+        assert_eq!(self.history.add_record(record), Ok(true));
+        *shares = next_shares;
+    }
+}
+
+fn build_grant(namespace: &str) -> RegistryChange {
+    RegistryChange::SetNamespace { namespace: namespace.into(), keys: vec![PublicKey([7; 32])] }
+}
+
+fn build_replacement(group: u16, epoch: Epoch, members: &[(MemberIndex, u8)]) -> RegistryChange {
+    let build_entry = |&(index, key): &(MemberIndex, u8)| Replacement {
+        index,
+        member: Member { key: PublicKey([key; 32]), address: format!("new{key}:1") },
+    };
+    RegistryChange::ReplaceMembers {
+        group: GroupId(group),
+        epoch,
+        replacements: members.iter().map(build_entry).collect(),
+    }
+}
+
+#[test]
+fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
+    let mut fixture = Fixture::new();
+    let (registry, operators) = (fixture.genesis.clone(), fixture.operators.clone());
+    let stranger = SigningKey::from_seed([9; 32]);
+    let mut refuse = |registry: &Registry, keys: &[SigningKey]| {
+        fixture.history.add_record(sign_changes(registry, vec![build_grant("a")], keys)).unwrap_err()
+    };
+    assert_eq!(refuse(&registry, &operators[..1]), RecordError::BelowThreshold { actual: 1, threshold: 2 });
+    assert_eq!(
+        refuse(&registry, &[operators[0].clone(), stranger.clone()]),
+        RecordError::UnknownOperator(stranger.get_public_key())
+    );
+    assert!(matches!(
+        refuse(&Registry { version: 2, ..registry.clone() }, &operators),
+        RecordError::WrongVersion { .. }
+    ));
+    let fork = Registry { update_digest: Digest([1; 32]), ..registry.clone() };
+    assert!(matches!(refuse(&fork, &operators), RecordError::WrongParent { .. }));
+    let other_cluster = Registry { cluster: ClusterId([1; 16]), ..registry.clone() };
+    assert!(matches!(refuse(&other_cluster, &operators), RecordError::WrongCluster(_)));
+
+    let RegistryRecord::Update(mut altered) = fixture.sign_change(build_grant("a")) else { unreachable!() };
+    altered.update.changes = vec![build_grant("b")];
+    let result = fixture.history.add_record(RegistryRecord::Update(altered));
+    assert!(matches!(result, Err(RecordError::InvalidSignature(_))));
+    let large = fixture.sign_change(RegistryChange::SetMonitors { keys: vec![PublicKey::default(); 1024] });
+    assert!(matches!(fixture.history.add_record(large), Err(RecordError::TooLarge(_))));
+    let early = fixture.sign_change(build_replacement(0, 1, &[]));
+    assert_eq!(fixture.history.add_record(early), Err(RecordError::WrongEpoch(GroupId(0), 1)));
+    assert_eq!(**fixture.history.get_registry(), registry);
+
+    let rotation = fixture.sign_change(RegistryChange::SetOperators(Operators::new([stranger.get_public_key()])));
+    assert_eq!([rotation.clone(), rotation].map(|record| fixture.history.add_record(record)), [Ok(true), Ok(false)]);
+    let result = fixture.history.add_record(fixture.sign_change(build_grant("a")));
+    assert!(matches!(result, Err(RecordError::UnknownOperator(_))));
+
+    let mut immutable = RegistryHistory::from(Registry { operators: Operators::default(), ..registry.clone() });
+    assert_eq!(
+        immutable.add_record(sign_changes(&registry, vec![build_grant("a")], &[])),
+        Err(RecordError::NoOperators)
+    );
+}
+
+#[test]
+fn a_handover_needs_the_key_of_the_epoch_that_it_ends() {
+    let mut fixture = Fixture::new();
+    let (old_shares, group) = (fixture.shares[0].clone(), GroupId(0));
+    fixture.hand_over(0);
+    let mut refuse = |shares: &[GroupKeyShare], alter: fn(&mut Header)| {
+        let mut record = sign_handover(fixture.history.get_registry(), group, PublicKey([5; 32]), shares);
+        let RegistryRecord::Handover(_, certificate) = &mut record else { unreachable!() };
+        alter(&mut certificate.header);
+        fixture.history.add_record(record).unwrap_err()
+    };
+    let shares = &fixture.shares[0];
+    assert!(matches!(refuse(&old_shares, |_| ()), RecordError::InvalidSignature(_)));
+    assert!(matches!(refuse(&fixture.shares[1], |_| ()), RecordError::InvalidSignature(_)));
+    let replace_member = |header: &mut Header| header.handover.as_mut().unwrap().members[0].key = PublicKey([6; 32]);
+    assert!(matches!(refuse(shares, replace_member), RecordError::InvalidSignature(_)));
+    assert_eq!(refuse(shares, |header| header.handover = None), RecordError::MissingHandover);
+    assert_eq!(refuse(shares, |header| header.epoch = 2), RecordError::WrongEpoch(group, 2));
+}
+
+#[test]
+fn changes_are_checked_before_they_are_signed() {
+    let registry = Fixture::new().genesis;
+    let check = |change| RegistryUpdate::new(&registry, vec![change]).check_changes(&registry);
+    assert_eq!(check(build_replacement(1, 0, &[(0, 1), (6, 2)])), Ok(()));
+    assert_eq!(check(build_replacement(0, 0, &[(0, 1), (1, 2)])), Err(RegistryError::NextMembers(GroupId(0), 1)));
+    assert_eq!(check(build_replacement(0, 0, &[(4, 1)])), Err(RegistryError::NextMembers(GroupId(0), 1)));
+    assert!(matches!(check(build_replacement(1, 0, &[(0, 1), (6, 1)])), Err(RegistryError::DuplicateKey(_))));
+    assert_eq!(check(build_replacement(2, 0, &[])), Err(RegistryError::UnknownEpoch(GroupId(2), 0)));
+    assert!(matches!(check(build_grant("No Name")), Err(RegistryError::Namespace(_))));
+    for operators in [Operators::default(), Operators { threshold: 1, ..registry.operators.clone() }] {
+        assert!(matches!(check(RegistryChange::SetOperators(operators)), Err(RegistryError::Operators { .. })));
+    }
+    assert!(matches!(check(RegistryChange::ActivateProtocol { version: 0 }), Err(RegistryError::ProtocolOrder { .. })));
+}
+
+#[test]
+fn every_order_of_the_records_gives_the_same_registry() {
+    let mut fixture = Fixture::new();
+    let build_move = |epoch, key, address: &str| RegistryChange::SetAddress {
+        group: GroupId(0),
+        epoch,
+        key,
+        address: address.into(),
+    };
+    let survivor = fixture.genesis.groups[0].members[0].key;
+    fixture.apply_change(build_replacement(0, 0, &[(1, 1)]));
+    fixture.apply_change(build_replacement(1, 0, &[(2, 2), (3, 3)]));
+    // The operators sign these before they learn of the handover.
+    let late_changes = [build_move(0, survivor, "moved:1"), build_move(0, PublicKey([1; 32]), "moved:2")];
+    fixture.hand_over(0);
+    late_changes.into_iter().for_each(|change| fixture.apply_change(change));
+    fixture.hand_over(1);
+    fixture.apply_change(RegistryChange::CancelReplacement { group: GroupId(1), epoch: 0 });
+    fixture.apply_change(build_replacement(0, 1, &[(1, 4)]));
+    fixture.hand_over(0);
+    fixture.apply_change(build_replacement(0, 1, &[(2, 5)]));
+    let expected = fixture.history.get_registry();
+    assert_eq!(
+        Vec::from_iter(expected.groups.iter().map(|group| (group.epoch, &group.next_members))),
+        [(2, &None), (1, &None)]
+    );
+    assert_eq!([0, 1].map(|index| &expected.groups[0].members[index].address), ["moved:1", "new4:1"]);
+
+    let (records, mut random) = (fixture.history.get_records(), ChaCha20Rng::seed_from_u64(1));
+    for _ in 0..100 {
+        let mut history = RegistryHistory::from(fixture.genesis.clone());
+        while history.get_records().len() < records.len() {
+            let _ = history.add_record(records[random.next_u32() as usize % records.len()].clone());
+        }
+        assert_eq!(history.get_registry(), expected);
+        let mut copy = RegistryHistory::from(fixture.genesis.clone());
+        assert!(copy.merge(&history) && !copy.merge(&fixture.history));
+        assert_eq!(copy.get_registry(), expected);
+    }
+}

@@ -1,0 +1,77 @@
+//! The registry as replicated state.
+
+use std::sync::Arc;
+
+use ssc_crypto::{SigningKey, deal_cluster, sign_changes, sign_handover};
+use ssc_execution::{ExecutionError, Payload};
+use ssc_types::*;
+
+use crate::harness::*;
+
+fn build_payload(records: &[&RegistryRecord]) -> Payload {
+    Payload { records: records.iter().map(|record| Arc::new((*record).clone())).collect(), ..Payload::default() }
+}
+
+fn sign_change(registry: &Registry, change: RegistryChange) -> RegistryRecord {
+    sign_changes(registry, vec![change], &[SigningKey::from_seed(OPERATOR_SEED)])
+}
+
+#[test]
+fn a_grant_applies_from_its_block_on_and_survives_restarts_and_rollbacks() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let module = cluster.upload_module(TEST_SERVICE);
+    let grant = || RegistryChange::SetNamespace { namespace: "shop".into(), keys: vec![OWNER] };
+    let forged = sign_changes(&cluster.registry, vec![grant()], &[SigningKey::from_seed([1; 32])]);
+    let record = sign_change(&cluster.registry, grant());
+
+    let replica = &mut cluster.groups[0].replica;
+    let parent = replica.executor.get_header().clone();
+    replica.execute_block(cluster.time, Some(&build_payload(&[&record])));
+    assert_eq!(replica.executor.get_registry().version, 2);
+    replica.executor.roll_back(&parent).unwrap();
+    assert_eq!(replica.executor.get_registry().version, 1);
+
+    cluster.groups[0].payload = build_payload(&[&forged]);
+    let id = cluster.submit_deploy("shop/cart", module, ());
+    assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::NotAuthorized);
+    cluster.groups[0].payload = build_payload(&[&record, &record]);
+    let id = cluster.submit_deploy("shop/cart", module, ());
+    cluster.wait_for_reply::<()>(id);
+    cluster.run_rounds(50);
+    let id = cluster.submit_deploy("shop/till", module, ());
+    cluster.wait_for_reply::<()>(id);
+    assert_eq!(cluster.groups[0].replica.executor.get_history().get_records().len(), 1);
+    cluster.finish_test();
+}
+
+#[test]
+fn a_handover_ends_the_validity_of_the_old_key_for_slices() {
+    let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.groups[1].is_down = true;
+    cluster.submit_update(&caller, "append_to_all", ([&callee], 1));
+    cluster.run_rounds(1);
+    let (key, mut slices) = (PublicKey([5; 32]), cluster.pull_slices(GroupId(1)));
+    let shares = [deal_cluster(&[1, 1], |id| id.to_string(), [3; 32]).1[0][0].group_share.clone()];
+    let handover = sign_handover(&cluster.registry, GroupId(0), key, &shares);
+    cluster.run_block(1, Some(Payload { slices: slices.clone(), ..build_payload(&[&handover]) }));
+    assert_eq!(cluster.groups[1].statistics.inducted_message_count, 0);
+
+    (slices[0].epoch, slices[0].key) = (1, key);
+    cluster.run_block(1, Some(Payload { slices, ..Payload::default() }));
+    assert_eq!(cluster.groups[1].statistics.inducted_message_count, 1);
+    cluster.verify_replay(0);
+}
+
+#[test]
+fn a_build_stops_before_the_block_that_activates_a_version_that_it_lacks() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let version = SUPPORTED_PROTOCOL_VERSIONS.end() + 1;
+    let record = sign_change(&cluster.registry, RegistryChange::ActivateProtocol { version });
+    let replica = &mut cluster.groups[0].replica;
+    let error = replica.try_execute_block(cluster.time, Some(&build_payload(&[&record]))).unwrap_err();
+    assert_eq!(error, ExecutionError::UnsupportedProtocol(version));
+    assert!(
+        error.to_string().starts_with(&format!("protocol version {version} is activated, but this build supports"))
+    );
+    assert_eq!((replica.executor.get_header().height, replica.executor.get_registry().version), (0, 1));
+}
