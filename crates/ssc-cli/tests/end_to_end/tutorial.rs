@@ -95,6 +95,11 @@ fn the_gateway_page_works_as_written() {
 }
 
 #[test]
+fn the_services_page_works_as_written() {
+    follow_page("services.md", "app", 25);
+}
+
+#[test]
 fn the_tutorial_works_as_written() {
     let parent_directory = follow_page("tutorial.md", "counter", 10);
     let directory = parent_directory.path().join("counter");
