@@ -6,15 +6,20 @@ mod demo_app;
 mod dev;
 mod fleet;
 mod gateway;
+mod invocation;
 mod key;
+mod logs;
 mod management;
 mod output;
+mod project;
 mod reference;
 mod report;
 mod request;
 mod signal;
 mod status;
+mod trace;
 mod typescript;
+mod vendor;
 
 use std::process::ExitCode;
 
@@ -42,6 +47,12 @@ struct Cli {
 enum Command {
     /// Run Beryl on a temporary cluster, kill a leader, and show that nothing is lost
     Demo(demo::DemoArguments),
+    /// Create the crate of a service, with tests and a copy of the SDK
+    New(project::NewArguments),
+    /// Compile the crate of a service to a Wasm module
+    Build(project::BuildArguments),
+    /// Replace the copy of the SDK in a project with that of this binary
+    Vendor(vendor::VendorArguments),
     /// Run a local cluster until SIGINT or SIGTERM, and resume it if its directory exists
     Dev(dev::DevArguments),
     /// Create a service, or replace its module and keep its state
@@ -62,6 +73,13 @@ enum Command {
     Module(management::module::ModuleCommand),
     /// Print the certified outcome of an earlier request, without running it
     Lookup(request::LookupArguments),
+    /// Print the latest lines that a service logged, and its failures
+    Logs(logs::LogsArguments),
+    /// Show the calls that an unfinished request waits for, across groups
+    Trace(trace::TraceArguments),
+    /// List or abort the suspended invocations of a service
+    #[command(subcommand)]
+    Invocation(invocation::InvocationCommand),
     /// Show the phase, role and height of every replica
     Status(status::StatusArguments),
     /// Create or inspect the key file of a user
@@ -132,6 +150,9 @@ fn main() -> ExitCode {
 fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
     match command {
         Command::Demo(arguments) => block_on(demo::run_demo(arguments, printer)),
+        Command::New(arguments) => project::run_new(arguments, printer),
+        Command::Build(arguments) => project::run_build(arguments, printer),
+        Command::Vendor(arguments) => vendor::run_vendor(arguments, printer),
         Command::Dev(arguments) => block_on(dev::run_dev(arguments, printer)),
         Command::Deploy(arguments) => block_on(management::deploy::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
@@ -141,6 +162,9 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Service(command) => block_on(management::service::run_service_command(command, printer)),
         Command::Module(command) => block_on(management::module::run_module_command(command, printer)),
         Command::Lookup(arguments) => block_on(request::run_lookup(arguments, printer)),
+        Command::Logs(arguments) => block_on(logs::run_logs(arguments, printer)),
+        Command::Trace(arguments) => block_on(trace::run_trace(arguments, printer)),
+        Command::Invocation(command) => block_on(invocation::run_invocation_command(command, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
         Command::Key(command) => key::run_key_command(command, printer),
         Command::Generate(GenerateCommand::Typescript(arguments)) => typescript::run_generate(arguments, printer),

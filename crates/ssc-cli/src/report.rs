@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use ssc_client::json::Outcome;
 use ssc_client::{CertifiedOutcome, ClientError};
-use ssc_types::{GroupId, Height, RequestOutcome};
+use ssc_types::{GroupId, Height, RequestId, RequestOutcome};
 
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 use crate::reference::Reference;
@@ -25,6 +25,8 @@ pub struct Report {
     block: Option<CertifyingBlock>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request_id: Option<RequestId>,
 }
 
 impl Report {
@@ -33,13 +35,13 @@ impl Report {
         let error = match result {
             Ok(CertifiedOutcome { outcome, group, height, time }) => {
                 let block = Some(CertifyingBlock { height, time_ms: time.0 });
-                return Ok(Self { outcome: outcome.into(), group, block, reference: None });
+                return Ok(Self { outcome: outcome.into(), group, block, reference: None, request_id: None });
             }
             Err(error) => error,
         };
         match error {
             ClientError::Expired { group } => {
-                Ok(Self { outcome: Outcome::Expired, group, block: None, reference: None })
+                Ok(Self { outcome: Outcome::Expired, group, block: None, reference: None, request_id: None })
             }
             ClientError::Unknown { group, reference, cause } => {
                 Ok(Self::create_unknown(Reference { group, request: reference }, cause))
@@ -63,12 +65,17 @@ impl Report {
 
     pub fn create_unknown(reference: Reference, message: String) -> Self {
         let outcome = Outcome::Unknown { message };
-        Self { outcome, group: reference.group, block: None, reference: Some(reference.to_string()) }
+        Self { outcome, group: reference.group, block: None, reference: Some(reference.to_string()), request_id: None }
     }
 
     /// Sets the request that the user can look up, if there is one.
     pub fn with_reference(self, reference: Option<Reference>) -> Self {
         Self { reference: reference.map(|reference| reference.to_string()), ..self }
+    }
+
+    /// Sets the request that the user can trace.
+    pub fn with_request_id(self, id: RequestId) -> Self {
+        Self { request_id: Some(id), ..self }
     }
 
     /// Prints the reply, or `success_text` in its stead, to standard output, and any other outcome to standard error.
@@ -93,6 +100,9 @@ impl Report {
             Outcome::Unknown { message } => (ExitStatus::Unknown, format!("the outcome is unknown: {message}")),
         };
         print_diagnostic(format_args!("error: {diagnostic}"));
+        if let (ExitStatus::Unknown, Some(id)) = (status, self.request_id) {
+            print_diagnostic(format_args!("To see what it waits for: ssc trace {id}"));
+        }
         if let (ExitStatus::Unknown, Some(reference)) = (status, &self.reference) {
             print_diagnostic(format_args!(
                 "The request may still run. Before sending it again: ssc lookup {reference}"

@@ -1,24 +1,26 @@
 //! The commands that send one request: `call`, `query` and `lookup`; and `sign`, which stores one.
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::io::{self, IsTerminal, Read};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::json::convert_to_cbor;
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{Action, Bytes, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, MethodName, ServiceName, codec};
+use ssc_types::{Action, Bytes, MAX_PAYLOAD_BYTES, MethodCall, MethodName, ServiceName, codec};
 
 use crate::cluster::RequestArguments;
-use crate::output::{ExitStatus, Printer};
+use crate::output::{ExitStatus, Printer, print_diagnostic};
 use crate::reference::Reference;
 use crate::report::Report;
 use crate::signal::StopSignals;
 
 /// Leaves room for escapes and whitespace in the largest argument.
 const MAX_JSON_BYTES: usize = 16 * MAX_PAYLOAD_BYTES;
+/// How long a request runs before a terminal gets its ID.
+const SLOW_REQUEST_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct CallArguments {
@@ -59,7 +61,7 @@ pub struct LookupArguments {
     request: RequestArguments,
 }
 
-fn read_bounded(source: impl Read, max_bytes: usize) -> Result<Vec<u8>> {
+pub fn read_bounded(source: impl Read, max_bytes: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     source.take(max_bytes as u64 + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() <= max_bytes, "it exceeds the limit of {max_bytes} bytes");
@@ -84,12 +86,21 @@ impl CallArguments {
 
 /// Submits a request that changes state. An interruption still reports its reference, because it may run.
 async fn submit_request(client: &Client, request: PreparedRequest) -> Result<Report> {
-    let reference = Reference::from(&request);
+    let (reference, id) = (Reference::from(&request), request.get_id());
     let mut signals = StopSignals::install()?;
-    tokio::select! {
-        result = client.submit(request) => Ok(Report::from_result(result)?.with_reference(Some(reference))),
-        () = signals.wait_for_signal() => Ok(Report::create_unknown(reference, "interrupted by a signal".into())),
-    }
+    let wait_for_signal = async {
+        if tokio::time::timeout(SLOW_REQUEST_DURATION, signals.wait_for_signal()).await.is_err() {
+            if io::stderr().is_terminal() {
+                print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {id}"));
+            }
+            signals.wait_for_signal().await;
+        }
+    };
+    let report = tokio::select! {
+        result = client.submit(request) => Report::from_result(result)?.with_reference(Some(reference)),
+        () = wait_for_signal => Report::create_unknown(reference, "interrupted by a signal".into()),
+    };
+    Ok(report.with_request_id(id))
 }
 
 pub async fn run_call(arguments: CallArguments, printer: Printer) -> Result<ExitStatus> {
@@ -105,7 +116,7 @@ pub fn run_sign(SignArguments { call: arguments, output }: SignArguments, printe
     std::fs::write(&output, codec::encode(request.get_request()))
         .with_context(|| format!("cannot write {}", output.display()))?;
     let reference = Reference::from(&request).to_string();
-    printer.print_result(&json!({ "reference": reference }), &reference);
+    printer.print_result(&json!({ "reference": reference, "request_id": request.get_id() }), &reference);
     Ok(ExitStatus::Success)
 }
 
@@ -133,17 +144,13 @@ pub async fn submit_action(
     Ok(submit_request(&client, request).await?.print(printer, Some(success_text)))
 }
 
-/// Reads a Wasm module.
-pub fn load_module(path: &Path) -> Result<Vec<u8>> {
-    (File::open(path).map_err(Into::into).and_then(|file| read_bounded(file, MAX_MODULE_BYTES)))
-        .with_context(|| format!("cannot read the module {}", path.display()))
-}
-
 pub async fn run_lookup(
     LookupArguments { reference, request }: LookupArguments,
     printer: Printer,
 ) -> Result<ExitStatus> {
     let client = request.create_client()?;
-    let result = client.lookup(&request.load_key()?, reference.group, reference.request).await;
-    Ok(Report::from_lookup(result)?.with_reference(Some(reference)).print(printer, None))
+    let key = request.load_key()?;
+    let id = reference.request.compute_id(client.get_registry().cluster, reference.group, Some(&key.get_public_key()));
+    let result = client.lookup(&key, reference.group, reference.request).await;
+    Ok(Report::from_lookup(result)?.with_reference(Some(reference)).with_request_id(id).print(printer, None))
 }

@@ -19,6 +19,7 @@ pub mod json;
 
 mod cbor;
 mod client;
+mod diagnostics;
 mod error;
 mod export;
 mod export_file;
@@ -33,6 +34,7 @@ mod worker;
 
 pub use cbor::{CborError, build_call, decode_cbor, encode_cbor};
 pub use client::Client;
+pub use diagnostics::DiagnosticError;
 pub use error::{ClientError, ReplyError};
 pub use export::ImportOptions;
 pub use export_file::ExportHeader;

@@ -74,7 +74,12 @@ impl PreparedRequest {
             Action::Subscribe(subscription) => subscription.authorization.argument.len(),
             Action::UploadModule(payload) | Action::Deploy { argument: payload, .. } => payload.len(),
             Action::Manage { command, .. } => command.measure_size().1,
-            Action::Lookup(_) | Action::Delete(_) | Action::Inspect(_) | Action::PinModule { .. } => 0,
+            Action::Lookup(_)
+            | Action::Delete(_)
+            | Action::Diagnose(_)
+            | Action::Abort { .. }
+            | Action::Inspect(_)
+            | Action::PinModule { .. } => 0,
         }
     }
 }

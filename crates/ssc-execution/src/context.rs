@@ -46,13 +46,14 @@ impl BlockContext<'_> {
         let admission = self.admit_requests(payloads)?;
         self.run_tasks()?;
         self.record_pending_requests(&admission.accepted);
-        let must_replay_reads = self.prepare_reads(&admission.reads)?;
+        let must_replay_reads = self.prepare_reads(&admission.reads)? || !admission.diagnostic_queries.is_empty();
         if must_replay_reads || needs_replies {
             self.answer_reads(admission.reads)?;
         }
         let BlockStatistics { fuel_used, query_fuel_used, .. } = self.output.statistics;
         self.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
         self.state.write_changes(self.tree, self.limits);
+        self.answer_diagnostic_queries(admission.diagnostic_queries)?;
 
         let (statistics, state) = (&mut self.output.statistics, &self.state);
         statistics.backlogged_service_count = state.scheduler.get_active_count();

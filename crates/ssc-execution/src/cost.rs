@@ -16,6 +16,8 @@ pub const WAITER_FUEL: u64 = 40;
 pub const DATA_BYTE_FUEL: u64 = 1;
 /// Hashing, recording and sending one byte of an outcome.
 pub const OUTCOME_BYTE_FUEL: u64 = 2;
+/// Storing one line of a log.
+pub const LOG_LINE_FUEL: u64 = 1_000;
 /// Validating one byte of an uploaded module.
 pub const MODULE_BYTE_FUEL: u64 = 20;
 /// Reading and writing the records of a service and its modules for one deployment.

@@ -226,6 +226,12 @@ impl Executor {
         self.modules.handle_compile_result(result);
     }
 
+    /// Applies `injections` to the calls of this group, until a rollback.
+    #[cfg(feature = "injection")]
+    pub fn set_injections(&mut self, injections: crate::Injections) {
+        self.state.as_mut().expect("the state is loaded").injections = Some(injections);
+    }
+
     fn load_state(&mut self) -> Result<(), ExecutionError> {
         let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
         self.streams = state.streams.get_snapshot();

@@ -83,6 +83,8 @@ pub struct GroupState {
     pub spare_writes: SpareWrites,
     pub rows: RowCache,
     pub queries: QueryCache,
+    #[cfg(feature = "injection")]
+    pub injections: Option<crate::Injections>,
 }
 
 impl GroupState {
@@ -124,6 +126,8 @@ impl GroupState {
             spare_writes: SpareWrites::default(),
             rows: RowCache::new((cache_bytes - cache_bytes / QUERY_CACHE_DIVISOR) as usize),
             queries: QueryCache::new(cache_bytes / QUERY_CACHE_DIVISOR),
+            #[cfg(feature = "injection")]
+            injections: None,
             outbox: Outbox::new(registry.groups.len()),
         })
     }

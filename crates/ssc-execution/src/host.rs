@@ -14,19 +14,18 @@ use ssc_types::{
     ServiceName, Timestamp,
 };
 
-use crate::LogLine;
 use crate::context::BlockOutput;
 use crate::group_state::GroupState;
 use crate::invocation::{Slot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
 use crate::row_cache::{KeyRange, KeySpace};
+use crate::service_log::LogBuffer;
 use crate::services::Service;
 use crate::storage::{SpareWrites, StorageBuffer};
 use crate::task::{CallPayload, InvocationKey, MethodTimer, compute_task_bytes};
 use crate::waits::TimerKey;
 
-const MAX_LOG_LINE_COUNT: usize = 256;
 const MAX_HANDLE: Handle = (1 << 31) - 1;
 
 /// A call of the running transaction.
@@ -45,6 +44,8 @@ pub struct Effects {
     pub storage: StorageBuffer,
     /// Whether the guest has read the time or a credit, or has logged. A query must then run again in later blocks.
     pub depends_on_block: Cell<bool>,
+    /// The log is kept even if the transaction is discarded.
+    pub log: LogBuffer,
     pub calls: Vec<NewCall>,
     /// One-way calls get a record of their own, so that they neither enlarge nor outlast that of the invocation.
     pub one_way_slots: Slots,
@@ -61,6 +62,7 @@ impl Effects {
         Self {
             storage: StorageBuffer::new(KeySpace::new(service.id, service.storage_bytes), spare),
             depends_on_block: Cell::new(false),
+            log: LogBuffer::default(),
             calls: Vec::new(),
             one_way_slots: Slots::default(),
             timers: Vec::new(),
@@ -131,6 +133,8 @@ impl TransactionHost<'_, '_> {
 
     fn accept_call(&mut self, call: OutgoingCall<'_>) -> Result<Handle, Refusal> {
         let OutgoingCall { service, method, argument, is_one_way, start_deadline } = call;
+        #[cfg(feature = "injection")]
+        self.state.injections.as_ref().map_or(Ok(()), |injections| injections.check_call(&service, &method))?;
         let transaction = &*self.transaction;
         if u64::from(transaction.depth) >= self.registry.limits.max_call_depth {
             return Err(Refusal::LimitExceeded);
@@ -331,8 +335,7 @@ impl Host for TransactionHost<'_, '_> {
 
     fn write_log(&mut self, message: &str) {
         self.transaction.effects.depends_on_block.set(true);
-        if self.output.logs.len() < MAX_LOG_LINE_COUNT {
-            self.output.logs.push(LogLine { service: self.transaction.name.clone(), message: message.to_owned() });
-        }
+        self.transaction.effects.log.push_line(message.to_owned(), false);
+        self.output.push_log_line(self.transaction.name, message);
     }
 }

@@ -63,6 +63,8 @@ impl BlockContext<'_> {
     }
 
     fn send_response(&mut self, origin: CallOrigin, mut outcome: CallOutcome) -> Result<(), StateError> {
+        #[cfg(feature = "injection")]
+        self.state.injections.iter().for_each(|injections| injections.replace_response(origin, &mut outcome));
         if origin.is_one_way {
             match &mut outcome {
                 CallOutcome::Replied(value) => *value = Bytes::new(),

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, CreditWait};
 use ssc_runtime::{Handle, WaitMode};
-use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName};
+use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
 
 use crate::cost::SLOT_OVERHEAD_BYTES;
 use crate::requests::measure_outcome;
@@ -79,9 +79,17 @@ pub struct Frame {
     pub await_count: u32,
 }
 
+/// When and where an invocation started, for diagnostic queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    pub time: Timestamp,
+    pub method_index: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspension {
     pub frame: Frame,
+    pub start: Start,
     /// `None` if it is in a blob.
     pub continuation: Option<Bytes>,
     /// How many more awaited slots must become ready. At 0, a resume task is queued.

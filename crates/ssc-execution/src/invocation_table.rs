@@ -26,6 +26,11 @@ fn build_base_key(key: InvocationKey) -> Key {
     Table::Invocation.build_key(&[key.service_id, key.invocation_id])
 }
 
+/// Decodes the `base` record of an invocation and applies its deltas, without the cache.
+pub fn read_invocation(state: &impl StateRead, key: InvocationKey, base: &[u8]) -> Result<Invocation, StateError> {
+    Ok(InvocationEntry::read(state, key, base)?.invocation)
+}
+
 /// An invocation and the state of its records.
 #[derive(Debug)]
 pub struct InvocationEntry {

@@ -63,6 +63,8 @@ pub enum Table {
     MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
+    /// Service ID → the number of lines that it has logged. Service ID, index in the ring → line.
+    Log = 0x68,
     /// Service ID → its controllers, previous module and storage formats.
     Metadata = 0x50,
     /// Module ID → its size, references and pins.

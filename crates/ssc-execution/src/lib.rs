@@ -8,6 +8,7 @@
 //! 4. Run transactions in the scheduler's order until the block's fuel is used.
 //! 5. Answer queries, lookups and duplicates.
 //! 6. Write what is still queued or suspended to the state tree.
+//! 7. Answer diagnostic queries.
 //!
 //! # Invariants
 //!
@@ -16,17 +17,21 @@
 //! - Work that starts and finishes within one block is never stored.
 //! - No content of a block causes an error. Errors are local: a failed read, or a failure of the Wasm engine.
 
+mod abort;
 mod block;
 mod commit;
 mod context;
 mod cost;
 mod delegation;
+mod diagnostics;
 mod error;
 mod executor;
 mod group_state;
 mod host;
 mod idempotency;
 mod induction;
+#[cfg(feature = "injection")]
+mod injection;
 mod invocation;
 mod invocation_table;
 mod keys;
@@ -39,6 +44,7 @@ mod reclaim;
 mod requests;
 mod row_cache;
 mod scheduler;
+mod service_log;
 mod services;
 mod storage;
 mod task;
@@ -50,5 +56,7 @@ pub use block::*;
 pub use delegation::DelegationError;
 pub use error::*;
 pub use executor::{Executor, compute_genesis_header};
+#[cfg(feature = "injection")]
+pub use injection::{Injection, Injections};
 pub use modules::{CompileJob, CompileResult};
 pub use requests::validate_request;

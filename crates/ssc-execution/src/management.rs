@@ -28,7 +28,7 @@ use crate::task::Origin;
 use crate::transaction::reject_missing_service;
 
 /// The outcome of a command without a result: CBOR `null`.
-const SUCCESS: CallOutcome = CallOutcome::Replied(Bytes::from_static(&[0xf6]));
+pub const SUCCESS: CallOutcome = CallOutcome::Replied(Bytes::from_static(&[0xf6]));
 
 /// What only management reads of a service. It is kept apart from [`Service`], which blocks rewrite.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -92,9 +92,15 @@ impl BlockContext<'_> {
     }
 
     /// Returns the answer to a query or lookup that has expired or has been answered before.
-    fn check_freshness(&self, origin: &RequestOrigin, request: &Request) -> Result<Option<RequestOutcome>, StateError> {
+    pub fn check_freshness(
+        &self,
+        origin: &RequestOrigin,
+        request: &Request,
+    ) -> Result<Option<RequestOutcome>, StateError> {
         let expired_outcome = match request.action {
-            Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) => RequestOutcome::Expired,
+            Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) | Action::Diagnose(_) => {
+                RequestOutcome::Expired
+            }
             Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
             _ => return Ok(None),
         };
@@ -254,6 +260,18 @@ impl BlockContext<'_> {
             effects: Effects::new(&service, Default::default()),
         };
         let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
+        // A replay skips public queries, and a query that runs out of the fuel of the first pass runs again.
+        let is_deferred = fuel_limit < self.limits.max_query_fuel
+            && matches!(result.end, End::Failed { reason: FailureReason::OutOfFuel, .. });
+        let mut log = std::mem::take(&mut transaction.effects.log);
+        if !is_public && !is_deferred {
+            if let End::Failed { message, .. } = &result.end {
+                log.push_line(message.clone(), true);
+            }
+            if !log.is_empty() {
+                self.output.statistics.query_fuel_used += self.append_log(service.id, log)?;
+            }
+        }
         let outcome = match result.end {
             End::Replied { value, .. } => CallOutcome::Replied(value),
             End::Failed { reason, message } => build_failure(reason, false, message),

@@ -2,15 +2,12 @@
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
-use ssc_types::{Bytes, FailureReason, StateError, StateWrite};
+use ssc_types::{Bytes, StateError, StateWrite};
 
 use crate::context::BlockContext;
-use crate::invocation::CONTINUATION_HANDLE;
-use crate::invocation_table::build_blob_key;
 use crate::keys::{Key, Table, build_storage_end, build_storage_prefix, read_key_number, scan_records};
 use crate::storage::compute_entry_bytes;
 use crate::task::InvocationKey;
-use crate::transaction::build_failure;
 
 /// The size of the entries that one block visits in each of the two stages.
 pub const STAGE_BUDGET_BYTES: u64 = 2 << 20;
@@ -56,23 +53,12 @@ impl BlockContext<'_> {
                 break;
             }
             self.state.counters.deleted_service_count -= 1;
+            budget_bytes = budget_bytes.saturating_sub(self.delete_log(service_id)? * ENTRY_COST_BYTES);
+            if budget_bytes == 0 {
+                break;
+            }
         }
         Ok(())
-    }
-
-    /// Ends a suspended invocation of a deleted service with a failure.
-    pub fn abort_invocation(&mut self, key: InvocationKey) -> Result<(), StateError> {
-        let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
-        let invocation = &mut entry.invocation;
-        let suspension = invocation.suspension.take().expect("it is suspended");
-        if suspension.continuation.is_none() {
-            self.tree.delete(&build_blob_key(key, CONTINUATION_HANDLE));
-        }
-        let last_handle = invocation.slots.last_handle;
-        self.settle_slots(key, &mut invocation.slots, last_handle, true);
-        let message = format!("service {} was deleted", invocation.service);
-        self.state.invocations.put_entry(self.tree, key, entry);
-        self.send_outcome(suspension.frame.origin, build_failure(FailureReason::Aborted, true, message))
     }
 
     /// Returns the first services in the stage `table`, each with its next key.

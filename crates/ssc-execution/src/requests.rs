@@ -44,7 +44,11 @@ pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) 
             (Some(&call.service), "argument", call.argument.len(), MAX_PAYLOAD_BYTES)
         }
         Action::Deploy { service, argument, .. } => (Some(service), "argument", argument.len(), MAX_PAYLOAD_BYTES),
-        Action::Delete(service) => (Some(service), "argument", 0, 0),
+        Action::Delete(service) | Action::Abort { service, .. } => (Some(service), "argument", 0, 0),
+        Action::Diagnose(query) => {
+            let (subject, actual_bytes, max_bytes) = query.find_oversized_parameter().unwrap_or_default();
+            (query.get_service(), subject, actual_bytes, max_bytes)
+        }
         Action::UploadModule(wasm) => (None, "module", wasm.len(), MAX_MODULE_BYTES),
         Action::Manage { service, command } => {
             let (subject, actual_bytes, max_bytes) = command.measure_size();
@@ -128,6 +132,7 @@ pub struct Admission<'a> {
     pub accepted: Vec<RequestOrigin>,
     /// Queries, lookups and duplicates of completed requests.
     pub reads: Vec<(RequestOrigin, &'a Request)>,
+    pub diagnostic_queries: Vec<(RequestOrigin, &'a Request)>,
 }
 
 impl BlockContext<'_> {
@@ -173,6 +178,10 @@ impl BlockContext<'_> {
             self.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
             return Ok(());
         }
+        if let Action::Diagnose(_) = request.action {
+            admission.diagnostic_queries.push((origin, request));
+            return Ok(());
+        }
         let (Some(sender), false) = (request.get_sender(), request.action.is_read()) else {
             admission.reads.push((origin, request));
             return Ok(());
@@ -210,7 +219,10 @@ impl BlockContext<'_> {
                 self.complete_request(&origin, outcome);
                 return Ok(false);
             }
-            Action::Query(_) | Action::Lookup(_) | Action::Subscribe(_) | Action::Inspect(_) => {
+            Action::Abort { service, invocation } => {
+                return self.accept_abort(&origin, sender, service, *invocation).map(|()| false);
+            }
+            Action::Query(_) | Action::Lookup(_) | Action::Diagnose(_) | Action::Subscribe(_) | Action::Inspect(_) => {
                 unreachable!("reads are not accepted")
             }
         };
@@ -245,7 +257,7 @@ impl BlockContext<'_> {
 
     /// Completes an upload in this block, so that it precedes every deployment that is ordered after it.
     fn accept_upload(&mut self, origin: &RequestOrigin, sender: &PublicKey, wasm: &[u8]) -> Result<(), StateError> {
-        if !self.registry.namespaces.values().any(|owners| owners.contains(sender)) {
+        if !self.owns_any_namespace(sender) {
             let message = format!("key {sender} owns no namespace");
             self.complete_request(origin, build_rejection(RejectionReason::NotAuthorized, message));
         } else if self.output.statistics.fuel_used >= self.limits.max_block_fuel {
@@ -255,6 +267,10 @@ impl BlockContext<'_> {
             self.complete_request(origin, outcome);
         }
         Ok(())
+    }
+
+    pub fn owns_any_namespace(&self, key: &PublicKey) -> bool {
+        self.registry.namespaces.values().any(|owners| owners.contains(key))
     }
 
     pub fn answer_overloaded(&mut self, origin: &RequestOrigin) {

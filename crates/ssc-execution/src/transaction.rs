@@ -19,7 +19,7 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
 use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
-use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Suspension};
+use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::{decode_record, read_required};
 use crate::management::Instruction;
@@ -78,6 +78,12 @@ impl BlockContext<'_> {
 
     fn start_call(&mut self, name: &ServiceName, call: QueuedCall) -> Result<(), ExecutionError> {
         let QueuedCall { origin, caller, depth, payload } = call;
+        #[cfg(feature = "injection")]
+        if let Some(injections) = &self.state.injections
+            && let Some(outcome) = injections.intercept_call(name, &payload.method, origin)
+        {
+            return Ok(self.send_outcome(Origin::Call(origin), outcome)?);
+        }
         let origin = Origin::Call(origin);
         if let Some(deadline) = payload.start_deadline.filter(|deadline| self.time > *deadline) {
             let message = format!("the start deadline {} ms passed; the block time is {} ms", deadline.0, self.time.0);
@@ -136,7 +142,8 @@ impl BlockContext<'_> {
         let mut key = InvocationKey { service_id: step.service.id, invocation_id: 0 };
         let origin = step.frame.origin;
         let mut invocation = Invocation { service: step.name.clone(), suspension: None, slots: Slots::default() };
-        let outcome = self.run_step(step, &mut key, &mut invocation)?;
+        let method_index = if let Entry::Method(method) = step.entry { method.index } else { 0 };
+        let outcome = self.run_step(step, Start { time: self.time, method_index }, &mut key, &mut invocation)?;
         if !invocation.is_finished() {
             self.state.invocations.put_entry(self.tree, key, InvocationEntry::new(invocation));
         }
@@ -150,7 +157,8 @@ impl BlockContext<'_> {
             return Ok(self.abort_invocation(key)?);
         };
         let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
-        let Suspension { frame, continuation, .. } = entry.invocation.suspension.take().expect("it is suspended");
+        let Suspension { frame, start, continuation, .. } =
+            entry.invocation.suspension.take().expect("it is suspended");
         let continuation = match continuation {
             Some(continuation) => continuation,
             None => {
@@ -162,7 +170,7 @@ impl BlockContext<'_> {
         };
         let origin = frame.origin;
         let step = Step { name, service, frame, entry: Entry::Resume(&continuation), argument: &[] };
-        let outcome = self.run_step(step, &mut key, &mut entry.invocation)?;
+        let outcome = self.run_step(step, start, &mut key, &mut entry.invocation)?;
         self.state.invocations.put_entry(self.tree, key, entry);
         Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
     }
@@ -171,6 +179,7 @@ impl BlockContext<'_> {
     fn run_step(
         &mut self,
         step: Step,
+        start: Start,
         key: &mut InvocationKey,
         invocation: &mut Invocation,
     ) -> Result<Option<CallOutcome>, ExecutionError> {
@@ -196,6 +205,15 @@ impl BlockContext<'_> {
         let verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
         let is_committed = !matches!(verdict, Verdict::Discard(_));
         let is_ended = !matches!(verdict, Verdict::Suspend { .. });
+        if let Verdict::Discard(CallOutcome::Failed(failure)) = &verdict {
+            self.output.push_log_line(name, &failure.message);
+            transaction.effects.log.push_line(failure.message.clone(), true);
+        }
+        // A failed `init` leaves no service that could have a log.
+        if !transaction.effects.log.is_empty() && (is_committed || entry != Entry::Init) {
+            let fuel = self.append_log(service.id, std::mem::take(&mut transaction.effects.log))?;
+            self.charge_fuel(fuel);
+        }
         let mut new_service = service;
         if is_committed {
             if key.invocation_id == 0 && slot_count > 0 {
@@ -220,7 +238,7 @@ impl BlockContext<'_> {
                 self.charge_fuel(SUSPENSION_FUEL);
                 frame.await_count += 1;
                 invocation.suspension =
-                    Some(Suspension { frame, continuation: Some(continuation), missing_count, bytes });
+                    Some(Suspension { frame, start, continuation: Some(continuation), missing_count, bytes });
                 if missing_count == 0 {
                     self.state.scheduler.push_task(name, Task::Resume(*key));
                 }

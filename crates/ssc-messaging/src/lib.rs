@@ -18,6 +18,7 @@ pub use credit::*;
 pub use credit_waiters::*;
 pub use exchange::*;
 pub use message_list::{MAX_MESSAGE_BYTES, MessageIterator, MessageList};
+pub use segment::visit_unacknowledged_messages;
 pub use slice::*;
 pub use snapshot::*;
 pub use streams::*;

@@ -10,7 +10,7 @@ use ssc_types::{Bytes, Digest, Direction, GroupId, StateError, StateRead, Timest
 
 use crate::StreamIndex;
 use crate::accumulator::{Frontier, Subtree, count_right_children};
-use crate::message_list::append_message;
+use crate::message_list::{append_message, take_message};
 
 /// The first key byte of segments. A new format takes a new prefix.
 const SEGMENT_PREFIX: u8 = 0x12;
@@ -82,6 +82,23 @@ pub(crate) fn read_segment<T>(
         ControlFlow::Break(())
     })?;
     result
+}
+
+/// Calls `visit` with each stored message to `destination` and the time of its block, until it returns `false`.
+pub fn visit_unacknowledged_messages(
+    state: &impl StateRead,
+    destination: GroupId,
+    mut visit: impl FnMut(Timestamp, &[u8]) -> bool,
+) -> Result<(), StateError> {
+    let (start_key, end_key) = (build_segment_key(destination, 0), build_segment_key(destination, StreamIndex::MAX));
+    let mut result = Ok(true);
+    state.scan(&start_key, &end_key, Direction::Forward, &mut |key, value| {
+        result = decode_entry(key, value).map(|Segment { summary, mut messages, .. }| {
+            std::iter::from_fn(|| take_message(&mut messages)).all(|message| visit(summary.time, message))
+        });
+        if result == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    result.map(drop)
 }
 
 /// The segment of the current block, before it is written.

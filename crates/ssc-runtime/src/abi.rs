@@ -1,6 +1,8 @@
 //! The names and types of the imports and exports of a guest.
 
+use ssc_types::MethodName;
 use wasmparser::ValType::{self, I32, I64};
+use wasmparser::{Parser, Payload};
 
 /// The module name of every import.
 pub const IMPORT_MODULE: &str = "ssc";
@@ -38,3 +40,14 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("log", &[I32; 2], &[]),
     ("abort", &[I32; 2], &[]),
 ];
+
+/// Returns the name of the method with the [index](crate::Method::index) `index`, without loading the valid `wasm`.
+pub fn find_method_name(wasm: &[u8], index: u32) -> Option<MethodName> {
+    let exports = Parser::new(0).parse_all(wasm).find_map(|payload| match payload {
+        Ok(Payload::ExportSection(exports)) => Some(exports),
+        _ => None,
+    })?;
+    let names = exports.into_iter().flatten().map(|export| export.name);
+    let name = names.filter(|name| name.starts_with(EXPORT_PREFIX)).nth(index as usize)?;
+    name.strip_prefix(UPDATE_PREFIX).or(name.strip_prefix(QUERY_PREFIX))?.parse().ok()
+}

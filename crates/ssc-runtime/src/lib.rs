@@ -30,6 +30,7 @@ mod runtime;
 mod transaction;
 mod validate;
 
+pub use abi::find_method_name;
 pub use error::*;
 pub use host::*;
 pub use limits::*;

@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
 use syn::{Error, Ident, Result, Visibility};
 
-use crate::method::Method;
+use crate::method::{Kind, Method};
 
 const RESERVED_NAMES: [&str; 4] = ["new", "with_start_deadline_ms", "into_one_way", "schedule_after_ms"];
 
@@ -42,6 +42,12 @@ pub fn generate_client(visibility: &Visibility, name: &Ident, methods: &[Method]
             }
         }
 
+        impl<SscDelivery: ::ssc_sdk::Delivery> ::core::convert::From<SscDelivery> for #client<SscDelivery> {
+            fn from(delivery: SscDelivery) -> Self {
+                Self(delivery)
+            }
+        }
+
         #[allow(dead_code, private_interfaces, private_bounds, clippy::too_many_arguments)]
         impl<SscDelivery: ::ssc_sdk::Delivery> #client<SscDelivery> {
             #(#methods)*
@@ -55,6 +61,7 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
     if RESERVED_NAMES.contains(&name.as_str()) {
         return Err(Error::new_spanned(identifier, format!("the generated client reserves the name `{name}`")));
     }
+    let deliver = if method.kind == Kind::Query { quote!(deliver_query) } else { quote!(deliver) };
     let summary = format!("Calls `{name}`.");
     let documentation = if doc_attributes.is_empty() { quote!(#[doc = #summary]) } else { quote!(#(#doc_attributes)*) };
     Ok(quote! {
@@ -63,7 +70,7 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
             &self,
             #(#parameter_identifiers: impl ::ssc_sdk::Argument<#parameter_types>),*
         ) -> SscDelivery::Output<#reply_type> {
-            self.0.deliver(#name, &::ssc_sdk::cbor::encode(&(#(#parameter_identifiers,)*)))
+            self.0.#deliver(#name, &::ssc_sdk::cbor::encode(&(#(#parameter_identifiers,)*)))
         }
     })
 }

@@ -20,6 +20,11 @@ pub trait Delivery {
 
     /// Starts `method` with the CBOR `argument`.
     fn deliver<T>(&self, method: &str, argument: &[u8]) -> Self::Output<T>;
+
+    /// Like [`Self::deliver`], for a query method. Between services, a query is an ordinary call.
+    fn deliver_query<T>(&self, method: &str, argument: &[u8]) -> Self::Output<T> {
+        self.deliver(method, argument)
+    }
 }
 
 /// Calls whose responses can be awaited.

@@ -3,6 +3,7 @@
 pub mod codec;
 
 mod client_protocol;
+mod diagnostics;
 mod digest;
 mod header;
 mod identifier;
@@ -21,6 +22,7 @@ mod time;
 
 pub use bytes::Bytes;
 pub use client_protocol::*;
+pub use diagnostics::*;
 pub use digest::*;
 pub use header::*;
 pub use identifier::*;

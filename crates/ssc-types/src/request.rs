@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_array;
 use crate::{
-    ClusterId, Command, Digest, Domain, GroupId, Inspection, MethodName, PublicKey, Purpose, Scope, ServiceName,
-    Signature, SignedStatement, Statement, SubscriptionRequest, Timestamp,
+    ClusterId, Command, DiagnosticQuery, Digest, Domain, GroupId, Inspection, MethodName, PublicKey, Purpose, Scope,
+    ServiceName, Signature, SignedStatement, Statement, SubscriptionRequest, Timestamp,
 };
 
 define_byte_array!(
@@ -77,6 +77,15 @@ pub enum Action {
         /// Whether the pin exists afterwards.
         is_pinned: bool,
     },
+    /// Reads logs or unfinished invocations of services that the sender may manage.
+    Diagnose(DiagnosticQuery),
+    /// Ends a suspended invocation with a failure. The sender must be allowed to manage its service.
+    Abort {
+        /// The service.
+        service: ServiceName,
+        /// The ID of the invocation.
+        invocation: u64,
+    },
 }
 
 impl Action {
@@ -96,7 +105,7 @@ impl Action {
 
     /// Returns whether the action is answered in the block that orders it, and has no record of its outcome.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Query(_) | Self::Lookup(_) | Self::Subscribe(_) | Self::Inspect(_))
+        matches!(self, Self::Query(_) | Self::Diagnose(_) | Self::Lookup(_) | Self::Subscribe(_) | Self::Inspect(_))
     }
 
     /// Returns the digest of the action together with the `options` of its request.

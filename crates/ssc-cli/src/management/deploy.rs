@@ -11,9 +11,9 @@ use ssc_types::{Action, Bytes, Command, Digest, RejectionReason, ServiceName, Up
 use super::{get_exit_status, is_rejected_for, report_error};
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::project::load_module;
 use crate::report::Report;
 use crate::request::encode_argument;
-use crate::request::load_module;
 
 const MAX_PRINTED_FAILURE_COUNT: usize = 10;
 const SCHEMA_REMEDY: &str =

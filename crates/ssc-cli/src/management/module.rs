@@ -12,7 +12,7 @@ use ssc_types::Digest;
 use super::{print_table, report_error};
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer};
-use crate::request::load_module;
+use crate::project::load_module;
 
 #[derive(Subcommand)]
 pub enum ModuleCommand {

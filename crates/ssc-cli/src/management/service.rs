@@ -12,8 +12,8 @@ use super::export::{ExportArguments, ImportArguments, run_export, run_import};
 use super::{print_table, report_error};
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer};
+use crate::project::load_module;
 use crate::report::Report;
-use crate::request::load_module;
 use crate::request::{encode_argument, submit_action};
 
 #[derive(Subcommand)]

@@ -3,10 +3,12 @@
 mod bad_input;
 mod calls;
 mod commands;
+mod diagnostics;
 mod gateway;
 mod harness;
 mod hosts;
 mod key_generation;
+mod projects;
 mod restart;
 mod storage;
 mod tutorial;

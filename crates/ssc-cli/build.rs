@@ -1,0 +1,44 @@
+//! Lists the source files that `ssc new` copies into a project, so that the binary contains them.
+
+use std::fmt::Write as _;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+/// `ssc-sdk`, `ssc-test` and their dependencies.
+const CRATES: [&str; 10] = [
+    "ssc-build",
+    "ssc-crypto",
+    "ssc-execution",
+    "ssc-messaging",
+    "ssc-runtime",
+    "ssc-sdk",
+    "ssc-sdk-macros",
+    "ssc-store",
+    "ssc-test",
+    "ssc-types",
+];
+
+fn list_files(path: &Path, files: &mut Vec<PathBuf>) {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().for_each(|entry| list_files(&entry.unwrap().path(), files));
+    } else {
+        files.push(path.into());
+    }
+}
+
+fn main() {
+    let root = Path::new(&env::var_os("CARGO_MANIFEST_DIR").unwrap()).ancestors().nth(2).unwrap().to_owned();
+    let mut files = Vec::from(["Cargo.toml", "LICENSE-APACHE", "LICENSE-MIT"].map(|name| root.join(name)));
+    for name in CRATES {
+        let directory = root.join("crates").join(name);
+        println!("cargo::rerun-if-changed={}", directory.join("src").display());
+        files.push(directory.join("Cargo.toml"));
+        list_files(&directory.join("src"), &mut files);
+    }
+    files.sort();
+    let mut entries = String::new();
+    for file in files {
+        writeln!(entries, "({:?}, include_bytes!({file:?})),", file.strip_prefix(&root).unwrap()).unwrap();
+    }
+    fs::write(Path::new(&env::var_os("OUT_DIR").unwrap()).join("vendored_files.rs"), format!("&[{entries}]")).unwrap();
+}

@@ -1,0 +1,88 @@
+//! An account that transfers money to other accounts.
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::{CallError, Caller, Cell, Log, ServiceName, get_caller, get_service_name, log};
+
+#[ssc_sdk::describe]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccountError {
+    NotAuthorized,
+    InsufficientFunds { balance: u64 },
+    /// The recipient provably has not got the money, and it is back in the account.
+    Refunded(CallError),
+    /// The recipient may have got the money. `list_unsettled` shows the transfer.
+    Unsettled(CallError),
+}
+
+/// The fields are the persistent storage. All other memory is reset after each invocation.
+#[ssc_sdk::service]
+pub struct Account {
+    owner: Cell<Caller>,
+    balance: Cell<u64>,
+    unsettled: Log<(ServiceName, u64)>,
+}
+
+#[ssc_sdk::service]
+impl Account {
+    /// Opens the account for the key that deploys it.
+    #[init]
+    fn open_account(&mut self, balance: Option<u64>) {
+        self.owner.set(&get_caller());
+        self.balance.set(&balance.unwrap_or(0));
+    }
+
+    /// Moves `amount` to the account `recipient`, and returns the remaining balance.
+    #[update]
+    async fn transfer(&mut self, recipient: ServiceName, amount: u64) -> Result<u64, AccountError> {
+        if self.owner.get() != Some(get_caller()) {
+            return Err(AccountError::NotAuthorized);
+        }
+        // Debit before the await. The debit and the call commit together, and other transfers see the new balance.
+        let balance = self.get_balance();
+        self.balance.set(&balance.checked_sub(amount).ok_or(AccountError::InsufficientFunds { balance })?);
+        log!("sending {amount} to {recipient}");
+
+        let result = AccountClient::new(&recipient).deposit(amount).await;
+
+        // Other invocations may have run since, so `balance` is stale.
+        let error = match result {
+            Ok(Ok(())) => return Ok(self.get_balance()),
+            Ok(Err(error)) => error,
+            Err(error) if !error.may_have_committed() => AccountError::Refunded(error),
+            Err(error) => {
+                self.unsettled.append(&(recipient, amount));
+                return Err(AccountError::Unsettled(error));
+            }
+        };
+        // An `Err` after an await commits, so the refund stays.
+        self.balance.update(|balance| *balance += amount);
+        Err(error)
+    }
+
+    /// Adds `amount` for a service of the same namespace. After an `Err`, nothing was added.
+    #[update]
+    fn deposit(&mut self, amount: u64) -> Result<(), AccountError> {
+        let Caller::Service(sender) = get_caller() else { return Err(AccountError::NotAuthorized) };
+        if sender.get_namespace() != get_service_name().get_namespace() {
+            return Err(AccountError::NotAuthorized);
+        }
+        log!("receiving {amount} from {sender}");
+        self.balance.update(|balance| *balance += amount);
+        Ok(())
+    }
+
+    /// Returns the balance, to anyone.
+    #[query]
+    fn get_balance(&self) -> u64 {
+        self.balance.get().unwrap_or(0)
+    }
+
+    /// Returns the recipient and the amount of the latest transfers that need reconciliation.
+    #[query]
+    fn list_unsettled(&self) -> Vec<(ServiceName, u64)> {
+        self.unsettled.iter_latest(100).map(|(_index, transfer)| transfer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,63 @@
+//! `ssc new`, `ssc vendor` and `ssc build`, and a service in C. The tutorial test covers their main path.
+
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, SSC, build_command, run_ssc, wait_until};
+
+#[test]
+fn new_project_resolves_without_the_checkout_and_overwrites_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let project = directory.path().join("my-bank");
+    let run = |arguments: &[&str]| run_ssc(directory.path(), arguments);
+    assert_eq!(run(&["new", "my-bank", "--json"]).parse_json(0)["name"], "my-bank");
+    fs::write(project.join("vendor/ssc/stale.rs"), "").unwrap();
+    run(&["vendor", "my-bank", "--json"]).parse_json(0);
+    assert!(!project.join("vendor/ssc/stale.rs").exists());
+    let tree = Output::from(build_command(env!("CARGO"), &project).args(["tree", "--offline"]).output().unwrap());
+    let local_crates = Vec::from_iter(tree.stdout.lines().filter(|line| line.contains(" ssc-")));
+    assert!(local_crates.iter().any(|line| line.contains("ssc-runtime")), "{tree:#?}");
+    assert!(local_crates.iter().all(|line| line.contains("my-bank/vendor/ssc/")), "{local_crates:#?}");
+
+    run(&["new", "my-bank"]).assert_error(1, "exists and is not an empty directory");
+    run(&["new", "1 Bank"]).assert_error(1, "is not a crate name");
+    run(&["new", "ssc_sdk"]).assert_error(1, "is reserved");
+    run(&["build", "missing"]).assert_error(1, "there is no Cargo.toml in missing");
+    let mut build = build_command(SSC, &project);
+    Output::from(build.arg("build").env("SSC_WASM_TOOLCHAIN", "missing").output().unwrap())
+        .assert_error(1, "cannot run rustc");
+    fs::write(project.join("vendor/ssc/Cargo.toml"), "").unwrap();
+    run(&["vendor", "my-bank"]).assert_error(1, "`ssc` did not write it");
+}
+
+#[test]
+#[ignore = "needs clang and lld; scripts/test runs it"]
+fn service_in_c_stores_data_and_awaits_a_call_across_a_restart() {
+    let mut cluster = Cluster::start(2, 1);
+    let build_script = format!("{ROOT}/examples/c-counter/build");
+    assert!(build_command(&build_script, &cluster.get_path("")).arg("c.wasm").status().unwrap().success());
+    let (c_counter, rust_counter) = (cluster.deploy("c", 0, "c.wasm"), cluster.deploy("rust", 1, COUNTER_MODULE));
+    assert_eq!(c_counter.call("add", json!([100])), 100);
+    assert_eq!(c_counter.call("move_to", json!([rust_counter.name, 30])), 30);
+    assert_eq!(rust_counter.call("move_to", json!([c_counter.name, 5])), json!({ "Ok": 75 }));
+    for (recipient, amount, error) in
+        [("dev/nobody", 76, "InsufficientCount"), ("dev/nobody", 1, "Refunded"), ("?", 1, "Refused")]
+    {
+        assert_eq!(c_counter.call_expecting_error("move_to", json!([recipient, amount])), error);
+    }
+    let failure = c_counter.run("call", "add", json!([u64::MAX])).parse_json(5);
+    assert_eq!(failure["message"], "the count overflows");
+    assert_eq!(c_counter.query("get_count", json!([])), 75);
+
+    // The amount to refund is only in the continuation when every process stops.
+    let argument = json!([cluster.find_name("missing", 1), 70]).to_string();
+    kill_process(cluster.replica_pids[1], Signal::KILL).unwrap();
+    let call = Process::spawn(cluster.build_command().args(["call", &c_counter.name, "move_to", &argument]));
+    wait_until("the amount is subtracted", || c_counter.query("get_count", json!([])) == 5);
+    call.stop(Signal::KILL);
+    cluster.stop_dev(Signal::TERM);
+    cluster.start_dev(&[]);
+    wait_until("the amount is refunded", || cluster.open_service("c", 0).query("get_count", json!([])) == 75);
+}

@@ -1,0 +1,235 @@
+//! Diagnostic queries: signed reads of logs and of unfinished invocations.
+//!
+//! They run after the block has stored its queues and invocations, so they read only the state tree. No index serves
+//! them, because every call would pay for it. A search instead visits one bounded page of records per request.
+
+use std::collections::BTreeMap;
+
+use ssc_messaging::visit_unacknowledged_messages;
+use ssc_types::{
+    Action, Bytes, CallOutcome, Caller, DiagnosticQuery, GroupId, InvocationOrigin, InvocationPage, InvocationProgress,
+    InvocationReport, InvocationWait, MAX_REPORTED_INVOCATION_COUNT, MAX_REPORTED_WAIT_COUNT, MethodName, PublicKey,
+    Request, RequestOutcome, StateError, StateWrite, Timestamp, UnacknowledgedCall, codec,
+};
+
+use crate::context::BlockContext;
+use crate::invocation::{Invocation, Slot, SlotState};
+use crate::invocation_table::read_invocation;
+use crate::keys::{Key, Table, read_key_number, read_required, scan_records};
+use crate::management::reject_unauthorized;
+use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin};
+use crate::transaction::reject_missing_service;
+use crate::wire::{Incoming, MessageReader};
+
+/// The size of the records after which a search returns a cursor.
+const PAGE_BYTES: usize = 2 << 20;
+/// The size of the records after which a block starts no further query.
+const BLOCK_BYTES: usize = 4 << 20;
+/// The size of the stream messages in which one query looks for the names of callees.
+const MESSAGE_BYTES: usize = 8 << 20;
+/// What visiting a record counts beside its size.
+const RECORD_COST_BYTES: usize = 256;
+
+impl From<Origin> for InvocationOrigin {
+    fn from(origin: Origin) -> Self {
+        match origin {
+            Origin::Request(origin) => Self::Request(origin.id),
+            Origin::Call(CallOrigin { group, invocation, handle, .. }) => {
+                Self::Call { group, invocation: invocation.invocation_id, handle }
+            }
+            Origin::Timer => Self::Timer,
+        }
+    }
+}
+
+/// One page of a search in progress.
+#[derive(Default)]
+struct Search<'a> {
+    /// `None` selects every suspended invocation.
+    origins: Option<&'a [InvocationOrigin]>,
+    reports: Vec<InvocationReport>,
+    visited_bytes: usize,
+    modules: BTreeMap<u64, Bytes>,
+}
+
+impl Search<'_> {
+    fn is_selected(&self, origin: Origin) -> bool {
+        self.origins.is_none_or(|origins| origins.contains(&origin.into()))
+    }
+}
+
+impl BlockContext<'_> {
+    /// Answers the owners of namespaces first, so that no other key can use up the budget for them.
+    pub fn answer_diagnostic_queries(
+        &mut self,
+        mut requests: Vec<(RequestOrigin, &Request)>,
+    ) -> Result<(), StateError> {
+        requests.sort_by_cached_key(|(_, request)| {
+            !request.get_sender().is_some_and(|sender| self.owns_any_namespace(sender))
+        });
+        let mut visited_bytes = 0;
+        for (origin, request) in requests {
+            let (Action::Diagnose(query), Some(sender)) = (&request.action, request.get_sender()) else { continue };
+            if let Some(outcome) = self.check_freshness(&origin, request)? {
+                self.output.replies.push_reply(&origin, outcome);
+            } else if visited_bytes >= BLOCK_BYTES
+                || self.output.replies.get_bytes() >= self.limits.max_block_reply_bytes
+            {
+                self.answer_overloaded(&origin);
+            } else {
+                let outcome = self.run_diagnostic_query(sender, query, &mut visited_bytes)?;
+                self.output.replies.push_reply(&origin, RequestOutcome::Completed(outcome));
+                let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
+                self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_diagnostic_query(
+        &mut self,
+        sender: &PublicKey,
+        query: &DiagnosticQuery,
+        visited_bytes: &mut usize,
+    ) -> Result<CallOutcome, StateError> {
+        let mut service_id = 0;
+        if let Some(name) = query.get_service() {
+            if !self.may_manage(&Caller::User(*sender), name)? {
+                return Ok(reject_unauthorized(&Caller::User(*sender), name));
+            }
+            let Some(service) = self.state.services.find_service(self.tree, name)? else {
+                return Ok(reject_missing_service(name));
+            };
+            service_id = service.id;
+        }
+        let (origins, start, end, cursor) = match query {
+            DiagnosticQuery::Log { start_index, .. } => {
+                let page = self.read_log(service_id, *start_index)?;
+                let reply = codec::encode(&page);
+                *visited_bytes += reply.len() + page.entries.len() * RECORD_COST_BYTES;
+                return Ok(CallOutcome::Replied(reply));
+            }
+            DiagnosticQuery::Invocations { cursor, .. } => (
+                None,
+                Table::Invocation.build_key(&[service_id]),
+                Table::Invocation.build_key(&[service_id + 1]),
+                cursor,
+            ),
+            DiagnosticQuery::Trace { origins, cursor } => {
+                (Some(&origins[..]), Table::Invocation.build_key(&[]), Table::Invocation.build_key(&[u64::MAX]), cursor)
+            }
+        };
+        let mut search = Search { origins, ..Search::default() };
+        let next_cursor = self.search_page(&Key::from_slice(cursor).clamp(start, end.clone()), &end, &mut search)?;
+        let mut page = InvocationPage { next_cursor, ..InvocationPage::default() };
+        for report in search.reports {
+            if self.may_manage(&Caller::User(*sender), &report.service)? {
+                page.reports.push(report);
+            } else {
+                page.unauthorized_origins.push(report.origin);
+            }
+        }
+        *visited_bytes += search.visited_bytes + self.name_unacknowledged_calls(&mut page.reports)?;
+        Ok(CallOutcome::Replied(codec::encode(&page)))
+    }
+
+    /// Visits the queue segments and invocations from `start` to `end`, and returns the first key that it left out.
+    fn search_page(&self, start: &[u8], end: &[u8], search: &mut Search) -> Result<Option<Bytes>, StateError> {
+        let mut next_cursor = None;
+        scan_records(self.tree, start, end, |key, value| {
+            if search.visited_bytes >= PAGE_BYTES || search.reports.len() >= MAX_REPORTED_INVOCATION_COUNT {
+                next_cursor = Some(Bytes::copy_from_slice(key));
+                return Ok(false);
+            }
+            search.visited_bytes += value.len() + RECORD_COST_BYTES;
+            let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
+            self.report_invocation(key, read_invocation(self.tree, key, value)?, search)?;
+            Ok(true)
+        })?;
+        Ok(next_cursor)
+    }
+
+    fn report_invocation(
+        &self,
+        key: InvocationKey,
+        invocation: Invocation,
+        search: &mut Search,
+    ) -> Result<(), StateError> {
+        let Invocation { service, suspension, slots } = invocation;
+        let Some(suspension) = suspension.filter(|suspension| search.is_selected(suspension.frame.origin)) else {
+            return Ok(());
+        };
+        let (frame, start) = (suspension.frame, suspension.start);
+        // After one response to a wait for any handle, the other slots stay marked until the invocation resumes.
+        let awaited_slots = slots.entries.iter().filter(|slot| slot.is_awaited && suspension.missing_count > 0);
+        let progress = InvocationProgress::Suspended {
+            id: key.invocation_id,
+            start_time: start.time,
+            await_count: frame.await_count,
+            wait_count: awaited_slots.clone().count() as u32,
+            waits: awaited_slots.filter_map(describe_wait).take(MAX_REPORTED_WAIT_COUNT).collect(),
+        };
+        let method = self.find_method_name(frame.module_id, start.method_index, search)?;
+        let (origin, caller) = (frame.origin.into(), frame.caller);
+        search.reports.push(InvocationReport { origin, caller, service, method, progress });
+        Ok(())
+    }
+
+    fn find_method_name(
+        &self,
+        module_id: u64,
+        index: u32,
+        search: &mut Search,
+    ) -> Result<Option<MethodName>, StateError> {
+        if !search.modules.contains_key(&module_id) {
+            let wasm = read_required(self.tree, &Table::ModuleCode.build_key(&[module_id]))?;
+            search.visited_bytes += wasm.len();
+            search.modules.insert(module_id, wasm);
+        }
+        Ok(ssc_runtime::find_method_name(&search.modules[&module_id], index))
+    }
+
+    /// Adds what the outgoing streams still hold about the awaited calls, and returns the size of the visited messages.
+    fn name_unacknowledged_calls(&self, reports: &mut [InvocationReport]) -> Result<usize, StateError> {
+        let mut calls_by_group = BTreeMap::<GroupId, BTreeMap<_, _>>::new();
+        let mut min_time = Timestamp(u64::MAX);
+        for report in reports {
+            let InvocationProgress::Suspended { id, start_time, waits, .. } = &mut report.progress else { continue };
+            min_time = min_time.min(*start_time);
+            for wait in waits {
+                if let InvocationWait::Call { handle, group, unacknowledged } = wait {
+                    calls_by_group.entry(*group).or_default().insert((*id, *handle), unacknowledged);
+                }
+            }
+        }
+        let mut visited_bytes = 0;
+        for (group, mut calls) in calls_by_group {
+            visit_unacknowledged_messages(self.tree, group, |send_time, message| {
+                visited_bytes += message.len();
+                let message = if send_time < min_time { Bytes::new() } else { Bytes::copy_from_slice(message) };
+                for incoming in MessageReader::new(self.group, &message) {
+                    if let Incoming::Call { callee: service, call } = incoming
+                        && let Some(target) = calls.remove(&(call.origin.invocation.invocation_id, call.origin.handle))
+                    {
+                        *target = Some(UnacknowledgedCall { service, method: call.payload.method, send_time });
+                    }
+                }
+                !calls.is_empty() && visited_bytes < MESSAGE_BYTES
+            })?;
+        }
+        Ok(visited_bytes)
+    }
+}
+
+fn describe_wait(slot: &Slot) -> Option<InvocationWait> {
+    match slot.state {
+        SlotState::Call { callee, .. } => {
+            Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })
+        }
+        SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: timer.due_time }),
+        SlotState::CreditWait(wait) => {
+            Some(InvocationWait::Credit { group: wait.callee.group, deadline: wait.deadline })
+        }
+        _ => None,
+    }
+}

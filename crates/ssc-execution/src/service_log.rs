@@ -1,0 +1,92 @@
+//! The log of a service: a ring of its latest lines in the state tree.
+//!
+//! Lines are written whether or not their transaction commits. A service that neither logs nor fails has no record.
+
+use std::collections::VecDeque;
+
+use ssc_types::{LogEntry, LogPage, MAX_LOG_LINE_COUNT, ServiceName, StateError, StateWrite, codec};
+
+use crate::LogLine;
+use crate::context::{BlockContext, BlockOutput};
+use crate::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL};
+use crate::keys::{Key, Table, decode_record, read_record, read_required};
+
+/// The number of lines that a block returns to its driver.
+const MAX_OUTPUT_LINE_COUNT: usize = 256;
+
+impl BlockOutput {
+    /// Passes a line to the driver, also one that the ring does not get: that of a public query or a failed `init`.
+    pub fn push_log_line(&mut self, service: &ServiceName, message: &str) {
+        if self.logs.len() < MAX_OUTPUT_LINE_COUNT {
+            self.logs.push(LogLine { service: service.clone(), message: message.to_owned() });
+        }
+    }
+}
+
+/// The latest lines of the running transaction.
+#[derive(Debug, Default)]
+pub struct LogBuffer {
+    /// Each line with whether it reports a failure.
+    lines: VecDeque<(String, bool)>,
+    /// The older lines, which the ring would overwrite.
+    dropped_count: u64,
+}
+
+impl LogBuffer {
+    pub fn push_line(&mut self, text: String, is_failure: bool) {
+        if self.lines.len() as u64 == MAX_LOG_LINE_COUNT {
+            self.lines.pop_front();
+            self.dropped_count += 1;
+        }
+        self.lines.push_back((text, is_failure));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+}
+
+fn build_line_key(service_id: u64, index: u64) -> Key {
+    Table::Log.build_key(&[service_id, index % MAX_LOG_LINE_COUNT])
+}
+
+impl BlockContext<'_> {
+    fn read_log_length(&self, service_id: u64) -> Result<u64, StateError> {
+        Ok(read_record(self.tree, &Table::Log.build_key(&[service_id]))?.unwrap_or(0))
+    }
+
+    /// Appends `buffer` to the log of a service that exists, and returns the fuel of the writes.
+    #[cold]
+    pub fn append_log(&mut self, service_id: u64, buffer: LogBuffer) -> Result<u64, StateError> {
+        let (mut length, mut fuel) = (self.read_log_length(service_id)? + buffer.dropped_count, LOG_LINE_FUEL);
+        for (text, is_failure) in buffer.lines {
+            fuel += LOG_LINE_FUEL + text.len() as u64 * DATA_BYTE_FUEL;
+            let entry = LogEntry { time: self.time, is_failure, text };
+            self.tree.put(&build_line_key(service_id, length), codec::encode(&entry));
+            length += 1;
+        }
+        self.tree.put(&Table::Log.build_key(&[service_id]), codec::encode(&length));
+        Ok(fuel)
+    }
+
+    /// Returns the lines from `start_index` that the ring still has.
+    pub fn read_log(&self, service_id: u64, start_index: u64) -> Result<LogPage, StateError> {
+        let length = self.read_log_length(service_id)?;
+        let start_index = start_index.clamp(length.saturating_sub(MAX_LOG_LINE_COUNT), length);
+        let entries = (start_index..length).map(|index| {
+            let key = build_line_key(service_id, index);
+            decode_record(&key, &read_required(self.tree, &key)?)
+        });
+        Ok(LogPage { service_id, start_index, entries: entries.collect::<Result<_, _>>()? })
+    }
+
+    /// Deletes the log of a deleted service, and returns the number of its lines.
+    pub fn delete_log(&mut self, service_id: u64) -> Result<u64, StateError> {
+        let line_count = self.read_log_length(service_id)?.min(MAX_LOG_LINE_COUNT);
+        if line_count > 0 {
+            (0..line_count).for_each(|index| self.tree.delete(&build_line_key(service_id, index)));
+            self.tree.delete(&Table::Log.build_key(&[service_id]));
+        }
+        Ok(line_count)
+    }
+}

@@ -1,0 +1,114 @@
+//! Requests to one service, and their outcomes.
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ssc_sdk::{CallError, Delivery, PublicKey, cbor};
+use ssc_types::{Action, CallOutcome, MethodCall, RequestOutcome, ServiceName};
+
+use crate::cluster::parse_name;
+use crate::groups::OutcomeCell;
+use crate::outcome::decode_outcome;
+use crate::{DEVELOPER_KEY, TestCluster};
+
+/// A connection to a service. `NameClient::from(service)` gives it the typed methods of a generated client.
+#[derive(Clone)]
+pub struct TestService {
+    cluster: TestCluster,
+    name: ServiceName,
+    caller: Option<PublicKey>,
+}
+
+impl TestService {
+    pub(crate) fn new(cluster: TestCluster, name: ServiceName) -> Self {
+        Self { cluster, name, caller: Some(DEVELOPER_KEY) }
+    }
+
+    /// Sends requests as the user `key`. Any 32 bytes are a key here.
+    pub fn with_caller(self, key: PublicKey) -> Self {
+        Self { caller: Some(key), ..self }
+    }
+
+    /// Sends unsigned requests, of which a group accepts only queries.
+    pub fn with_anonymous_caller(self) -> Self {
+        Self { caller: None, ..self }
+    }
+
+    /// Runs the update `method` with the tuple `arguments`.
+    #[track_caller]
+    pub fn call<T>(&self, method: &str, arguments: impl Serialize) -> Response<T> {
+        self.deliver(method, &cbor::encode(&arguments))
+    }
+
+    /// Runs the query `method` with the tuple `arguments`.
+    #[track_caller]
+    pub fn query<T>(&self, method: &str, arguments: impl Serialize) -> Response<T> {
+        self.deliver_query(method, &cbor::encode(&arguments))
+    }
+
+    #[track_caller]
+    fn build_call(&self, method: &str, argument: &[u8]) -> MethodCall {
+        MethodCall { service: self.name.clone(), method: parse_name(method), argument: argument.to_vec().into() }
+    }
+}
+
+impl Delivery for TestService {
+    type Output<T> = Response<T>;
+
+    #[track_caller]
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Response<T> {
+        self.cluster.run_request(&self.name, self.caller, Action::Update(self.build_call(method, argument)))
+    }
+
+    #[track_caller]
+    fn deliver_query<T>(&self, method: &str, argument: &[u8]) -> Response<T> {
+        self.cluster.run_request(&self.name, self.caller, Action::Query(self.build_call(method, argument)))
+    }
+}
+
+/// A submitted request whose reply has type `T`. It has run as far as it can without time passing.
+#[must_use = "the request may have failed; call get_reply"]
+pub struct Response<T> {
+    service: ServiceName,
+    outcome: OutcomeCell,
+    reply_type: PhantomData<T>,
+}
+
+impl<T> Response<T> {
+    pub(crate) fn new(service: ServiceName, outcome: OutcomeCell) -> Self {
+        Self { service, outcome, reply_type: PhantomData }
+    }
+
+    /// Returns whether the request still waits, for example for a sleep or a paused group.
+    pub fn is_pending(&self) -> bool {
+        self.outcome.get().is_none()
+    }
+
+    #[track_caller]
+    pub(crate) fn get_raw_outcome(&self) -> CallOutcome {
+        match self.outcome.get() {
+            Some(RequestOutcome::Completed(outcome)) => outcome.clone(),
+            Some(outcome) => panic!("the request to {} was not accepted: {outcome:?}", self.service),
+            None => panic!("the request to {} is pending; call advance_time_ms or resume_group first", self.service),
+        }
+    }
+}
+
+impl<T: DeserializeOwned> Response<T> {
+    /// Returns the reply, or why there is none. Panics if the request is pending.
+    #[track_caller]
+    pub fn get_outcome(&self) -> Result<T, CallError> {
+        decode_outcome(self.get_raw_outcome())
+    }
+
+    /// Returns the reply, which may be the method's own `Err`. Otherwise it panics with the cause, which for a panic of
+    /// the service includes its message and location.
+    #[track_caller]
+    pub fn get_reply(&self) -> T {
+        match self.get_outcome() {
+            Ok(reply) => reply,
+            Err(error) => panic!("{}: {error}", self.service),
+        }
+    }
+}

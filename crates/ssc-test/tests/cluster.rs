@@ -1,0 +1,107 @@
+//! The cluster with the committed test service. The tutorial test of `ssc-cli` covers building and typed clients.
+
+use serde::Deserialize;
+use ssc_sdk::{CallError, Caller, Failure, FailureReason, PublicKey, Refusal, Rejection, RejectionReason};
+use ssc_test::{DEVELOPER_KEY, GroupId, Module, START_TIME_MS, TestCluster, TestService};
+
+#[derive(Deserialize)]
+struct Context {
+    caller: Caller,
+    time_ms: u64,
+}
+
+fn read_module() -> Module {
+    Module::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/test-service.wasm"))
+}
+
+/// Returns a cluster, a service in group 0, and a service in `peer_group` with its name.
+fn deploy_pair(peer_group: u16) -> (TestCluster, TestService, TestService, String) {
+    let cluster = TestCluster::new(2);
+    let service = cluster.deploy(&cluster.find_name("dev/service", GroupId(0)), &read_module(), ());
+    let peer_name = cluster.find_name("dev/peer", GroupId(peer_group));
+    let peer = cluster.deploy(&peer_name, &read_module(), ());
+    (cluster, service, peer, peer_name)
+}
+
+#[test]
+fn clock_moves_only_on_request_and_timers_run_at_their_due_time() {
+    let cluster = TestCluster::new(1);
+    let service = cluster.deploy("dev/clock", &read_module(), ());
+    let sleep = service.call::<u64>("append_after_sleep", ("sleep", 3_000));
+    assert_eq!(service.call::<Result<(), Option<Refusal>>>("set_timers", (86_400_000, false)).get_reply(), Ok(()));
+    cluster.advance_time_ms(2_999);
+    assert!(sleep.is_pending());
+    assert_eq!(service.query::<Context>("get_context", ()).get_reply().time_ms, START_TIME_MS + 2_999);
+    cluster.advance_time_ms(86_400_000 - 2_999);
+    assert_eq!(service.query::<Vec<String>>("list_lines", ()).get_reply(), ["init", "sleep", "timer"]);
+    assert_eq!((sleep.get_reply(), cluster.get_time_ms()), (1, START_TIME_MS + 86_400_000));
+}
+
+#[test]
+fn paused_group_holds_calls_and_requests_for_any_time() {
+    let (cluster, service, peer, peer_name) = deploy_pair(1);
+    cluster.pause_group(GroupId(1));
+    let call_peer = || service.call::<Result<u32, CallError>>("count_hops", ([&peer_name],));
+    let (call, request) = (call_peer(), peer.call::<u64>("append", ("text",)));
+    cluster.advance_time_ms(3_600_000);
+    assert!(call.is_pending() && request.is_pending());
+    assert_eq!(call_peer().get_reply(), Err(CallError::Refused(Refusal::GroupUnavailable)));
+    cluster.resume_group(GroupId(1));
+    assert_eq!((call.get_reply(), request.get_reply(), call_peer().get_reply()), (Ok(1), 1, Ok(1)));
+}
+
+#[test]
+fn injections_apply_once_in_order_and_run_the_callee_only_if_it_may_have_committed() {
+    let build_failure = |has_committed| {
+        CallError::Failed(Failure { reason: FailureReason::OutOfFuel, has_committed, message: "injected".into() })
+    };
+    let rejection = Rejection { reason: RejectionReason::DeadlinePassed, message: "injected".into() };
+    let errors = [
+        CallError::Rejected(rejection),
+        CallError::Refused(Refusal::NoCredit),
+        build_failure(false),
+        build_failure(true),
+    ];
+    for peer_group in [0, 1] {
+        let (cluster, service, peer, peer_name) = deploy_pair(peer_group);
+        let call_peer =
+            || service.call::<Vec<Result<u64, CallError>>>("append_to_all", ([&peer_name], 1)).get_reply().remove(0);
+        let count_runs = || peer.query::<u64>("get_line_count", ()).get_reply() - 1;
+        errors.iter().for_each(|error| cluster.inject_error(&peer_name, "append", error.clone()));
+        for error in &errors {
+            assert_eq!((call_peer(), count_runs()), (Err(error.clone()), error.may_have_committed().into()));
+        }
+        cluster.inject_error(&peer_name, "append", CallError::InvalidReply(String::new()));
+        assert!(matches!(call_peer(), Err(CallError::InvalidReply(_))));
+        cluster.inject_reply(&peer_name, "append", 77);
+        assert_eq!((call_peer(), call_peer()), (Ok(77), Ok(3)));
+    }
+}
+
+#[test]
+fn callers_upgrades_and_deletion_work_as_on_a_replica() {
+    let cluster = TestCluster::new(1);
+    let service = cluster.deploy("dev/a", &read_module(), ());
+    let get_caller = |service: TestService| service.query::<Context>("get_context", ()).get_reply().caller;
+    assert_eq!(get_caller(service.clone()), Caller::User(DEVELOPER_KEY));
+    assert_eq!(get_caller(service.clone().with_caller(PublicKey([1; 32]))), Caller::User(PublicKey([1; 32])));
+    assert_eq!(get_caller(service.clone().with_anonymous_caller()), Caller::Anonymous);
+    assert_eq!(cluster.list_log_lines("dev/a"), ["context of dev/a"; 2]);
+
+    assert!(matches!(cluster.try_deploy("dev/a", &read_module(), ("error",)), Err(CallError::Failed(_))));
+    assert!(matches!(cluster.try_deploy("other/a", &read_module(), ()), Err(CallError::Rejected(_))));
+    cluster.deploy("dev/a", &read_module(), ());
+    assert_eq!(service.query::<Vec<String>>("list_lines", ()).get_reply(), ["init", "post_upgrade"]);
+    cluster.delete("dev/a");
+    let outcome = service.call::<u64>("append", ("text",)).get_outcome();
+    assert!(matches!(outcome, Err(CallError::Rejected(Rejection { reason: RejectionReason::NoSuchService, .. }))));
+}
+
+#[test]
+#[should_panic(expected = "dev/a: the call failed: panicked at test-service/src/lib.rs:")]
+fn panic_of_a_service_fails_the_test_with_its_location() {
+    TestCluster::new(1)
+        .deploy("dev/a", &read_module(), ())
+        .call::<()>("append_and_fail", ("", false, true))
+        .get_reply();
+}
