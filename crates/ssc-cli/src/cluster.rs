@@ -28,6 +28,25 @@ impl ClusterArguments {
     pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
         Ok(Client::new(self.load_registry()?.into(), ClientSettings { max_thread_count: 1, ..settings })?)
     }
+
+    fn get_default_key_path(&self) -> PathBuf {
+        self.cluster.with_file_name("developer.key")
+    }
+
+    /// Reads the key at `path`, or else the default key if its file exists.
+    pub fn find_key(&self, path: &Option<PathBuf>) -> Result<Option<SigningKey>> {
+        let path = path.clone().or_else(|| Some(self.get_default_key_path()).filter(|path| path.exists()));
+        Ok(path.map(load_signing_key).transpose()?)
+    }
+
+    pub fn load_key(&self, path: &Option<PathBuf>) -> Result<SigningKey> {
+        self.find_key(path)?.ok_or_else(|| {
+            anyhow::anyhow!(
+                "the key file {} does not exist; set --key or SSC_KEY",
+                self.get_default_key_path().display()
+            )
+        })
+    }
 }
 
 #[derive(Args)]
@@ -50,22 +69,12 @@ impl RequestArguments {
         self.cluster.create_client(settings)
     }
 
-    fn get_default_key_path(&self) -> PathBuf {
-        self.cluster.cluster.with_file_name("developer.key")
-    }
-
     /// Returns `None` if no key is named and the default key file does not exist.
     pub fn find_key(&self) -> Result<Option<SigningKey>> {
-        let path = self.key.clone().or_else(|| Some(self.get_default_key_path()).filter(|path| path.exists()));
-        Ok(path.map(load_signing_key).transpose()?)
+        self.cluster.find_key(&self.key)
     }
 
     pub fn load_key(&self) -> Result<SigningKey> {
-        self.find_key()?.ok_or_else(|| {
-            anyhow::anyhow!(
-                "the key file {} does not exist; set --key or SSC_KEY",
-                self.get_default_key_path().display()
-            )
-        })
+        self.cluster.load_key(&self.key)
     }
 }

@@ -1,11 +1,13 @@
 //! The `ssc` command. `docs/cli.md` describes its commands, output and exit codes.
 
 mod cluster;
+mod dashboard;
 mod demo;
 mod demo_app;
 mod dev;
 mod fleet;
 mod gateway;
+mod health;
 mod invocation;
 mod key;
 mod logs;
@@ -80,8 +82,13 @@ enum Command {
     /// List or abort the suspended invocations of a service
     #[command(subcommand)]
     Invocation(invocation::InvocationCommand),
-    /// Show the phase, role and height of every replica
+    /// Show the phase, role and height of every replica, and what is wrong
     Status(status::StatusArguments),
+    /// Inspect the streams between groups
+    #[command(subcommand)]
+    Stream(status::StreamCommand),
+    /// Serve a page with the health, the streams and the hottest services of a cluster, until SIGINT or SIGTERM
+    Dashboard(dashboard::DashboardArguments),
     /// Create or inspect the key file of a user
     #[command(subcommand)]
     Key(key::KeyCommand),
@@ -166,6 +173,8 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Trace(arguments) => block_on(trace::run_trace(arguments, printer)),
         Command::Invocation(command) => block_on(invocation::run_invocation_command(command, printer)),
         Command::Status(arguments) => block_on(status::run_status(arguments, printer)),
+        Command::Stream(command) => block_on(status::run_stream_command(command, printer)),
+        Command::Dashboard(arguments) => block_on(dashboard::run_dashboard(arguments, printer)),
         Command::Key(command) => key::run_key_command(command, printer),
         Command::Generate(GenerateCommand::Typescript(arguments)) => typescript::run_generate(arguments, printer),
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
@@ -176,7 +185,12 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {
             let replica = arguments.replica.map(|replica| replica.to_string());
-            ssc_node::run_node(arguments)?;
+            match ssc_node::run_node(arguments) {
+                Err(ssc_node::NodeError::LogSetting(cause)) => anyhow::bail!("invalid {cause}"),
+                // The node has logged the error as JSON.
+                Err(_) if ssc_node::is_log_format_json() => return Ok(ExitStatus::Error),
+                result => result?,
+            }
             printer.print_json(&json!({ "replica": replica, "event": "stopped" }));
             Ok(ExitStatus::Success)
         }

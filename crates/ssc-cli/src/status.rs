@@ -1,14 +1,13 @@
-//! `ssc status`: what each replica reports about itself. None of it is certified.
+//! `ssc status` and `ssc stream list`.
 
 use std::time::Duration;
 
-use anyhow::Result;
-use clap::Args;
-use serde::Serialize;
-use ssc_client::{Client, ClientError, ClientSettings};
-use ssc_types::{ClusterId, GroupId, ReplicaId, ReplicaPhase, ReplicaStatus};
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use ssc_types::{GroupId, ReplicaStatus};
 
-use crate::cluster::ClusterArguments;
+use crate::health::{AdminArguments, GroupReport, ReplicaReport, StreamReport};
 use crate::output::{ExitStatus, Printer};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -16,109 +15,105 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Args)]
 pub struct StatusArguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    admin: AdminArguments,
 }
 
-#[derive(Serialize)]
-struct ClusterReport {
-    cluster: ClusterId,
-    /// Whether every group has a quorum of serving replicas.
-    is_available: bool,
-    groups: Vec<GroupReport>,
-}
-
-#[derive(Serialize)]
-struct GroupReport {
-    group: GroupId,
-    serving_count: usize,
-    has_quorum: bool,
-    replicas: Vec<ReplicaReport>,
-}
-
-#[derive(Serialize)]
-struct ReplicaReport {
-    replica: String,
-    address: String,
-    status: Option<ReplicaStatus>,
-    error: Option<String>,
+#[derive(Subcommand)]
+pub enum StreamCommand {
+    /// Show the backlog of each stream that has carried a message, and why a stream is stalled
+    List {
+        #[command(flatten)]
+        admin: AdminArguments,
+        /// Show only the streams from and to this group
+        #[arg(long, value_name = "N")]
+        group: Option<u16>,
+    },
 }
 
 pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<ExitStatus> {
-    let report = collect_report(&arguments.cluster.create_client(ClientSettings::default())?).await?;
+    let (report, _) = arguments.admin.create_inspector(false)?.collect_report(STATUS_TIMEOUT).await?;
     printer.print_json(&report);
-    let address_width =
-        report.groups.iter().flat_map(|group| &group.replicas).map(|replica| replica.address.len()).max();
-    let address_width = address_width.unwrap_or_default();
+    let replicas = report.groups.iter().flat_map(|group| &group.replicas);
+    let address_width = replicas.clone().map(|replica| replica.address.len()).max().unwrap_or_default();
     printer.print_text(format_args!(
-        "REPLICA  {:address_width$}  PHASE        ROLE        VIEW     HEIGHT  PEERS  STATE_MIB  MAX_RSS_MIB",
+        "REPLICA  {:address_width$}  PHASE        ROLE      EPOCH    VIEW     HEIGHT  PEERS  REGISTRY  PROTOCOL  STATE_MIB",
         "ADDRESS"
     ));
-    for ReplicaReport { replica, address, status, error } in report.groups.iter().flat_map(|group| &group.replicas) {
-        let columns = status
-            .as_ref()
-            .map_or_else(|| format!("unreachable: {}", error.as_deref().unwrap_or_default()), format_status);
+    for ReplicaReport { replica, address, status, .. } in replicas {
+        let columns = status.as_ref().map_or_else(|| "unreachable".into(), format_status);
         printer.print_text(format_args!("{replica:7}  {address:address_width$}  {columns}"));
     }
-    for GroupReport { group, serving_count, has_quorum, replicas } in &report.groups {
+    for GroupReport { group, serving_count, has_quorum, replicas, .. } in &report.groups {
         let suffix = if *has_quorum { "" } else { ", no quorum" };
         printer
             .print_text(format_args!("group {group}: {serving_count} of {} replicas serving{suffix}", replicas.len()));
     }
+    report.problems.iter().for_each(|problem| printer.print_text(problem));
     Ok(if report.is_available { ExitStatus::Success } else { ExitStatus::Error })
 }
 
-async fn collect_report(client: &Client) -> Result<ClusterReport> {
-    let registry = client.get_registry();
-    let tasks: Vec<_> =
-        registry.iter_replicas().map(|(id, _)| tokio::spawn(fetch_status(client.clone(), id))).collect();
-    let mut results = registry.iter_replicas().zip(tasks);
-    let mut groups = Vec::new();
-    for (group_id, group) in registry.iter_groups() {
-        let mut replicas = Vec::new();
-        for ((id, member), task) in results.by_ref().take(group.members.len()) {
-            let result = task.await?;
-            let (status, error) = (result.clone().ok(), result.err());
-            replicas.push(ReplicaReport { replica: id.to_string(), address: member.address.clone(), status, error });
-        }
-        let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
-        let serving_count = statuses.filter(|status| status.phase == ReplicaPhase::Serving).count();
-        let has_quorum = serving_count >= group.get_quorum_size();
-        groups.push(GroupReport { group: group_id, serving_count, has_quorum, replicas });
-    }
-    Ok(ClusterReport { cluster: registry.cluster, is_available: groups.iter().all(|group| group.has_quorum), groups })
-}
-
-async fn fetch_status(client: Client, replica: ReplicaId) -> Result<ReplicaStatus, String> {
-    match tokio::time::timeout(STATUS_TIMEOUT, client.get_status(replica)).await {
-        Ok(Ok(status)) => Ok(status),
-        Ok(Err(ClientError::Unreachable { cause, .. })) => Err(cause),
-        Ok(Err(error)) => Err(error.to_string()),
-        Err(_) => Err(format!("no answer within {} s", STATUS_TIMEOUT.as_secs())),
-    }
-}
-
 fn format_status(status: &ReplicaStatus) -> String {
+    let ReplicaStatus { phase, epoch, view, height, registry_version, protocol_version, .. } = status;
     let to_mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
-    let phase = match status.phase {
-        ReplicaPhase::Starting => "starting",
-        ReplicaPhase::Syncing => "syncing",
-        ReplicaPhase::CatchingUp => "catching_up",
-        ReplicaPhase::Recovering => "recovering",
-        ReplicaPhase::NoQuorum => "no_quorum",
-        ReplicaPhase::Serving => "serving",
-    };
     let role = if status.leader == status.replica.member { "leader" } else { "follower" };
+    let protocol = match *status.supported_protocol_versions.end() {
+        newest_version if newest_version == *protocol_version => protocol_version.to_string(),
+        newest_version => format!("{protocol_version} of {newest_version}"),
+    };
     let sync_progress = status.sync.map(|sync| {
         let (missing_mib, total_mib) = (to_mib(sync.missing_bytes), to_mib(sync.total_bytes));
         format!("  {missing_mib:.1} of {total_mib:.1} MiB missing for height {}", sync.checkpoint_height)
     });
     format!(
-        "{phase:11}  {role:8}  {:6}  {:9}  {:5}  {:9.1}  {:11.1}{}",
-        status.view,
-        status.height,
-        status.connected_member_count.saturating_sub(1),
+        "{phase:11}  {role:8}  {epoch:5}  {view:6}  {height:9}  {:5}  {registry_version:8}  {protocol:>8}  {:9.1}{}",
+        status.connected_peers.len(),
         to_mib(status.state_bytes),
-        to_mib(status.max_rss_bytes),
         sync_progress.unwrap_or_default()
     )
+}
+
+pub async fn run_stream_command(
+    StreamCommand::List { admin, group }: StreamCommand,
+    printer: Printer,
+) -> Result<ExitStatus> {
+    let (report, mut streams) = admin.create_inspector(true)?.collect_report(STATUS_TIMEOUT).await?;
+    if let Some(group) = group.filter(|group| usize::from(*group) >= report.groups.len()) {
+        bail!("the cluster has no group {group}; expected 0 to {}", report.groups.len() - 1);
+    }
+    let is_selected = |id: GroupId| group.is_none_or(|group| group == id.0);
+    streams.retain(|stream| is_selected(stream.source) || is_selected(stream.destination));
+    let unknown_groups = report.groups.iter().filter(|report| report.find_details().is_none());
+    let unknown_groups = Vec::from_iter(unknown_groups.map(|report| report.group));
+    let is_relevant = |id: GroupId| {
+        is_selected(id)
+            || unknown_groups.contains(&id)
+            || streams.iter().any(|stream| stream.is_stalled && [stream.source, stream.destination].contains(&id))
+    };
+    let problems = Vec::from_iter(report.problems.iter().filter(|problem| problem.group.is_none_or(is_relevant)));
+
+    printer.print_json(&json!({ "streams": streams, "unknown_source_groups": unknown_groups, "problems": problems }));
+    printer.print_text("SOURCE  DESTINATION          SENT      INDUCTED   BACKLOG     LAG_S  STATE");
+    streams.iter().for_each(|stream| printer.print_text(format_stream(stream)));
+    for group in &unknown_groups {
+        printer.print_text(format_args!(
+            "{:6}  {:>11}  unknown: no replica of the source reports its streams",
+            group.0, "any"
+        ));
+    }
+    problems.iter().for_each(|problem| printer.print_text(problem));
+    let is_healthy = unknown_groups.is_empty() && !streams.iter().any(|stream| stream.is_stalled);
+    Ok(if is_healthy { ExitStatus::Success } else { ExitStatus::Error })
+}
+
+fn format_stream(stream: &StreamReport) -> String {
+    let StreamReport { source: GroupId(source), destination: GroupId(destination), sent_count, backlog, .. } = stream;
+    let inducted_count = stream.inducted_count.map_or_else(|| "unknown".into(), |count| count.to_string());
+    let state = match stream {
+        StreamReport { refuses_calls: true, .. } => "stalled, new calls refused",
+        StreamReport { is_stalled: true, .. } => "stalled",
+        StreamReport { backlog: 0, .. } => "idle",
+        _ => "active",
+    };
+    let lag_s = stream.lag_ms as f64 / 1e3;
+    format!("{source:6}  {destination:11}  {sent_count:12}  {inducted_count:>12}  {backlog:8}  {lag_s:8.1}  {state}")
 }

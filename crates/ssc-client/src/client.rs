@@ -5,12 +5,13 @@ use std::time::SystemTime;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Bytes, CertifiedReplies, Digest, Domain, GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce,
-    Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestReference, ServiceName, Timestamp,
+    Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Digest, Domain, GroupId,
+    MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
+    RequestOutcome, RequestReference, ServerMessage, ServiceName, Timestamp,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
-use crate::session::{OperationResult, Submission};
+use crate::session::{OperationResult, StatusRequest, Submission};
 use crate::worker::{Command, WorkerHandle};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 
@@ -118,11 +119,39 @@ impl Client {
 
     /// Returns what `replica` reports about itself. This is not certified.
     pub async fn get_status(&self, replica: ReplicaId) -> Result<ReplicaStatus, ClientError> {
+        match self.ask_replica(replica, ClientMessage::GetStatus).await? {
+            ServerMessage::Status(status) => Ok(*status),
+            _ => Err(build_mismatch_error(replica)),
+        }
+    }
+
+    /// Returns the load, the queues and the streams of `replica`. This needs [`ClientSettings::admin_key`].
+    pub async fn get_details(&self, replica: ReplicaId) -> Result<ReplicaDetails, ClientError> {
+        match self.run_admin_command(replica, AdminCommand::GetDetails).await? {
+            AdminReply::Details(details) => Ok(*details),
+            #[allow(unreachable_patterns)]
+            _ => Err(build_mismatch_error(replica)),
+        }
+    }
+
+    /// Sends `command` to `replica` once, with the role of [`ClientSettings::admin_key`].
+    pub async fn run_admin_command(
+        &self,
+        replica: ReplicaId,
+        command: AdminCommand,
+    ) -> Result<AdminReply, ClientError> {
+        match self.ask_replica(replica, ClientMessage::Admin(command)).await? {
+            ServerMessage::Admin(result) => result.map_err(|error| ClientError::Admin { replica, error }),
+            _ => Err(build_mismatch_error(replica)),
+        }
+    }
+
+    async fn ask_replica(&self, replica: ReplicaId, message: ClientMessage) -> Result<ServerMessage, ClientError> {
         if self.0.registry.get_member(replica).is_none() {
             return Err(ClientError::Invalid(format!("replica {replica} is not in the registry")));
         }
         let (responder, response) = oneshot::channel();
-        self.send_command(replica.group, Command::GetStatus(replica, responder));
+        self.send_command(replica.group, Command::GetStatus(replica, StatusRequest { message, responder }));
         response.await.map_err(build_worker_error)?
     }
 
@@ -229,6 +258,10 @@ fn validate_request(registry: &Registry, request: &PreparedRequest) -> Result<()
         size if size > limit => Err(format!("the {subject} has {size} bytes; the limit is {limit} bytes")),
         _ => Ok(()),
     }
+}
+
+fn build_mismatch_error(replica: ReplicaId) -> ClientError {
+    ClientError::Unreachable { replica, cause: "its answer does not match the request".into() }
 }
 
 fn build_worker_error(_: oneshot::error::RecvError) -> ClientError {

@@ -1,6 +1,6 @@
 //! The errors of operations, by what they prove.
 
-use ssc_types::{Failure, GroupId, Rejection, ReplicaId, RequestReference};
+use ssc_types::{AdminError, Failure, GroupId, Rejection, ReplicaId, RequestReference};
 
 use crate::CborError;
 
@@ -44,6 +44,14 @@ pub enum ClientError {
         replica: ReplicaId,
         /// The connection error.
         cause: String,
+    },
+    /// A replica did not run an admin command.
+    #[error("replica {replica}: {error}")]
+    Admin {
+        /// The replica.
+        replica: ReplicaId,
+        /// Its answer.
+        error: AdminError,
     },
     /// The client could not start, or its I/O thread has failed. The outcome of a pending request is unknown.
     #[error("the client failed: {0}")]

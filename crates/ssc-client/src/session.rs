@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use ssc_crypto::SigningKey;
 use ssc_transport::Endpoint;
-use ssc_types::{CertifiedReplies, GroupId, Registry, ReplicaId, ReplicaStatus, RequestOutcome, RequestTag, Statement};
+use ssc_types::{
+    CertifiedReplies, ClientMessage, GroupId, Registry, ReplicaId, RequestOutcome, RequestTag, ServerMessage, Statement,
+};
 use tokio::sync::oneshot;
 
 use self::member::Member;
@@ -31,7 +33,12 @@ const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type OperationResult = Result<CertifiedOutcome<RequestOutcome>, ClientError>;
-pub(crate) type StatusResponder = oneshot::Sender<Result<ReplicaStatus, ClientError>>;
+
+/// A request for the status of one replica, or an admin command.
+pub(crate) struct StatusRequest {
+    pub(crate) message: ClientMessage,
+    pub(crate) responder: oneshot::Sender<Result<ServerMessage, ClientError>>,
+}
 
 type OperationId = u64;
 /// One bit per member index.
@@ -165,9 +172,9 @@ impl Session {
         now: Instant,
         endpoint: &mut Endpoint,
         member: usize,
-        responder: StatusResponder,
+        request: StatusRequest,
     ) {
-        self.members[member].request_status(now, endpoint, responder);
+        self.members[member].request_status(now, endpoint, request);
     }
 
     /// Runs the due timers, drains the queues, and returns when it must be called again.

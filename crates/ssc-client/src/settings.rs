@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ssc_crypto::SigningKey;
+
 /// The settings of a [`crate::Client`].
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
@@ -25,6 +27,8 @@ pub struct ClientSettings {
     pub max_thread_count: usize,
     /// The memory for operations in progress, each of which counts its request and 1 KiB. Further operations wait.
     pub max_pending_bytes: usize,
+    /// The key that each connection proves, for [`crate::Client::run_admin_command`]. It signs no request.
+    pub admin_key: Option<SigningKey>,
 }
 
 impl Default for ClientSettings {
@@ -39,6 +43,7 @@ impl Default for ClientSettings {
             max_coalescing_delay: Duration::from_millis(4),
             max_thread_count: core_count.div_ceil(2).min(4),
             max_pending_bytes: 256 << 20,
+            admin_key: None,
         }
     }
 }

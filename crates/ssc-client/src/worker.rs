@@ -11,7 +11,7 @@ use ssc_transport::{Endpoint, EndpointSettings, Remote, TransportError, Waker};
 use ssc_types::{GroupId, Registry, ReplicaId};
 
 use crate::ClientSettings;
-use crate::session::{Session, StatusResponder, Submission};
+use crate::session::{Session, StatusRequest, Submission};
 
 /// The number of operations in progress from which the thread pauses between rounds.
 const COALESCING_OPERATION_COUNT: usize = 32;
@@ -21,7 +21,7 @@ const COALESCING_LATENCY_DIVISOR: u32 = 16;
 #[expect(clippy::large_enum_variant, reason = "nearly all commands are the large variant")]
 pub(crate) enum Command {
     Submit(Submission),
-    GetStatus(ReplicaId, StatusResponder),
+    GetStatus(ReplicaId, StatusRequest),
 }
 
 /// The commands for one thread. The permits of the client bound their number.
@@ -41,7 +41,8 @@ pub(crate) struct WorkerHandle {
 
 impl WorkerHandle {
     pub(crate) fn spawn(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, TransportError> {
-        let endpoint = Endpoint::new(registry.clone(), None, EndpointSettings::default())?;
+        let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
+        let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
         let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker() };
         let (inbox, settings) = (handle.inbox.clone(), Arc::new(settings));
         let worker = Worker { registry, settings, endpoint, inbox, sessions: foldhash::HashMap::default() };
@@ -135,8 +136,8 @@ impl Worker {
         let session = self.sessions.entry(group).or_insert_with(create_session);
         match command {
             Command::Submit(submission) => session.start_operation(now, &mut self.endpoint, submission),
-            Command::GetStatus(replica, responder) => {
-                session.request_status(now, &mut self.endpoint, replica.member.into(), responder);
+            Command::GetStatus(replica, request) => {
+                session.request_status(now, &mut self.endpoint, replica.member.into(), request);
             }
         }
     }

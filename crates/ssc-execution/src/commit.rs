@@ -80,6 +80,7 @@ impl BlockContext<'_> {
                 }
                 (SlotState::Sleep(timer_key), false, true) => {
                     self.tree.delete(&timer_key.build_key());
+                    self.state.counters.timer_count -= 1;
                     sleep_change -= 1;
                 }
                 (&SlotState::CreditWait(wait), true, false) => {

@@ -9,6 +9,7 @@ use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
 use crate::row_cache::PREFETCHED_SERVICE_COUNT;
+use crate::service_load::LoadSample;
 use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
 
 pub struct BlockContext<'a> {
@@ -28,6 +29,7 @@ pub struct BlockOutput {
     pub replies: Replies,
     pub statistics: BlockStatistics,
     pub logs: Vec<LogLine>,
+    pub load_sample: LoadSample,
 }
 
 impl BlockContext<'_> {
@@ -105,6 +107,7 @@ impl BlockContext<'_> {
         self.charge_fuel(TASK_FUEL);
         self.run_task(&service, task)?;
         let fuel = self.output.statistics.fuel_used - start_fuel;
+        self.output.load_sample.observe_entry(self.time, &service, fuel);
         self.state.scheduler.charge_fuel(queue_index, fuel, fuel > self.limits.max_block_fuel / LONG_TASK_DIVISOR);
         Ok(true)
     }

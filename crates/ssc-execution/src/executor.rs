@@ -1,16 +1,19 @@
 //! The interface of execution to the replica.
 
+mod monitoring;
+
 use std::sync::Arc;
 
 use ssc_crypto::{MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
-use ssc_types::{Digest, Domain, GroupId, Header, QueueStatus, Registry, ServiceName, Timestamp, codec};
+use ssc_types::{Digest, Domain, GroupId, Header, Registry, ServiceName, Timestamp, codec};
 
 use crate::context::{BlockContext, BlockOutput};
 use crate::group_state::{FORMAT_VERSION, GroupState};
 use crate::keys::decode_record;
 use crate::modules::ModuleCache;
+use crate::service_load::LoadTable;
 use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
 
 /// How long the oldest queued request of a service may wait before replicas should decline further ones.
@@ -46,6 +49,7 @@ pub struct Executor {
     state: Option<GroupState>,
     streams: Arc<StreamSnapshot>,
     next_work_time: Option<Timestamp>,
+    load_table: LoadTable,
 }
 
 impl Executor {
@@ -70,6 +74,7 @@ impl Executor {
             state: Some(state),
             streams,
             next_work_time,
+            load_table: LoadTable::default(),
         })
     }
 
@@ -129,24 +134,6 @@ impl Executor {
                 .is_some_and(|time| self.header.time.get_ms_since(time) > MAX_REQUEST_DELAY_MS)
     }
 
-    /// Measures the queues in the state after the newest executed block.
-    pub fn list_queues(&self) -> Vec<QueueStatus> {
-        let Some(GroupState { scheduler, credits, waiters, streams, .. }) = &self.state else { return Vec::new() };
-        let response_bytes =
-            self.registry.iter_groups().map(|(group, _)| streams.get_unacknowledged_response_bytes(group));
-        vec![
-            QueueStatus::from_count("backlogged_services", scheduler.get_active_count()),
-            QueueStatus::from_bytes("accepted_requests", scheduler.get_request_bytes()),
-            QueueStatus::new("inducted_calls", scheduler.measure_calls()),
-            QueueStatus::new("open_calls", (credits.count_open_calls(), credits.compute_open_bytes())),
-            QueueStatus::from_count("credit_waiters", waiters.get_count() as u64),
-            QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
-            QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
-            QueueStatus::from_bytes("memtables", self.tree.get_statistics().memtable_bytes),
-            QueueStatus::from_bytes("state_cache", self.tree.get_statistics().cached_bytes),
-        ]
-    }
-
     /// Executes the child of the newest executed block. After an error, the executor is as it was before.
     pub fn execute_block(&mut self, input: &BlockInput) -> Result<ExecutedBlock, ExecutionError> {
         self.run_block(input, None)
@@ -175,7 +162,8 @@ impl Executor {
             return Err(error);
         }
         let summary = self.tree.finish_block();
-        let BlockOutput { replies, statistics, logs } = output;
+        let BlockOutput { replies, statistics, logs, load_sample } = output;
+        self.load_table.add_sample(time, load_sample);
         let (replies, leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
         let reply_tree = MerkleTree::new(leaves);
         self.header = Header {

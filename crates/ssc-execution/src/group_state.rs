@@ -39,6 +39,8 @@ pub struct Counters {
     pub storage_bytes: u64,
     /// Not after the first timer. `None` if there is no timer.
     pub first_timer: Option<TimerKey>,
+    /// Sleeps that are not due, and timers whose method has not started.
+    pub timer_count: u64,
     /// Deleted services that are not fully reclaimed.
     pub deleted_service_count: u64,
     /// Not after the first entry of [`Table::Retention`]. `None` if it has none.

@@ -142,11 +142,17 @@ impl InvocationEntry {
 /// The size of the suspended invocations. It is not stored: [`InvocationTable::load`] rebuilds it.
 #[derive(Debug, Default)]
 struct SuspendedBytes {
+    invocation_count: u64,
     total: u64,
     by_service: HashMap<u64, u64>,
 }
 
 impl SuspendedBytes {
+    fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
+        self.invocation_count += u64::from(invocation.suspension.is_some());
+        self.add_bytes(service_id, invocation.get_suspended_bytes());
+    }
+
     fn add_bytes(&mut self, service_id: u64, bytes: u64) {
         if bytes > 0 {
             self.total += bytes;
@@ -154,7 +160,8 @@ impl SuspendedBytes {
         }
     }
 
-    fn subtract_bytes(&mut self, service_id: u64, bytes: u64) {
+    fn remove_invocation(&mut self, service_id: u64, bytes: u64) {
+        self.invocation_count -= 1;
         let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
         *service_bytes -= bytes;
         self.total -= bytes;
@@ -180,11 +187,16 @@ impl InvocationTable {
         scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
             let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
             let invocation = InvocationEntry::read(state, key, base)?.invocation;
-            table.suspended_bytes.add_bytes(key.service_id, invocation.get_suspended_bytes());
+            table.suspended_bytes.add_invocation(key.service_id, &invocation);
             visit(key, &invocation);
             Ok(true)
         })?;
         Ok(table)
+    }
+
+    /// Returns the number and the size of all suspended invocations.
+    pub fn measure_suspended(&self) -> (u64, u64) {
+        (self.suspended_bytes.invocation_count, self.suspended_bytes.total)
     }
 
     /// Returns the size of all suspended invocations.
@@ -252,7 +264,7 @@ impl InvocationTable {
             return Ok(None);
         };
         let bytes = suspension.bytes;
-        self.suspended_bytes.subtract_bytes(key.service_id, bytes);
+        self.suspended_bytes.remove_invocation(key.service_id, bytes);
         Ok(self.cache.remove(&key))
     }
 
@@ -270,7 +282,7 @@ impl InvocationTable {
             self.changed_keys.push(key);
         }
         entry.is_base_changed = true;
-        self.suspended_bytes.add_bytes(key.service_id, entry.invocation.get_suspended_bytes());
+        self.suspended_bytes.add_invocation(key.service_id, &entry.invocation);
         self.cache.insert(key, entry);
     }
 

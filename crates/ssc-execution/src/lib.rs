@@ -44,6 +44,7 @@ mod reclaim;
 mod requests;
 mod row_cache;
 mod scheduler;
+mod service_load;
 mod service_log;
 mod services;
 mod storage;

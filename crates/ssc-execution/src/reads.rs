@@ -195,6 +195,7 @@ impl BlockContext<'_> {
         let fuel =
             guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
         self.output.statistics.query_fuel_used += fuel;
+        self.output.load_sample.observe_entry(self.time, &call.service, fuel);
         usage.fuel += fuel;
         usage.reply_bytes += outcome_bytes;
         usage.long_query_fuel += if guest_fuel > short_query_fuel { fuel } else { 0 };

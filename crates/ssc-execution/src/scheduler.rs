@@ -155,6 +155,11 @@ impl Scheduler {
         records.fold((0, 0), |(count, bytes), record| (count + record.call_count, bytes + record.call_bytes))
     }
 
+    /// Returns the number of queued calls to `service`.
+    pub fn get_call_count(&self, service: &ServiceName) -> u64 {
+        self.find_record(service).map_or(0, |record| record.call_count)
+    }
+
     /// Returns whether the queued requests of `service` are smaller than the unused part of `max_bytes`.
     pub fn has_request_capacity(&self, service: &ServiceName, max_bytes: u64) -> bool {
         let free_bytes = max_bytes.saturating_sub(self.request_bytes);

@@ -105,6 +105,7 @@ impl BlockContext<'_> {
         self.tree.delete(&key);
         let bytes = u64::from(compute_task_bytes(timer.argument.len()));
         self.state.counters.storage_bytes -= bytes;
+        self.state.counters.timer_count -= 1;
         let Some(mut service) = service else {
             self.charge_fuel(bytes * DATA_BYTE_FUEL);
             return Ok(());

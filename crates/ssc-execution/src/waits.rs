@@ -13,6 +13,9 @@ use crate::task::{InvocationKey, Task};
 
 /// The number of timers after which a block fires no more.
 const MAX_FIRED_TIMER_COUNT: usize = 2048;
+/// The queue of each service with work is in memory. While this many services have work, a block fires only one timer,
+/// so due timers wait in the state tree instead of adding queues faster than blocks empty them.
+const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 16_384;
 
 /// Orders timers by their due time, then by their creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,9 +41,14 @@ pub enum Timer {
     Method(ServiceName, u64),
 }
 
+fn compute_fired_timer_limit(backlogged_service_count: u64) -> usize {
+    (MAX_BACKLOGGED_SERVICE_COUNT.saturating_sub(backlogged_service_count) as usize).clamp(1, MAX_FIRED_TIMER_COUNT)
+}
+
 impl BlockContext<'_> {
     pub fn insert_timer(&mut self, key: TimerKey, timer: &Timer) {
         self.tree.put_new(&key.build_key(), codec::encode(timer));
+        self.state.counters.timer_count += 1;
         let first_timer = &mut self.state.counters.first_timer;
         *first_timer = Some(first_timer.map_or(key, |first| first.min(key)));
     }
@@ -51,10 +59,11 @@ impl BlockContext<'_> {
             return Ok(());
         };
         let mut timers = Vec::new();
+        let max_count = compute_fired_timer_limit(self.state.scheduler.get_active_count());
         scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
             let timer_key =
                 TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
-            if timer_key.due_time > self.time || timers.len() == MAX_FIRED_TIMER_COUNT {
+            if timer_key.due_time > self.time || timers.len() == max_count {
                 self.state.counters.first_timer = Some(timer_key);
                 return Ok(false);
             }
@@ -66,6 +75,7 @@ impl BlockContext<'_> {
             match timer {
                 Timer::Method(name, id) => self.state.scheduler.push_task(&name, Task::Timer(id, timer_key)),
                 Timer::Sleep(key, handle) => {
+                    self.state.counters.timer_count -= 1;
                     let name = self.complete_wait(key, handle, SlotState::Ready)?;
                     if let Some(mut service) =
                         self.state.services.find_same_service(self.tree, &name, key.service_id)?

@@ -27,12 +27,15 @@ pub struct NodeArguments {
     /// The IP address to listen at, such as 0.0.0.0, with the port from the cluster file
     #[arg(long, value_name = "IP", conflicts_with = "listen")]
     pub listen_ip: Option<IpAddr>,
-    /// Serve Prometheus metrics at this port; without --replica, each further replica takes the next one
+    /// Serve /metrics, /healthz and /readyz at this port; without --replica, each further replica takes the next one
     #[arg(long, value_name = "PORT")]
     pub metrics_port: Option<u16>,
-    /// The IP address of that listener, which has no authentication
+    /// The IP address of that listener
     #[arg(long, value_name = "IP", default_value = "127.0.0.1", requires = "metrics_port")]
     pub metrics_ip: IpAddr,
+    /// The bearer token of /metrics, which is created if it is missing [default: metrics.token beside the cluster file]
+    #[arg(long, value_name = "FILE", requires = "metrics_port")]
+    pub metrics_token_file: Option<PathBuf>,
     /// The size of the state cache of a replica
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,

@@ -97,9 +97,9 @@ pub enum NodeError {
     /// The data directory cannot be created or locked. The error names it.
     #[error(transparent)]
     DataDirectory(io::Error),
-    /// `SSC_LOG` is malformed.
-    #[error("invalid SSC_LOG {0}")]
-    LogFilter(String),
+    /// `SSC_LOG` or `SSC_LOG_FORMAT` is malformed.
+    #[error("invalid {0}")]
+    LogSetting(String),
     /// TLS or the poller cannot be set up.
     #[error("cannot set up the network: {0}")]
     Transport(TransportError),

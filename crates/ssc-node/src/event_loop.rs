@@ -3,19 +3,27 @@
 //! A round reads all that is ready, advances the replica once, and writes what that produced. No message changes
 //! threads, and all messages of a round share one write per connection.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
-use ssc_replica::{Action, ClientId, Replica};
+use foldhash::HashMap;
+use ssc_replica::{Action, ClientId, Replica, ReplicaError};
 use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
-use ssc_types::{Bytes, ClientMessage, Now, QueueStatus, ReplicaId, ReplicaStatus, ServerMessage, codec};
+use ssc_types::{
+    AdminCommand, AdminError, AdminReply, Bytes, ClientMessage, DurationHistogram, Now, QueueStatus, ReplicaDetails,
+    ReplicaId, ServerMessage, codec,
+};
 
 use crate::NodeError;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
-use crate::metrics::StatusRequests;
+use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
 use crate::peers::{PeerChange, Peers};
-use crate::process::{measure_cpu_time, measure_rss_bytes};
+use crate::process::measure_process;
+
+/// An admin command costs far more than its few bytes, which are all that the read budget of a round counts.
+const MAX_ADMIN_COMMAND_COUNT: u32 = 64;
 
 /// The source of [`Now`].
 #[derive(Clone, Copy)]
@@ -45,10 +53,14 @@ pub(crate) struct EventLoop {
     replica: Replica,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
-    /// The encoded status of this round, so that a flood of requests reads the process statistics once.
+    data_path: PathBuf,
+    /// The encoded status of this round, so that a flood of requests shares one.
     status: Option<Bytes>,
-    /// The scrapes of the metrics server, if there is one.
-    status_requests: Option<StatusRequests>,
+    /// The admin commands of each connection in this round.
+    admin_command_counts: HashMap<ConnectionId, u32>,
+    /// The requests of the monitoring server, if there is one.
+    details_requests: Option<DetailsRequests>,
+    round_durations: DurationHistogram,
 }
 
 impl EventLoop {
@@ -58,20 +70,54 @@ impl EventLoop {
         peers: Peers,
         lanes: Lanes,
         replica: Replica,
-        status_requests: Option<StatusRequests>,
+        data_path: PathBuf,
+        details_requests: Option<DetailsRequests>,
     ) -> Self {
-        Self { clock, endpoint, peers, lanes, replica, has_input: true, status: None, status_requests }
+        Self {
+            clock,
+            endpoint,
+            peers,
+            lanes,
+            replica,
+            has_input: true,
+            data_path,
+            status: None,
+            admin_command_counts: HashMap::default(),
+            details_requests,
+            round_durations: DurationHistogram::default(),
+        }
     }
 
     /// Runs until `is_stopping` is set and the waker of the endpoint fires, or until an error.
     pub(crate) fn run(mut self, is_stopping: Arc<AtomicBool>) -> Result<(), NodeError> {
+        if has_diverged(&self.data_path) {
+            return self.halt_replica(&is_stopping);
+        }
         while !is_stopping.load(Ordering::Relaxed) {
-            self.run_round()?;
+            match self.run_round() {
+                Err(NodeError::Replica(error @ ReplicaError::Diverged { .. })) => {
+                    record_divergence(&self.data_path, &error);
+                    return self.halt_replica(&is_stopping);
+                }
+                result => result?,
+            }
         }
         // Peers and clients fail over as soon as the connections close.
         drop(self.endpoint);
         self.lanes.stop();
         Ok(())
+    }
+
+    /// Ends the replica, which releases its data directory, and keeps reporting why.
+    fn halt_replica(mut self, is_stopping: &AtomicBool) -> Result<(), NodeError> {
+        let status = self.replica.get_status(self.clock.read_time());
+        for member in 0..=u8::MAX {
+            let connection = self.peers.get_connection(ReplicaId { member, ..status.replica });
+            connection.into_iter().for_each(|connection| self.endpoint.close(connection));
+        }
+        self.lanes.stop();
+        drop(self.replica);
+        serve_halted(self.endpoint, self.details_requests, status, &self.data_path, is_stopping)
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {
@@ -88,8 +134,11 @@ impl EventLoop {
             self.handle_event(now, event);
         }
         self.status = None;
-        while let Some(responder) = self.status_requests.as_mut().and_then(|requests| requests.try_recv().ok()) {
-            let _ = responder.send(self.get_status(now));
+        self.admin_command_counts.clear();
+        while let Some(responder) = self.details_requests.as_mut().and_then(|requests| requests.try_recv().ok()) {
+            let mut details = self.replica.get_details(now);
+            self.complete_details(&mut details);
+            let _ = responder.send(details);
         }
 
         let now = self.clock.read_time();
@@ -100,7 +149,9 @@ impl EventLoop {
         self.perform_actions(now);
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.endpoint.flush();
-        if let duration @ SLOW_STEP_MS.. = start_time.elapsed().as_millis() {
+        let duration = start_time.elapsed();
+        self.round_durations.record_duration(duration);
+        if let duration @ SLOW_STEP_MS.. = duration.as_millis() {
             tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms");
         }
         Ok(())
@@ -174,10 +225,14 @@ impl EventLoop {
     fn handle_client_message(&mut self, now: Now, connection: ConnectionId, message: &[u8]) {
         match codec::decode(message) {
             Ok(ClientMessage::GetStatus) => {
-                let encode_status = || codec::encode(&ServerMessage::Status(Box::new(self.get_status(now))));
+                let encode_status = || codec::encode(&ServerMessage::Status(Box::new(self.replica.get_status(now))));
                 let status = self.status.clone().unwrap_or_else(encode_status);
                 self.status = Some(status.clone());
                 self.endpoint.send(connection, status, Priority::High);
+            }
+            Ok(ClientMessage::Admin(command)) => {
+                let result = self.run_admin_command(now, connection, command);
+                self.endpoint.send(connection, codec::encode(&ServerMessage::Admin(result)), Priority::High);
             }
             Ok(message) => {
                 self.replica.handle_client_message(now, ClientId(connection.0), message);
@@ -190,13 +245,32 @@ impl EventLoop {
         }
     }
 
-    fn get_status(&self, now: Now) -> ReplicaStatus {
-        let mut status = self.replica.get_status(now);
-        status.queues.extend(self.endpoint.list_queues());
-        status.queues.push(QueueStatus::from_count("jobs", self.lanes.get_pending_job_count() as u64));
-        status.cpu_time_us = measure_cpu_time().as_micros() as u64;
-        [status.rss_bytes, status.max_rss_bytes] = measure_rss_bytes();
-        status
+    fn run_admin_command(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        command: AdminCommand,
+    ) -> Result<AdminReply, AdminError> {
+        let count = self.admin_command_counts.entry(connection).or_default();
+        *count += 1;
+        if *count > MAX_ADMIN_COMMAND_COUNT {
+            return Err(AdminError::Failed(format!("more than {MAX_ADMIN_COMMAND_COUNT} commands arrived at once")));
+        }
+        let mut reply = self.replica.handle_admin_command(now, self.endpoint.get_proved_key(connection), command)?;
+        match &mut reply {
+            AdminReply::Details(details) => self.complete_details(details),
+            #[allow(unreachable_patterns)]
+            _ => self.has_input = true,
+        }
+        Ok(reply)
+    }
+
+    /// Adds what the replica does not know about its process.
+    fn complete_details(&self, details: &mut ReplicaDetails) {
+        details.queues.extend(self.endpoint.list_queues());
+        details.queues.push(QueueStatus::from_count("jobs", self.lanes.get_pending_job_count() as u64));
+        details.durations.event_loop = self.round_durations;
+        details.process = measure_process(&self.data_path);
     }
 
     fn perform_actions(&mut self, now: Now) {

@@ -14,7 +14,7 @@ mod initialization;
 mod inventory;
 mod lanes;
 mod local_cluster;
-mod metrics;
+mod monitoring;
 mod node;
 mod partition;
 mod peers;
@@ -32,5 +32,6 @@ pub use initialization::{
 };
 pub use inventory::{Host, Inventory, InventoryError, Placement};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
+pub use monitoring::{BearerToken, is_log_format_json};
 pub use node::run_node;
 pub use process::raise_descriptor_limit;

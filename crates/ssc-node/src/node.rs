@@ -15,15 +15,12 @@ use ssc_replica::{Replica, ReplicaConfig, ReplicaSettings};
 use ssc_store::OsFileSystem;
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::event_loop::{Clock, EventLoop};
 use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
-use crate::metrics::start_metrics_server;
+use crate::monitoring::{BearerToken, initialize_logging, is_log_format_json, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::peers::Peers;
 use crate::process::{STACK_BYTES, exit_with_parent};
@@ -38,12 +35,22 @@ const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// process should exit when this returns.
 ///
 /// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
-/// installed a subscriber.
+/// installed a subscriber. With `SSC_LOG_FORMAT=json`, the returned error is also logged.
 pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
+    initialize_logging(arguments.replica)?;
+    let result = run_replicas(arguments);
+    if let Err(error) = &result
+        && is_log_format_json()
+    {
+        tracing::error!("{error}");
+    }
+    result
+}
+
+fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
     if let Some(parent_pid) = arguments.parent_pid {
         exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
     }
-    initialize_logging()?;
     ensure_initialized(&arguments.cluster)?;
     let Some(id) = arguments.replica else { return supervise_replicas(&arguments) };
     let mut signals =
@@ -83,18 +90,6 @@ impl Drop for SignalGuard {
     fn drop(&mut self) {
         self.0.close();
     }
-}
-
-fn initialize_logging() -> Result<(), NodeError> {
-    let filter = match std::env::var("SSC_LOG") {
-        Ok(text) if !text.is_empty() => {
-            text.parse().map_err(|error| NodeError::LogFilter(format!("{text:?}: {error}")))?
-        }
-        _ => Targets::new().with_default(LevelFilter::WARN).with_target("ssc", LevelFilter::INFO),
-    };
-    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(io::stderr);
-    let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
-    Ok(())
 }
 
 fn get_cluster_directory(arguments: &NodeArguments) -> &Path {
@@ -171,17 +166,20 @@ fn create_event_loop(
 
     let start_server = |port| {
         let address = (arguments.metrics_ip, port).into();
-        retry_while_held(ErrorKind::AddrInUse, || start_metrics_server(address, endpoint.get_waker()))
+        let default_path = || get_cluster_directory(arguments).join("metrics.token");
+        let token = BearerToken::load_or_create(&arguments.metrics_token_file.clone().unwrap_or_else(default_path))?;
+        let start = || start_monitoring_server(address, registry.clone(), token.clone(), endpoint.get_waker());
+        retry_while_held(ErrorKind::AddrInUse, start)
             .map_err(|cause| NodeError::from_system(format!("serve metrics at {address}"), cause))
     };
-    let status_requests = arguments.metrics_port.map(start_server).transpose()?;
+    let details_requests = arguments.metrics_port.map(start_server).transpose()?;
     let lanes =
         Lanes::start(&endpoint.get_waker()).map_err(|cause| NodeError::from_system("start a job lane", cause))?;
     let (mut peers, now) = (Peers::new(id), Instant::now());
     for member in 0..registry.groups[id.group.to_index()].members.len() as u8 {
         peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
     }
-    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica, status_requests))
+    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica, data_path, details_requests))
 }
 
 fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {

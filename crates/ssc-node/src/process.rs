@@ -1,10 +1,12 @@
 //! Settings and measurements of the current process and thread.
 
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use ssc_types::ProcessUsage;
 
 /// The stack size of the threads that execute or compile Wasm.
 pub(crate) const STACK_BYTES: usize = 8 << 20;
@@ -91,14 +93,19 @@ pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     if has_parent() { Ok(()) } else { Err(io::Error::other(format!("process {parent_pid} is not the parent"))) }
 }
 
-/// Returns the CPU time of all threads of this process.
-pub(crate) fn measure_cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+/// Measures this process, and the file system of its data directory.
+pub(crate) fn measure_process(data_path: &Path) -> ProcessUsage {
+    let cpu_time: Duration = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    let [rss_bytes, max_rss_bytes] = measure_rss_bytes();
+    let [disk_total_bytes, disk_available_bytes] = rustix::fs::statvfs(data_path)
+        .map_or([0; 2], |disk| [disk.f_blocks, disk.f_bavail].map(|count| count.saturating_mul(disk.f_frsize)));
+    let cpu_time_us = cpu_time.as_micros() as u64;
+    ProcessUsage { rss_bytes, max_rss_bytes, cpu_time_us, disk_total_bytes, disk_available_bytes }
 }
 
 /// Returns the current and the peak resident memory of this process, or 0 without `/proc`. Unlike `getrusage`, the peak
 /// excludes the memory of the parent at the time of the spawn.
-pub(crate) fn measure_rss_bytes() -> [u64; 2] {
+fn measure_rss_bytes() -> [u64; 2] {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     ["VmRSS:", "VmHWM:"].map(|name| {
         let field = status.lines().find_map(|line| line.strip_prefix(name)?.trim().strip_suffix(" kB"));

@@ -108,6 +108,9 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
         let offset = directory.get_replicas().iter().take_while(|replica| **replica != id).count();
         let port = if first_port == 0 { 0 } else { usize::from(first_port) + offset };
         command.args([format!("--metrics-port={port}"), format!("--metrics-ip={}", arguments.metrics_ip)]);
+        if let Some(path) = &arguments.metrics_token_file {
+            command.arg("--metrics-token-file").arg(path);
+        }
     }
     command.args(arguments.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
@@ -116,9 +119,10 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     Ok(command)
 }
 
-/// Copies each line of `log` to standard error, after the ID of its replica.
+/// Copies each line of `log` to standard error, after the ID of its replica. A JSON line has that ID already.
 fn forward_log(id: ReplicaId, log: ChildStderr) {
+    let prefix = if crate::is_log_format_json() { String::new() } else { format!("[{id}] ") };
     for line in BufReader::new(log).split(b'\n').map_while(Result::ok) {
-        let _ = io::stderr().write_all(format!("[{id}] {}\n", String::from_utf8_lossy(&line)).as_bytes());
+        let _ = io::stderr().write_all(format!("{prefix}{}\n", String::from_utf8_lossy(&line)).as_bytes());
     }
 }

@@ -33,7 +33,7 @@ pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
 /// When a request was admitted, and under which limits.
 #[derive(Clone, Copy)]
 pub(crate) struct AdmissionRecord {
-    time: MonotonicTime,
+    pub time: MonotonicTime,
     scale: u64,
 }
 

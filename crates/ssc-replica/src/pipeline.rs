@@ -63,6 +63,11 @@ impl Pipeline {
         Ok(self.executor.get_header())
     }
 
+    /// Returns the number of executed blocks that are not applied.
+    pub fn get_executed_count(&self) -> usize {
+        self.executed_blocks.len()
+    }
+
     /// Returns the header of the oldest executed block that is not applied.
     pub fn peek_executed(&self) -> Option<&Header> {
         self.executed_blocks.front().map(|block| &block.header)

@@ -1,5 +1,6 @@
 //! The state of a replica, and the dispatch of its inputs to the steps in the submodules.
 
+mod admin;
 mod batching;
 mod fetching;
 mod ordering;
@@ -21,7 +22,7 @@ use ssc_crypto::RandomSource;
 use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
 use ssc_types::{
-    Bytes, Height, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaId, ReplicaPhase, ReplicaStatus, codec,
+    Bytes, Height, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations, ReplicaId, ReplicaPhase, codec,
 };
 
 use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
@@ -73,6 +74,7 @@ pub struct Replica {
     /// When the previous [`Self::advance`] started to execute a block.
     execution_start_time: Option<MonotonicTime>,
     counters: ReplicaCounters,
+    durations: ReplicaDurations,
 
     registry: registry::KnownRegistry,
     admission: Admission,
@@ -165,6 +167,7 @@ impl Replica {
             has_deferred_step: false,
             execution_start_time: None,
             counters: ReplicaCounters::default(),
+            durations: ReplicaDurations::default(),
             registry: registry::KnownRegistry::new(registry.clone()),
             admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
@@ -262,6 +265,7 @@ impl Replica {
             WorkResult::LogMaintenance(result) => self.log.log.handle_job_result(result).map_err(ReplicaError::from),
             WorkResult::LogWrite(result) => {
                 if let Some(start_time) = self.log_job_time.take() {
+                    self.durations.log_write.record_duration(now.monotonic - start_time);
                     self.leader_monitor.observe_log_write(now.monotonic - start_time);
                 }
                 self.log.log.handle_job_result(result).map_err(ReplicaError::from)
@@ -294,6 +298,7 @@ impl Replica {
         self.next_deadline = None;
         let queued_action_count = self.outbox.actions.len();
         if let Some(start_time) = self.execution_start_time.take() {
+            self.durations.execution.record_duration(now.monotonic - start_time);
             self.leader_monitor.observe_execution(now.monotonic - start_time);
             self.consensus.handle_timeout(now);
         } else if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
@@ -469,31 +474,5 @@ impl Replica {
                 && !executor.has_open_invocations()
                 && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
         })
-    }
-
-    /// Returns the status of the replica, without the fields that describe its process.
-    pub fn get_status(&self, now: Now) -> ReplicaStatus {
-        let consensus = self.consensus.get_status();
-        let pipeline = self.state.get_pipeline();
-        let tree = pipeline.map(|pipeline| pipeline.executor.get_tree());
-        let applied = pipeline.map(Pipeline::get_applied_header);
-        ReplicaStatus {
-            replica: self.config.id,
-            phase: self.get_phase(now),
-            view: consensus.view,
-            leader: consensus.leader,
-            height: applied.map_or(0, |header| header.height),
-            block_time: applied.map(|header| header.time).unwrap_or_default(),
-            checkpoint_height: tree.map_or(0, |tree| tree.get_durable_checkpoint().height),
-            connected_member_count: self.outbox.get_connected_peers().len() as u8 + 1,
-            state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
-            sync: self.state.get_sync_progress(),
-            counters: self.counters,
-            admission_percent: self.admission.get_scale_percent(),
-            queues: self.list_queues(),
-            rss_bytes: 0,
-            cpu_time_us: 0,
-            max_rss_bytes: 0,
-        }
     }
 }

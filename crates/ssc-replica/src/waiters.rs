@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_execution::ExecutedBlock;
 use ssc_types::{
-    CallOutcome, CertifiedReplies, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply, RequestId, RequestOutcome,
-    RequestTag, ServerMessage, Signature,
+    CallOutcome, CertifiedReplies, DurationHistogram, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply,
+    RequestId, RequestOutcome, RequestTag, ServerMessage, Signature,
 };
 
 use crate::action::ClientId;
@@ -32,7 +32,8 @@ pub(crate) struct Waiter {
 
 struct Entry {
     waiters: SmallVec<[Waiter; 1]>,
-    deadline: MonotonicTime,
+    /// When the newest waiter was admitted.
+    admission_time: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -47,10 +48,9 @@ impl Waiters {
 
     /// Registers `waiter`, which has supplied the request `id` with a valid signature. Returns the waiter that it
     /// displaces, if the request has too many.
-    pub fn insert(&mut self, now: MonotonicTime, id: RequestId, waiter: Waiter) -> Option<Waiter> {
-        let deadline = now + WAITER_LIFETIME;
-        let entry = self.entries.entry(id).or_insert_with(|| Entry { waiters: SmallVec::new(), deadline });
-        entry.deadline = deadline;
+    pub fn insert(&mut self, admission_time: MonotonicTime, id: RequestId, waiter: Waiter) -> Option<Waiter> {
+        let entry = self.entries.entry(id).or_insert_with(|| Entry { waiters: SmallVec::new(), admission_time });
+        entry.admission_time = admission_time;
         if !entry.waiters.contains(&waiter) {
             entry.waiters.push(waiter);
         }
@@ -59,7 +59,7 @@ impl Waiters {
 
     /// Removes the waiters whose lifetime is over at `now`, and returns them in a deterministic order.
     pub fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Waiter> {
-        let expired = self.entries.extract_if(|_, entry| entry.deadline <= now);
+        let expired = self.entries.extract_if(|_, entry| entry.admission_time + WAITER_LIFETIME <= now);
         let mut waiters: Vec<Waiter> = expired.flat_map(|(_, entry)| entry.waiters).collect();
         waiters.sort_unstable();
         self.entries.shrink_to(4 * self.entries.len() + 1024);
@@ -67,10 +67,17 @@ impl Waiters {
     }
 
     /// Removes the waiters that `block` answers, and returns their replies by client in leaf order.
-    pub fn take_replies(&mut self, block: &mut ExecutedBlock) -> BTreeMap<ClientId, Vec<Reply>> {
+    pub fn take_replies(
+        &mut self,
+        now: MonotonicTime,
+        block: &mut ExecutedBlock,
+        durations: &mut DurationHistogram,
+    ) -> BTreeMap<ClientId, Vec<Reply>> {
         let mut replies: BTreeMap<ClientId, Vec<Reply>> = BTreeMap::new();
         for (leaf_index, (id, outcome)) in (0..).zip(block.replies.drain(..)) {
-            for Waiter { client, tag } in self.entries.remove(&id).into_iter().flat_map(|entry| entry.waiters) {
+            let Some(entry) = self.entries.remove(&id) else { continue };
+            durations.record_duration(now.saturating_sub(entry.admission_time));
+            for Waiter { client, tag } in entry.waiters {
                 replies.entry(client).or_default().push(Reply { tag, leaf_index, outcome: outcome.clone() });
             }
         }

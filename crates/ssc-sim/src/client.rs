@@ -154,7 +154,10 @@ impl Simulation {
                     }
                 }
             }
-            ServerMessage::Status(_) | ServerMessage::Events(_) | ServerMessage::LeasesEnded(_) => {}
+            ServerMessage::Status(_)
+            | ServerMessage::Admin(_)
+            | ServerMessage::Events(_)
+            | ServerMessage::LeasesEnded(_) => {}
         }
         Ok(())
     }

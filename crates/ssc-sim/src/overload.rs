@@ -114,7 +114,10 @@ impl Simulation {
         let statuses = Vec::from_iter((0..GROUP_SIZES[0]).filter_map(|index| self.get_status(index)));
         let has_view_change = statuses.iter().any(|status| Some(status.view) != start_view);
         require!(has_view_change == (case == OverloadCase::LeaderCrash), Property::Backpressure, "views: {statuses:?}");
-        if statuses.iter().any(|status| status.counters.declined_request_count > 0) {
+        if (0..GROUP_SIZES[0])
+            .filter_map(|index| self.get_details(index))
+            .any(|details| details.counters.declined_request_count > 0)
+        {
             self.count_occurrence("request_declined");
         }
         self.repair_all()?;
@@ -204,15 +207,15 @@ impl Simulation {
 
     fn check_queue_bounds(&self) -> Result<(), Violation> {
         let limits = &self.scenario.registry.limits;
-        for status in (0..self.processes.len()).filter_map(|index| self.get_status(index)) {
-            for queue in &status.queues {
+        for details in (0..self.processes.len()).filter_map(|index| self.get_details(index)) {
+            for queue in &details.queues {
                 let max_count = match queue.name.as_str() {
                     // Each case overloads one callee per group.
                     "inducted_calls" | "open_calls" => limits.callee_credit_count,
                     "credit_waiters" => limits.max_credit_waiter_count,
                     _ => continue,
                 };
-                let replica = status.replica;
+                let replica = details.status.replica;
                 require!(queue.count <= Some(max_count), Property::Backpressure, "replica {replica} has {queue:?}");
             }
         }

@@ -10,7 +10,10 @@ use ssc_replica::{
     Action, ClientId, Job, JobResult, Lane, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
 };
 use ssc_store::{MemoryFileSystem, MemorySnapshot};
-use ssc_types::{Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp, codec};
+use ssc_types::{
+    Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaDetails, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp,
+    codec,
+};
 
 use crate::byzantine::Adversary;
 use crate::checker::{Property, Violation, check_state_files, require};
@@ -127,6 +130,10 @@ impl Simulation {
 
     pub fn get_status(&self, index: ProcessIndex) -> Option<ReplicaStatus> {
         Some(self.processes[index].running.as_ref()?.replica.get_status(self.read_clocks(index)))
+    }
+
+    pub fn get_details(&self, index: ProcessIndex) -> Option<ReplicaDetails> {
+        Some(self.processes[index].running.as_ref()?.replica.get_details(self.read_clocks(index)))
     }
 
     pub fn start_process(&mut self, index: ProcessIndex) -> Result<(), Violation> {

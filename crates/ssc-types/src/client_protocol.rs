@@ -5,7 +5,10 @@ mod event;
 pub use event::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, HeaderSummary, ReplicaStatus, Request, RequestOutcome, ServiceName, Signature};
+use crate::{
+    AdminCommand, AdminError, AdminReply, Digest, HeaderSummary, ReplicaStatus, Request, RequestOutcome, ServiceName,
+    Signature,
+};
 
 /// Chosen by the client to match an answer to a request on one connection.
 pub type RequestTag = u64;
@@ -23,6 +26,8 @@ pub enum ClientMessage {
     },
     /// Asks for the uncertified status of the replica.
     GetStatus,
+    /// Runs a command with the role of the key that the connection has proved.
+    Admin(AdminCommand),
 }
 
 /// A message to a client.
@@ -39,6 +44,8 @@ pub enum ServerMessage {
     },
     /// The answer to [`ClientMessage::GetStatus`].
     Status(Box<ReplicaStatus>),
+    /// The answer to [`ClientMessage::Admin`]. These and the statuses arrive in the order of their requests.
+    Admin(Result<AdminReply, AdminError>),
     /// Events of a service for which the connection has received a lease.
     Events(Box<CertifiedEvents>),
     /// The replica sends no further events of this service for the leases that it has delivered so far.

@@ -2,10 +2,12 @@
 
 pub mod codec;
 
+mod admin;
 mod client_protocol;
 mod diagnostics;
 mod digest;
 mod header;
+mod histogram;
 mod identifier;
 mod key;
 mod limits;
@@ -20,11 +22,13 @@ mod state;
 mod status;
 mod time;
 
+pub use admin::*;
 pub use bytes::Bytes;
 pub use client_protocol::*;
 pub use diagnostics::*;
 pub use digest::*;
 pub use header::*;
+pub use histogram::*;
 pub use identifier::*;
 pub use key::*;
 pub use limits::*;

@@ -1,8 +1,11 @@
-//! The uncertified status that a replica reports about itself.
+//! What a replica reports about itself: a public status, and details that need an admin key. Neither is certified.
+
+use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, MemberIndex, ReplicaId, Timestamp, View};
+use crate::{DurationHistogram, Epoch, GroupId, Height, MemberIndex, ReplicaId, ServiceName, Timestamp, View};
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +23,44 @@ pub enum ReplicaPhase {
     NoQuorum,
     /// It votes and answers requests.
     Serving,
+    /// It votes, but declines requests and hands over leadership, so that it can stop.
+    Draining,
+    /// It computed another header than its group certified, and has halted until an operator acts.
+    Diverged,
+}
+
+impl ReplicaPhase {
+    /// All phases.
+    pub const ALL: [Self; 8] = [
+        Self::Starting,
+        Self::Syncing,
+        Self::CatchingUp,
+        Self::Recovering,
+        Self::NoQuorum,
+        Self::Serving,
+        Self::Draining,
+        Self::Diverged,
+    ];
+
+    /// Returns whether the replica takes part in certifying blocks.
+    pub fn counts_for_quorum(self) -> bool {
+        matches!(self, Self::Serving | Self::Draining)
+    }
+}
+
+impl fmt::Display for ReplicaPhase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Starting => "starting",
+            Self::Syncing => "syncing",
+            Self::CatchingUp => "catching_up",
+            Self::Recovering => "recovering",
+            Self::NoQuorum => "no_quorum",
+            Self::Serving => "serving",
+            Self::Draining => "draining",
+            Self::Diverged => "diverged",
+        })
+    }
 }
 
 /// The progress of a state sync.
@@ -50,13 +91,15 @@ pub struct ReplicaCounters {
     pub transaction_count: u64,
     /// Requests that this replica declined.
     pub declined_request_count: u64,
+    /// Those among them that it declined for lack of capacity, its own or that of a service.
+    pub shed_request_count: u64,
     /// Bytes of state files that were fetched from peers.
     pub synced_bytes: u64,
     /// How often blocks were trimmed from the log.
     pub log_trim_count: u64,
 }
 
-/// The occupancy of one queue. `docs/overload.md` lists the queues and their bounds.
+/// The occupancy of one queue. `docs/monitoring.md` lists the queues and their bounds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueueStatus {
     /// The name of the queue.
@@ -89,13 +132,82 @@ impl QueueStatus {
     }
 }
 
-/// A snapshot of one replica.
+/// Durations since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDurations {
+    /// From the admission of a request by this replica to its certified outcome.
+    pub request: DurationHistogram,
+    /// The execution of one block.
+    pub execution: DurationHistogram,
+    /// One write of the log with its `fdatasync`.
+    pub log_write: DurationHistogram,
+    /// One round of the event loop, without its wait for input.
+    pub event_loop: DurationHistogram,
+}
+
+/// Both streams between the group of a replica and one other group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamStatus {
+    /// The other group.
+    pub peer: GroupId,
+    /// The messages to it.
+    pub sent_count: u64,
+    /// Those among them that it has acknowledged.
+    pub acknowledged_count: u64,
+    /// The messages from it that were inducted.
+    pub inducted_count: u64,
+    /// The age of the oldest unacknowledged message, or 0 without one.
+    pub lag_ms: u64,
+    /// Whether new calls to it are refused, because that age exceeds `acknowledgement_timeout_ms`.
+    pub refuses_calls: bool,
+}
+
+impl StreamStatus {
+    /// Returns the number of sent messages that are not acknowledged.
+    pub fn get_backlog(&self) -> u64 {
+        self.sent_count.saturating_sub(self.acknowledged_count)
+    }
+}
+
+/// The recent work of one service, estimated from a sample.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceLoad {
+    /// The service.
+    pub service: ServiceName,
+    /// The period that `fuel` and `transaction_count` cover.
+    pub duration_ms: u64,
+    /// The fuel that it used.
+    pub fuel: u64,
+    /// Its transactions, queries included.
+    pub transaction_count: u64,
+    /// The calls that wait for it now.
+    pub queued_call_count: u64,
+}
+
+/// The resources of the process of a replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    /// Its resident memory.
+    pub rss_bytes: u64,
+    /// Its peak resident memory.
+    pub max_rss_bytes: u64,
+    /// Its CPU time.
+    pub cpu_time_us: u64,
+    /// The size of the file system of its data directory.
+    pub disk_total_bytes: u64,
+    /// The part of that file system that it can still use.
+    pub disk_available_bytes: u64,
+}
+
+/// The health of one replica, which any client may ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The replica.
     pub replica: ReplicaId,
     /// What it is doing.
     pub phase: ReplicaPhase,
+    /// The membership epoch of its group.
+    pub epoch: Epoch,
     /// Its current view.
     pub view: View,
     /// The leader of that view.
@@ -104,24 +216,60 @@ pub struct ReplicaStatus {
     pub height: Height,
     /// The time of that block.
     pub block_time: Timestamp,
+    /// Its own clock.
+    pub time: Timestamp,
     /// The height of its newest durable, certified checkpoint.
     pub checkpoint_height: Height,
-    /// The number of connected members of its group, itself included.
-    pub connected_member_count: u8,
+    /// The other members of its group to which it is connected, in order.
+    pub connected_peers: Vec<MemberIndex>,
     /// The size of its state files.
     pub state_bytes: u64,
     /// The progress of the state sync, if one is running.
     pub sync: Option<SyncProgress>,
+    /// The version of its registry.
+    pub registry_version: u64,
+    /// The protocol version that its group runs.
+    pub protocol_version: u32,
+    /// The protocol versions that its binary can run.
+    pub supported_protocol_versions: RangeInclusive<u32>,
+}
+
+/// The load of one replica, which needs an admin key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDetails {
+    /// Its public status.
+    pub status: ReplicaStatus,
     /// Its counters.
     pub counters: ReplicaCounters,
+    /// Its histograms.
+    pub durations: ReplicaDurations,
     /// Its limits on admitted requests, in percent of its settings. They shrink under overload.
     pub admission_percent: u8,
+    /// What its group counts against `group_storage_bytes`.
+    pub storage_bytes: u64,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
-    /// The resident memory of its process.
-    pub rss_bytes: u64,
-    /// The CPU time of its process.
-    pub cpu_time_us: u64,
-    /// The peak resident memory of its process.
-    pub max_rss_bytes: u64,
+    /// The streams of its group that have ever carried a message, by peer group.
+    pub streams: Vec<StreamStatus>,
+    /// The services that use the most fuel, among those that the admin key may inspect.
+    pub hot_services: Vec<ServiceLoad>,
+    /// Its process.
+    pub process: ProcessUsage,
+}
+
+impl From<ReplicaStatus> for ReplicaDetails {
+    /// Returns the details of a replica that has no load.
+    fn from(status: ReplicaStatus) -> Self {
+        Self {
+            status,
+            counters: ReplicaCounters::default(),
+            durations: ReplicaDurations::default(),
+            admission_percent: 100,
+            storage_bytes: 0,
+            queues: Vec::new(),
+            streams: Vec::new(),
+            hot_services: Vec::new(),
+            process: ProcessUsage::default(),
+        }
+    }
 }

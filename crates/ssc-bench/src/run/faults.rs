@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use rand::SeedableRng;
 use rand::seq::index;
 use rand_chacha::ChaCha8Rng;
-use ssc_types::{GroupId, Registry, ReplicaCounters, ReplicaId, ReplicaPhase, ReplicaStatus};
+use ssc_types::{GroupId, Registry, ReplicaCounters, ReplicaDetails, ReplicaId, ReplicaPhase, ReplicaStatus};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::cluster::Cluster;
@@ -156,8 +156,8 @@ impl Injector<'_> {
     }
 
     async fn fetch_counters(&self, replicas: impl Iterator<Item = ReplicaId>) -> BTreeMap<ReplicaId, ReplicaCounters> {
-        let statuses = self.monitor.fetch_statuses(replicas).await;
-        statuses.into_iter().map(|status| (status.replica, status.counters)).collect()
+        let samples = self.monitor.fetch_details(replicas).await;
+        samples.into_iter().map(|details| (details.status.replica, details.counters)).collect()
     }
 
     /// Returns the leader of each group and as many of the following members as `scope` needs.
@@ -165,7 +165,9 @@ impl Injector<'_> {
         let registry = &self.cluster.registry;
         let mut running_replicas: Vec<_> = registry.iter_replicas().map(|(replica, _)| replica).collect();
         running_replicas.retain(|replica| groups.contains(&replica.group) && !self.is_failed(replica));
-        let statuses = self.monitor.fetch_statuses(running_replicas).await;
+        let statuses = Vec::from_iter(
+            self.monitor.fetch_details(running_replicas).await.into_iter().map(|details| details.status),
+        );
         let mut failed_replicas = self.failed_replicas.lock().expect("no holder panics");
         let mut replicas = Vec::new();
         for (id, group) in registry.iter_groups().filter(|(id, _)| groups.contains(id)) {
@@ -219,9 +221,9 @@ impl Injector<'_> {
     async fn wait_until_serving(&self, observations: &mut BTreeMap<ReplicaId, Observation>) -> Option<u64> {
         let mut replicas = Vec::from_iter(observations.keys().copied());
         while Instant::now() < self.period.end + self.timeout {
-            for status in self.monitor.fetch_statuses(replicas.iter().copied()).await {
+            for ReplicaDetails { status, counters, .. } in self.monitor.fetch_details(replicas.iter().copied()).await {
                 let Some(observation) = observations.get_mut(&status.replica) else { continue };
-                observation.add_status(self.get_time_us(), &status);
+                observation.add_status(self.get_time_us(), &status, counters.synced_bytes);
                 if status.phase == ReplicaPhase::Serving {
                     replicas.retain(|replica| *replica != status.replica);
                 }
@@ -246,9 +248,8 @@ struct Observation {
 }
 
 impl Observation {
-    fn add_status(&mut self, time_us: u64, status: &ReplicaStatus) {
+    fn add_status(&mut self, time_us: u64, status: &ReplicaStatus, synced_bytes: u64) {
         // A counter below the previous one is that of a restarted process.
-        let synced_bytes = status.counters.synced_bytes;
         let fetched_bytes = synced_bytes.checked_sub(self.synced_bytes).unwrap_or(synced_bytes);
         let is_syncing = status.phase == ReplicaPhase::Syncing;
         if self.was_syncing || is_syncing || fetched_bytes > 0 {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use ssc_client::Client;
-use ssc_types::{GroupId, Height, QueueStatus, ReplicaId, ReplicaStatus, View};
+use ssc_types::{GroupId, Height, QueueStatus, ReplicaDetails, ReplicaId, View};
 use tokio::task::JoinSet;
 
 use crate::history::PhaseUsage;
@@ -30,18 +30,18 @@ struct Totals {
 }
 
 impl Totals {
-    fn add_status(&mut self, status: &ReplicaStatus) {
+    fn add_details(&mut self, ReplicaDetails { status, process, queues, .. }: &ReplicaDetails) {
         // A CPU time below the previous one is that of a restarted process.
-        if let Some(previous_us) = self.cpu_times_us.insert(status.replica, status.cpu_time_us) {
-            self.usage.replica_cpu_us += status.cpu_time_us.checked_sub(previous_us).unwrap_or(status.cpu_time_us);
+        if let Some(previous_us) = self.cpu_times_us.insert(status.replica, process.cpu_time_us) {
+            self.usage.replica_cpu_us += process.cpu_time_us.checked_sub(previous_us).unwrap_or(process.cpu_time_us);
         }
         let (view, height) = self.positions.entry(status.replica.group).or_insert((status.view, status.height));
         self.usage.view_change_count += status.view.saturating_sub(*view);
         self.usage.block_count += status.height.saturating_sub(*height);
         (*view, *height) = (status.view.max(*view), status.height.max(*height));
-        self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(status.max_rss_bytes);
-        self.max_rss_bytes = self.max_rss_bytes.max(status.max_rss_bytes);
-        for queue in &status.queues {
+        self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(process.max_rss_bytes);
+        self.max_rss_bytes = self.max_rss_bytes.max(process.max_rss_bytes);
+        for queue in queues {
             match self.peak_queues.iter_mut().find(|peak| peak.name == queue.name) {
                 Some(peak) => (peak.count, peak.bytes) = (peak.count.max(queue.count), peak.bytes.max(queue.bytes)),
                 None => self.peak_queues.push(queue.clone()),
@@ -64,14 +64,14 @@ impl Monitor {
         Arc::new(Self { client, replicas, data_paths, totals: Mutex::default() })
     }
 
-    /// Returns the statuses of those of `replicas` that answer in time.
-    pub async fn fetch_statuses(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaStatus> {
+    /// Returns the details of those of `replicas` that answer in time.
+    pub async fn fetch_details(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaDetails> {
         let mut requests = JoinSet::new();
         for replica in replicas {
             let client = self.client.clone();
-            requests.spawn(
-                async move { tokio::time::timeout(STATUS_TIMEOUT, client.get_status(replica)).await.ok()?.ok() },
-            );
+            requests.spawn(async move {
+                tokio::time::timeout(STATUS_TIMEOUT, client.get_details(replica)).await.ok()?.ok()
+            });
         }
         requests.join_all().await.into_iter().flatten().collect()
     }
@@ -117,7 +117,7 @@ impl Monitor {
     }
 
     async fn sample_replicas(&self) {
-        let statuses = self.fetch_statuses(self.replicas.iter().copied()).await;
+        let samples = self.fetch_details(self.replicas.iter().copied()).await;
         let first_index = self.totals.lock().expect("no holder panics").next_directory_index;
         let paths = self.data_paths.iter().cycle().skip(first_index);
         let paths = Vec::from_iter(paths.take(DIRECTORIES_PER_SAMPLE.min(self.data_paths.len())).cloned());
@@ -127,8 +127,8 @@ impl Monitor {
         let mut totals = self.totals.lock().expect("no holder panics");
         totals.next_directory_index = (first_index + DIRECTORIES_PER_SAMPLE) % self.data_paths.len().max(1);
         totals.usage.max_disk_bytes = totals.usage.max_disk_bytes.max(disk_bytes);
-        statuses.iter().for_each(|status| totals.add_status(status));
-        if let Some(rss_bytes) = statuses.iter().map(|status| status.rss_bytes).max() {
+        samples.iter().for_each(|details| totals.add_details(details));
+        if let Some(rss_bytes) = samples.iter().map(|details| details.process.rss_bytes).max() {
             totals.rss_samples.push((Instant::now(), rss_bytes));
         }
     }

@@ -52,7 +52,10 @@ impl<'a> Session<'a> {
         let registry = &cluster.registry;
         let workload = scale_workload(workload, arguments, registry.groups.len());
         let name_prefix = choose_name_prefix(registry, &workload.population, arguments.cluster.is_some());
-        let client = Client::new(registry.clone(), ClientSettings::default())?;
+        let client = Client::new(
+            registry.clone(),
+            ClientSettings { admin_key: Some(cluster.administrator.clone()), ..ClientSettings::default() },
+        )?;
         let deployment =
             Arc::new(Deployment::new(client, cluster.administrator.clone(), workload.population, &name_prefix)?);
         Schedule::new(&workload, &deployment.service_groups, 0)?;

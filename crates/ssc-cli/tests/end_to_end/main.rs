@@ -8,6 +8,7 @@ mod gateway;
 mod harness;
 mod hosts;
 mod key_generation;
+mod monitoring;
 mod projects;
 mod restart;
 mod storage;

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use ssc_transport::{ConnectionId, Endpoint, Priority, compute_backoff};
-use ssc_types::{ClientMessage, Nonce, ReplicaId, RequestId, RequestTag, codec};
+use ssc_types::{Nonce, ReplicaId, RequestId, RequestTag, codec};
 
-use super::{OperationId, StatusResponder};
+use super::{OperationId, StatusRequest};
 use crate::ClientError;
 
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
@@ -35,8 +35,8 @@ pub(super) struct Member {
     pub(super) is_connected: bool,
     pub(super) attempts: HashMap<RequestTag, Attempt>,
     pub(super) next_tag: RequestTag,
-    /// The callers of `get_status` with their start times, in the order of the answers.
-    pub(super) status_waiters: VecDeque<(StatusResponder, Instant)>,
+    /// The status requests and admin commands with their start times, in the order of the answers.
+    pub(super) status_waiters: VecDeque<(StatusRequest, Instant)>,
     /// Whether the last connection failed because of a wrong cluster file, key or version.
     pub(super) has_mismatch: bool,
     pub(super) last_reply_time: Option<Instant>,
@@ -110,11 +110,11 @@ impl Member {
             && self.connection.is_some_and(|connection| endpoint.get_queued_bytes(connection) < MAX_BACKLOG_BYTES)
     }
 
-    pub(super) fn request_status(&mut self, now: Instant, endpoint: &mut Endpoint, responder: StatusResponder) {
+    pub(super) fn request_status(&mut self, now: Instant, endpoint: &mut Endpoint, request: StatusRequest) {
         if self.connection.is_none() {
             self.start_dial(now, endpoint);
         }
-        self.status_waiters.push_back((responder, now));
+        self.status_waiters.push_back((request, now));
         self.send_status_requests(endpoint, 1);
     }
 
@@ -126,8 +126,9 @@ impl Member {
     /// Sends nothing before the connection is established: a dial that waits for its host name has no queue.
     fn send_status_requests(&self, endpoint: &mut Endpoint, count: usize) {
         if let Some(connection) = self.connection.filter(|_| self.is_connected) {
-            (0..count)
-                .for_each(|_| endpoint.send(connection, codec::encode(&ClientMessage::GetStatus), Priority::High));
+            for (request, _) in self.status_waiters.range(self.status_waiters.len() - count..) {
+                endpoint.send(connection, codec::encode(&request.message), Priority::High);
+            }
         }
     }
 
@@ -172,7 +173,7 @@ impl Member {
         self.is_connected = false;
         self.redial_time = now + compute_backoff(INITIAL_DELAY, MAX_DELAY, self.failure_count);
         self.failure_count = self.failure_count.saturating_add(1);
-        for (responder, _) in self.status_waiters.drain(..) {
+        for (StatusRequest { responder, .. }, _) in self.status_waiters.drain(..) {
             let _ = responder.send(Err(ClientError::Unreachable { replica: self.id, cause: cause.into() }));
         }
         std::mem::take(&mut self.attempts)

@@ -90,11 +90,10 @@ impl Session {
             ServerMessage::Events(_) | ServerMessage::LeasesEnded(_) => {
                 return Err("no subscription was requested".into());
             }
-            ServerMessage::Status(status) => {
-                let (responder, _) =
-                    self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
+            message @ (ServerMessage::Status(_) | ServerMessage::Admin(_)) => {
+                let (request, _) = self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
                 self.members[member].failure_count = 0;
-                let _ = responder.send(Ok(*status));
+                let _ = request.responder.send(Ok(message));
             }
         }
         Ok(())

@@ -202,7 +202,8 @@ pub async fn state_sync_reports_progress_and_resumes_after_a_kill() {
     let status = group.fixture.wait_for_status(group.target, is_half_done).await;
     assert_eq!(status.phase, ReplicaPhase::Syncing);
 
-    let fetched_bytes = group.restart_target().await.counters.synced_bytes;
+    group.restart_target().await;
+    let fetched_bytes = group.fixture.client.get_details(group.target).await.unwrap().counters.synced_bytes;
     let total_bytes = status.sync.unwrap().total_bytes;
     assert!(4 * fetched_bytes < 3 * total_bytes, "the second sync fetched {fetched_bytes} of {total_bytes} bytes");
     group.verify_target().await;
@@ -257,7 +258,8 @@ pub async fn disk_memory_and_replay_stay_flat_at_a_constant_state_size() {
             "a restart replays {replay_block_count} blocks in round {round}"
         );
         let disk_bytes: u64 = group.list_files("").iter().map(|path| get_file_length(path)).sum();
-        samples.push((disk_bytes, status.max_rss_bytes));
+        let details = group.fixture.client.get_details(group.target).await.unwrap();
+        samples.push((disk_bytes, details.process.max_rss_bytes));
     }
     // The two later rounds write 88 MiB.
     let ((first_disk_bytes, first_rss_bytes), (disk_bytes, rss_bytes)) = (samples[0], samples[2]);

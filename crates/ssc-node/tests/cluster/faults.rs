@@ -49,7 +49,7 @@ pub async fn updates_run_once_while_leaders_are_killed_and_paused() {
     }));
     for is_pause in [false, true, false] {
         fixture.wait_until_ready().await;
-        let before = fixture.wait_for_status(build_member_id(0), |status| status.connected_member_count == 4).await;
+        let before = fixture.wait_for_status(build_member_id(0), |status| status.connected_peers.len() == 3).await;
         let (leader, follower) = (build_member_id(before.leader), build_member_id((before.leader + 1) % 4));
         if is_pause { fixture.cluster.pause(leader) } else { fixture.cluster.kill(leader) }.unwrap();
         let after = fixture.wait_for_status(follower, |status| status.view > before.view).await;
@@ -70,8 +70,8 @@ pub async fn partitioned_replica_declines_and_catches_up_after_healing() {
     fixture.client.get_status(isolated).await.unwrap();
     fixture.cluster.partition_from_replicas(isolated).unwrap();
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
-    let height = fixture.wait_for_status(other, |status| status.connected_member_count == 3).await.height;
-    let status = fixture.wait_for_status(isolated, |status| status.connected_member_count == 1).await;
+    let height = fixture.wait_for_status(other, |status| status.connected_peers.len() == 2).await.height;
+    let status = fixture.wait_for_status(isolated, |status| status.connected_peers.is_empty()).await;
     assert!(status.phase != ReplicaPhase::Serving && status.height < height, "{status:?}");
 
     fixture.cluster.heal(isolated).unwrap();
@@ -119,7 +119,7 @@ pub async fn partition_silences_a_replica_until_it_heals() {
     fixture.cluster.partition(isolated).unwrap();
     assert!(fixture.client.get_status(isolated).await.is_err());
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
-    fixture.wait_for_status(other, |status| status.connected_member_count == 3).await;
+    fixture.wait_for_status(other, |status| status.connected_peers.len() == 2).await;
     let log = std::fs::read_to_string(fixture.cluster.get_directory().get_log_path(other)).unwrap();
     assert!(log.contains("the connection to replica 0.0 ended: nothing was received"), "{log}");
 

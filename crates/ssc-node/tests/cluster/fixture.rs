@@ -26,8 +26,9 @@ impl Fixture {
     pub async fn start_with_limits(group_sizes: &[usize], options: LocalClusterOptions, limits: Limits) -> Self {
         let temporary_directory = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::create(temporary_directory.path(), group_sizes, 0, limits).unwrap();
-        let client = Client::new(directory.get_registry().clone(), ClientSettings::default()).unwrap();
         let key = directory.load_developer_key().unwrap();
+        let settings = ClientSettings { admin_key: Some(key.clone()), ..ClientSettings::default() };
+        let client = Client::new(directory.get_registry().clone(), settings).unwrap();
         let cluster = LocalCluster::start(std::env::current_exe().unwrap(), directory, options).unwrap();
         let fixture = Self { cluster, client, key, _directory: temporary_directory };
         fixture.wait_until_ready().await;

@@ -51,7 +51,6 @@ fn main() -> ExitCode {
         faults::group_without_quorum_is_unavailable_and_then_certifies_expiry,
         faults::wiped_replica_rejoins,
         process::signals_stop_a_node_cleanly,
-        process::metrics_are_served_on_loopback,
         process::startup_errors_name_the_cause,
         process::replicas_die_with_their_parent,
         process::bad_client_input_changes_nothing,

@@ -1,6 +1,6 @@
 //! The start, the end and the input checks of one replica process.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Read};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, ExitCode, Stdio};
@@ -40,36 +40,6 @@ pub async fn signals_stop_a_node_cleanly() {
         kill_process(Pid::from_child(&child), signal).unwrap();
         assert!(child.wait().unwrap().success());
     }
-}
-
-pub async fn metrics_are_served_on_loopback() {
-    let (_guard, directory) = create_directory(&[1]);
-    let mut child =
-        build_node_command(&directory, "0.0").arg("--metrics-port=0").stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let address =
-        lines.find_map(|line| Some(line.split_once("http://")?.1.strip_suffix("/metrics")?.to_owned())).unwrap();
-    assert!(address.starts_with("127.0.0.1:"), "{address}");
-    let send_request = |request_line: &str| {
-        let (mut socket, mut response) = (TcpStream::connect(&address).unwrap(), String::new());
-        socket.write_all(format!("{request_line}\r\n\r\n").as_bytes()).unwrap();
-        socket.read_to_string(&mut response).unwrap();
-        response
-    };
-    let _silent_socket = TcpStream::connect(&address).unwrap();
-    assert!(send_request("GET /other HTTP/1.1").starts_with("HTTP/1.1 404"));
-    assert!(send_request("not http").starts_with("HTTP/1.1 400"));
-    let response = send_request("GET /metrics HTTP/1.1");
-    for expected in [
-        r#"ssc_queue_entries{group="0",member="0",queue="admitted_requests"} 0"#,
-        r#"ssc_queue_bytes{group="0",member="0",queue="inducted_calls"} 0"#,
-        r#"ssc_declined_requests_total{group="0",member="0"} 0"#,
-        "# EOF",
-    ] {
-        assert!(response.lines().any(|line| line == expected), "{expected} is not in {response}");
-    }
-    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
-    assert!(child.wait().unwrap().success());
 }
 
 pub async fn startup_errors_name_the_cause() {

@@ -29,10 +29,17 @@ const MAX_ADMITTING_LAG_BLOCK_COUNT: Height = 3;
 const MAX_ADMITTING_LAG_MS: u64 = 200;
 
 impl Replica {
-    /// Handles a message of a client.
+    /// Handles a message of an anonymous client.
     pub fn handle_client_message(&mut self, now: Now, client: ClientId, message: ClientMessage) {
-        let ClientMessage::Submit { tag, request } = message else {
-            return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
+        let (tag, request) = match message {
+            ClientMessage::Submit { tag, request } => (tag, request),
+            ClientMessage::GetStatus => {
+                return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
+            }
+            ClientMessage::Admin(command) => {
+                let result = self.handle_admin_command(now, None, command);
+                return self.outbox.send_client(client, &ServerMessage::Admin(result));
+            }
         };
         let waiter = Waiter { client, tag };
         match self.admit_request(&request) {
@@ -77,6 +84,8 @@ impl Replica {
 
     pub(super) fn decline_request(&mut self, Waiter { client, tag }: Waiter, reason: DeclineReason) {
         self.counters.declined_request_count += 1;
+        self.counters.shed_request_count +=
+            u64::from(matches!(reason, DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded));
         self.outbox.send_client(client, &ServerMessage::Declined { tag, reason });
     }
 
@@ -149,8 +158,10 @@ impl Replica {
     /// Returns the entries whose signatures are valid, and registers the waiters of those requests.
     fn verify_own_entries(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) -> Payload {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        let (waiters, requests): (Vec<Waiter>, _) =
-            requests.into_iter().map(|queued| (queued.waiter, (queued.id, queued.request))).unzip();
+        let (waiters, requests): (Vec<(Waiter, MonotonicTime)>, _) = requests
+            .into_iter()
+            .map(|queued| ((queued.waiter, queued.record.time), (queued.id, queued.request)))
+            .unzip();
         let mut payload = Payload { requests, slices, ..Payload::default() };
         let mut statements = Vec::new();
         assert!(
@@ -162,14 +173,14 @@ impl Replica {
 
         let mut waiters = waiters.into_iter();
         payload.requests.retain(|(id, request)| {
-            let waiter = waiters.next().expect("one waiter per request");
+            let (waiter, admission_time) = waiters.next().expect("one waiter per request");
             let signature_count = request.count_signatures() as usize;
             let is_valid =
                 verdicts.by_ref().take(signature_count).filter(|is_valid| *is_valid).count() == signature_count;
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
-            } else if let Some(displaced) = self.waiters.insert(now.monotonic, *id, waiter) {
+            } else if let Some(displaced) = self.waiters.insert(admission_time, *id, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);
             }
             is_valid

@@ -102,7 +102,7 @@ impl Replica {
         self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.counters.transaction_count += block.statistics.transaction_count;
         self.admission.observe_backlog(block.statistics.backlogged_service_count);
-        let replies_by_client = self.waiters.take_replies(&mut block);
+        let replies_by_client = self.waiters.take_replies(now.monotonic, &mut block, &mut self.durations.request);
         let Some(certificate) = certificate else {
             // Only a descendant's certificate covers the block. A second submission certifies the outcomes again.
             for (client, replies) in replies_by_client {

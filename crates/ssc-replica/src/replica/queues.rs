@@ -20,7 +20,10 @@ impl Replica {
             QueueStatus::from_count("unsynced_messages", self.held_messages.len() as u64),
             QueueStatus::from_bytes("log_buffer", self.log.log.get_buffered_bytes() as u64),
         ];
-        queues.extend(self.state.get_pipeline().into_iter().flat_map(|pipeline| pipeline.executor.list_queues()));
+        if let Some(pipeline) = self.state.get_pipeline() {
+            queues.push(QueueStatus::from_count("executed_blocks", pipeline.get_executed_count() as u64));
+            queues.extend(pipeline.executor.list_queues());
+        }
         queues
     }
 }

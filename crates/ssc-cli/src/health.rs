@@ -1,0 +1,201 @@
+//! What all replicas of a cluster report, for `ssc status`, `ssc stream list` and `ssc dashboard`.
+//!
+//! Each replica is asked directly, so a group needs no quorum. None of it is certified.
+
+mod diagnosis;
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+use ssc_client::{Client, ClientError, ClientSettings};
+use ssc_types::{ClusterId, GroupId, ReplicaDetails, ReplicaId, ReplicaStatus, StreamStatus, Timestamp};
+
+pub use self::diagnosis::Problem;
+use crate::cluster::ClusterArguments;
+
+#[derive(Args)]
+pub struct AdminArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The key of a monitor, an operator or a namespace owner [default: developer.key beside the cluster file]
+    #[arg(long, env = "SSC_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl AdminArguments {
+    /// Without `needs_key` and without a key, the inspector gets only the public statuses.
+    pub fn create_inspector(&self, needs_key: bool) -> Result<Inspector> {
+        self.cluster.load_registry()?;
+        let admin_key =
+            if needs_key { Some(self.cluster.load_key(&self.key)?) } else { self.cluster.find_key(&self.key)? };
+        let has_key = admin_key.is_some();
+        Ok(Inspector {
+            client: self.cluster.create_client(ClientSettings { admin_key, ..Default::default() })?,
+            has_key,
+        })
+    }
+}
+
+#[derive(Serialize)]
+pub struct ClusterReport {
+    pub cluster: ClusterId,
+    /// Whether every group has a quorum.
+    pub is_available: bool,
+    /// The most severe first.
+    pub problems: Vec<Problem>,
+    pub groups: Vec<GroupReport>,
+}
+
+#[derive(Serialize)]
+pub struct GroupReport {
+    pub group: GroupId,
+    /// The replicas that take part in certifying blocks.
+    pub serving_count: usize,
+    pub quorum_size: usize,
+    pub has_quorum: bool,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Serialize)]
+pub struct ReplicaReport {
+    pub replica: String,
+    pub address: String,
+    pub status: Option<ReplicaStatus>,
+    pub details: Option<Box<ReplicaDetails>>,
+    /// Why `status`, or with a key `details`, is missing.
+    pub error: Option<String>,
+    /// How far its clock is at least ahead of the local one.
+    pub clock_offset_ms: i64,
+}
+
+/// The stream from one group to another.
+#[derive(Serialize)]
+pub struct StreamReport {
+    pub source: GroupId,
+    pub destination: GroupId,
+    pub sent_count: u64,
+    /// `None` if no replica of the destination reports.
+    pub inducted_count: Option<u64>,
+    /// The sent messages whose acknowledgement the source lacks.
+    pub backlog: u64,
+    /// The age of the oldest of them.
+    pub lag_ms: u64,
+    /// Whether that age has reached `acknowledgement_timeout_ms`.
+    pub is_stalled: bool,
+    pub refuses_calls: bool,
+}
+
+pub struct Inspector {
+    client: Client,
+    has_key: bool,
+}
+
+impl Inspector {
+    /// Asks all replicas at once, and waits at most `timeout` for each.
+    pub async fn collect_report(&self, timeout: Duration) -> Result<(ClusterReport, Vec<StreamReport>)> {
+        let registry = self.client.get_registry();
+        let tasks = registry.iter_replicas().map(|(id, member)| {
+            tokio::spawn(fetch_report(self.client.clone(), id, member.address.clone(), self.has_key, timeout))
+        });
+        let mut tasks = Vec::from_iter(tasks).into_iter();
+        let mut groups = Vec::new();
+        for (id, group) in registry.iter_groups() {
+            let mut replicas = Vec::new();
+            for task in tasks.by_ref().take(group.members.len()) {
+                replicas.push(task.await?);
+            }
+            groups.push(GroupReport::new(id, group.get_quorum_size(), replicas));
+        }
+        let streams = list_streams(&groups, registry.limits.acknowledgement_timeout_ms);
+        let problems = diagnosis::list_problems(&groups, &streams, &registry.limits);
+        let is_available = groups.iter().all(|group| group.has_quorum);
+        Ok((ClusterReport { cluster: registry.cluster, is_available, problems, groups }, streams))
+    }
+}
+
+async fn fetch_report(
+    client: Client,
+    id: ReplicaId,
+    address: String,
+    has_key: bool,
+    timeout: Duration,
+) -> ReplicaReport {
+    let mut report = ReplicaReport {
+        replica: id.to_string(),
+        address,
+        status: None,
+        details: None,
+        error: None,
+        clock_offset_ms: 0,
+    };
+    let start_time = Timestamp::from(SystemTime::now());
+    let fetch_status = async {
+        if has_key {
+            match client.get_details(id).await {
+                Err(ClientError::Admin { error, .. }) => report.error = Some(error.to_string()),
+                result => return Ok(report.details.insert(result?.into()).status.clone()),
+            }
+        }
+        client.get_status(id).await
+    };
+    match tokio::time::timeout(timeout, fetch_status).await {
+        Ok(Ok(status)) => {
+            let convert = |duration_ms: u64| i64::try_from(duration_ms).unwrap_or(i64::MAX);
+            let ahead_ms = convert(status.time.get_ms_since(SystemTime::now().into()));
+            report.clock_offset_ms = ahead_ms - convert(start_time.get_ms_since(status.time));
+            report.status = Some(status);
+        }
+        Ok(Err(ClientError::Unreachable { cause, .. })) => report.error = Some(cause),
+        Ok(Err(error)) => report.error = Some(error.to_string()),
+        Err(_) => report.error = Some(format!("no answer within {timeout:?}")),
+    }
+    report
+}
+
+impl GroupReport {
+    fn new(group: GroupId, quorum_size: usize, replicas: Vec<ReplicaReport>) -> Self {
+        let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
+        let serving_count = statuses.filter(|status| status.phase.counts_for_quorum()).count();
+        Self { group, serving_count, quorum_size, has_quorum: serving_count >= quorum_size, replicas }
+    }
+
+    /// Returns the details with the median height among the replicas that have a state, so that neither a lagging
+    /// replica nor one that claims a great height speaks for its group.
+    pub fn find_details(&self) -> Option<&ReplicaDetails> {
+        let details = self.replicas.iter().filter_map(|replica| replica.details.as_deref());
+        let mut details = Vec::from_iter(details.filter(|details| details.status.sync.is_none()));
+        details.sort_by_key(|details| details.status.height);
+        details.get(details.len() / 2).copied()
+    }
+}
+
+/// Returns the streams that have carried a message, in order, as far as their sources report.
+fn list_streams(groups: &[GroupReport], timeout_ms: u64) -> Vec<StreamReport> {
+    let streams_by_group = Vec::from_iter(groups.iter().map(|group| Some(&group.find_details()?.streams)));
+    let build_report = |source: GroupId, stream: &StreamStatus| {
+        let reverse_streams = streams_by_group.get(stream.peer.to_index())?;
+        let find_count = |streams: &Vec<StreamStatus>| {
+            let index = streams.binary_search_by_key(&source, |reverse| reverse.peer);
+            index.map_or(0, |index| streams[index].inducted_count)
+        };
+        (stream.sent_count > 0).then(|| StreamReport {
+            source,
+            destination: stream.peer,
+            sent_count: stream.sent_count,
+            inducted_count: reverse_streams.map(find_count),
+            backlog: stream.get_backlog(),
+            lag_ms: stream.lag_ms,
+            is_stalled: stream.lag_ms >= timeout_ms,
+            refuses_calls: stream.refuses_calls,
+        })
+    };
+    let mut reports = Vec::new();
+    for (group, streams) in groups.iter().zip(&streams_by_group) {
+        let streams = streams.iter().copied().flatten().take(groups.len());
+        reports.extend(streams.filter_map(|stream| build_report(group.group, stream)));
+    }
+    reports
+}

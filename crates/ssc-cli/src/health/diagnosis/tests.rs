@@ -1,0 +1,123 @@
+//! The faults that the end-to-end tests cannot produce cheaply.
+
+use ssc_types::{ProcessUsage, ReplicaDetails, ReplicaId, StreamStatus, Timestamp};
+
+use super::*;
+use crate::health::list_streams;
+
+fn build_replica(group: u16, member: u8) -> ReplicaDetails {
+    let status = ReplicaStatus {
+        replica: ReplicaId { group: GroupId(group), member },
+        phase: ReplicaPhase::Serving,
+        epoch: 0,
+        view: 0,
+        leader: 0,
+        height: 7,
+        block_time: Timestamp(1000),
+        time: Timestamp(1000),
+        checkpoint_height: 0,
+        connected_peers: (0..4).filter(|peer| *peer != member).collect(),
+        state_bytes: 0,
+        sync: None,
+        registry_version: 1,
+        protocol_version: 1,
+        supported_protocol_versions: 1..=1,
+    };
+    let process = ProcessUsage { disk_total_bytes: 100, disk_available_bytes: 50, ..Default::default() };
+    ReplicaDetails { process, ..status.into() }
+}
+
+/// Returns the problems of two groups of 4, after `change` has seen each member of group 0.
+fn diagnose_cluster(change: impl Fn(u8, &mut ReplicaDetails)) -> Vec<String> {
+    let build_report = |group, member| {
+        let mut details = build_replica(group, member);
+        if group == 0 {
+            change(member, &mut details);
+        }
+        let (replica, status) = (format!("{group}.{member}"), Some(details.status.clone()));
+        let clock_offset_ms = details.status.time.0 as i64 - 1000;
+        ReplicaReport {
+            replica,
+            address: "a:1".into(),
+            status,
+            details: Some(details.into()),
+            error: None,
+            clock_offset_ms,
+        }
+    };
+    let groups = [0, 1]
+        .map(|group| GroupReport::new(GroupId(group), 3, (0..4).map(|member| build_report(group, member)).collect()));
+    list_problems(&groups, &list_streams(&groups, 3000), &Limits::default()).iter().map(Problem::to_string).collect()
+}
+
+#[track_caller]
+fn assert_first_problem(expected_text: &str, change: impl Fn(u8, &mut ReplicaDetails)) {
+    let problems = diagnose_cluster(change);
+    assert!(problems.first().is_some_and(|problem| problem.contains(expected_text)), "{problems:#?}");
+}
+
+#[test]
+fn healthy_cluster_has_no_problem() {
+    assert_eq!(diagnose_cluster(|_, _| {}), [""; 0]);
+}
+
+#[test]
+fn each_cause_of_a_lost_quorum_is_named() {
+    let set_phases = |phase| {
+        move |member, details: &mut ReplicaDetails| {
+            details.status.phase = if member < 2 { phase } else { ReplicaPhase::NoQuorum };
+        }
+    };
+    assert_first_problem(
+        "2 replicas have lost their safety record, more than f = 1",
+        set_phases(ReplicaPhase::Recovering),
+    );
+    assert_first_problem("2 of 4 replicas are up to date", set_phases(ReplicaPhase::Syncing));
+    assert_first_problem("Restore 1 of replicas 0.0 and 0.1", set_phases(ReplicaPhase::Diverged));
+    assert_first_problem("connected but certify no blocks", set_phases(ReplicaPhase::NoQuorum));
+    assert_first_problem("too few are connected to each other", |member, details| {
+        (details.status.phase, details.status.connected_peers) = (ReplicaPhase::NoQuorum, vec![member ^ 1]);
+    });
+}
+
+#[test]
+fn faults_of_a_serving_group_are_named() {
+    assert_first_problem("group 0 has certified no block for 40 s", |_, details| {
+        details.status.time = Timestamp(41_000)
+    });
+    assert_first_problem("replica 0.0 has a clock that differs by +2.0 s", |_, details| {
+        details.status.time = Timestamp(3000)
+    });
+    assert_first_problem("disk that is 95% full", |_, details| details.process.disk_available_bytes = 5);
+    assert_first_problem("at most 40% of its request limit", |_, details| details.admission_percent = 40);
+    assert_first_problem("100% of group_storage_bytes", |_, details| details.storage_bytes = 1 << 40);
+    assert_first_problem("replica 0.0 has no connection to replica 0.3", |_, details| {
+        details.status.connected_peers.retain(|peer| *peer != 3);
+    });
+}
+
+#[test]
+fn streams_come_from_the_median_replica_and_invalid_peers_are_ignored() {
+    let build_stream = |peer| StreamStatus {
+        peer: GroupId(peer),
+        sent_count: 9,
+        acknowledged_count: 4,
+        inducted_count: 0,
+        lag_ms: 8000,
+        refuses_calls: true,
+    };
+    assert_first_problem("streams to group 1 from group 0 are stalled: both ends have a quorum", |_, details| {
+        details.streams = vec![build_stream(1), build_stream(999)];
+    });
+    let problems = diagnose_cluster(|member, details| {
+        if member == 0 {
+            (details.status.height, details.streams) = (u64::MAX, vec![build_stream(1)]);
+        }
+    });
+    assert_eq!(problems, [""; 0]);
+}
+
+#[test]
+fn long_lists_are_abbreviated() {
+    assert_eq!(format_list("group", 0..142), "groups 0, 1, 2, 3, 4, 5, 6, 7 and 134 more");
+}

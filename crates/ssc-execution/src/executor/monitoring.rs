@@ -1,0 +1,63 @@
+//! Figures about the state after the newest executed block. They are computed on request.
+
+use ssc_types::{QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
+
+use super::Executor;
+use crate::group_state::GroupState;
+
+/// The number of services that one replica reports.
+const MAX_HOT_SERVICE_COUNT: usize = 10;
+
+impl Executor {
+    /// Measures the queues.
+    pub fn list_queues(&self) -> Vec<QueueStatus> {
+        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, .. }) = &self.state else {
+            return Vec::new();
+        };
+        let response_bytes =
+            self.registry.iter_groups().map(|(group, _)| streams.get_unacknowledged_response_bytes(group));
+        vec![
+            QueueStatus::from_count("backlogged_services", scheduler.get_active_count()),
+            QueueStatus::from_bytes("accepted_requests", scheduler.get_request_bytes()),
+            QueueStatus::new("inducted_calls", scheduler.measure_calls()),
+            QueueStatus::from_count("timers", counters.timer_count),
+            QueueStatus::new("suspended_invocations", invocations.measure_suspended()),
+            QueueStatus::new("open_calls", (credits.count_open_calls(), credits.compute_open_bytes())),
+            QueueStatus::from_count("credit_waiters", waiters.get_count() as u64),
+            QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
+            QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
+            QueueStatus::from_count("deleted_services", counters.deleted_service_count),
+            QueueStatus::from_bytes("memtables", self.tree.get_statistics().memtable_bytes),
+            QueueStatus::from_bytes("state_cache", self.tree.get_statistics().cached_bytes),
+        ]
+    }
+
+    /// Returns the streams from and to each group with which a message was ever exchanged.
+    pub fn list_streams(&self, now: Timestamp) -> Vec<StreamStatus> {
+        let Some(GroupState { counters, streams, .. }) = &self.state else { return Vec::new() };
+        let statuses = self.registry.iter_groups().map(|(peer, _)| StreamStatus {
+            peer,
+            sent_count: self.streams.get_head(peer).end_index,
+            acknowledged_count: self.streams.get_acknowledged_index(peer),
+            inducted_count: self.streams.get_inducted_index(peer),
+            lag_ms: streams.get_oldest_unacknowledged_time(peer).map_or(0, |time| now.get_ms_since(time)),
+            refuses_calls: counters.unavailable_groups.contains(&peer),
+        });
+        statuses.filter(|status| status.sent_count > 0 || status.inducted_count > 0).collect()
+    }
+
+    /// Returns those of the visible services that used the most fuel in the 5 to 10 s before `now`.
+    pub fn list_hot_services(&self, now: Timestamp, is_visible: impl Fn(&ServiceName) -> bool) -> Vec<ServiceLoad> {
+        let Some(GroupState { scheduler, .. }) = &self.state else { return Vec::new() };
+        let loads = self.load_table.list_services(now).into_iter().filter(|load| is_visible(&load.service));
+        loads
+            .take(MAX_HOT_SERVICE_COUNT)
+            .map(|load| ServiceLoad { queued_call_count: scheduler.get_call_count(&load.service), ..load })
+            .collect()
+    }
+
+    /// Returns what counts against `group_storage_bytes`.
+    pub fn get_storage_bytes(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.counters.storage_bytes)
+    }
+}

@@ -1,0 +1,13 @@
+//! What a replica process tells its operators: metrics, health, logs and a divergence. See `docs/monitoring.md`.
+
+mod divergence;
+mod logging;
+mod metrics;
+mod server;
+mod token;
+
+pub(crate) use divergence::{has_diverged, record_divergence, serve_halted};
+pub(crate) use logging::initialize_logging;
+pub use logging::is_log_format_json;
+pub(crate) use server::{DetailsRequests, start_monitoring_server};
+pub use token::BearerToken;

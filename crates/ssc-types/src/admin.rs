@@ -1,0 +1,95 @@
+//! Commands to one replica that need authentication, and who may send them.
+//!
+//! A client proves its admin key in the TLS handshake. The replica looks the key up for each command, so a registry
+//! update revokes it also on an open connection.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, Registry, ReplicaDetails, ReplicaId, ServiceName};
+
+/// What a key may do. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum AdminRole {
+    /// Reads load figures, and the names of the services in its own namespaces.
+    #[error("a namespace owner, a monitor or an operator")]
+    Developer,
+    /// Reads everything.
+    #[error("a monitor or an operator")]
+    Monitor,
+    /// Also changes what the replica does.
+    #[error("an operator or of the replica itself")]
+    Operator,
+}
+
+/// A command to one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Asks for [`AdminReply::Details`].
+    GetDetails,
+}
+
+impl AdminCommand {
+    /// Returns the lowest role that may send this command.
+    pub fn get_required_role(&self) -> AdminRole {
+        match self {
+            Self::GetDetails => AdminRole::Developer,
+        }
+    }
+}
+
+/// The answer to an [`AdminCommand`]. It is not certified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminReply {
+    /// The load, the queues and the streams of the replica.
+    Details(Box<ReplicaDetails>),
+}
+
+/// Why a replica did not run an [`AdminCommand`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AdminError {
+    /// The connection has no key with this role.
+    #[error("permission denied: the command needs the key of {0}")]
+    Denied(AdminRole),
+    /// The replica cannot run the command in its current state.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// An authorized sender of an [`AdminCommand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdminIdentity {
+    /// The key that it has proved.
+    pub key: PublicKey,
+    /// The highest role of that key.
+    pub role: AdminRole,
+}
+
+impl AdminIdentity {
+    /// Checks that a connection to `replica` that has proved `key` may send `command`.
+    pub fn authorize_command(
+        registry: &Registry,
+        replica: ReplicaId,
+        key: Option<PublicKey>,
+        command: &AdminCommand,
+    ) -> Result<Self, AdminError> {
+        let required_role = command.get_required_role();
+        let identity = key.and_then(|key| Some(Self { key, role: find_role(registry, replica, &key)? }));
+        identity.filter(|identity| identity.role >= required_role).ok_or(AdminError::Denied(required_role))
+    }
+
+    /// Returns whether the sender may learn that `service` exists, and how it is used.
+    pub fn may_inspect_service(&self, registry: &Registry, service: &ServiceName) -> bool {
+        self.role >= AdminRole::Monitor || registry.is_namespace_owner(service.get_namespace(), &self.key)
+    }
+}
+
+fn find_role(registry: &Registry, replica: ReplicaId, key: &PublicKey) -> Option<AdminRole> {
+    let is_own_key = registry.get_member(replica).is_some_and(|member| member.key == *key);
+    if is_own_key || registry.operators.keys.contains(key) {
+        Some(AdminRole::Operator)
+    } else if registry.monitors.contains(key) {
+        Some(AdminRole::Monitor)
+    } else {
+        registry.namespaces.values().any(|owners| owners.contains(key)).then_some(AdminRole::Developer)
+    }
+}
