@@ -46,6 +46,7 @@ impl BlockContext<'_> {
         self.expire_credit_waits()?;
         self.fire_timers()?;
         let admission = self.admit_requests(payloads)?;
+        self.prefetch_state(admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
         self.run_tasks()?;
         self.record_pending_requests(&admission.accepted);
         let must_replay_reads = self.prepare_reads(&admission.reads)? || !admission.diagnostic_queries.is_empty();

@@ -1,4 +1,4 @@
-//! One FIFO of tasks: stored segments, followed by the tasks of the current block.
+//! One FIFO of tasks: stored segments, followed by the newest tasks.
 
 use std::collections::VecDeque;
 
@@ -10,6 +10,8 @@ use crate::task::{LaneId, Task};
 
 /// The size at which a segment is closed.
 const SEGMENT_BYTES: usize = 16 << 10;
+/// A lone task of at most this size stays in the record of its queue. A large fan-out leaves one at each callee.
+const MAX_INLINE_TASK_BYTES: usize = 512;
 
 /// A FIFO that is never empty between operations of the scheduler.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,31 +26,35 @@ pub struct Lane {
     /// The first segment, if the current block has read it.
     #[serde(skip)]
     head: Option<Bytes>,
-    #[serde(skip)]
-    unstored: VecDeque<Task>,
+    /// The tasks after the segments. Between blocks, at most one short task.
+    tail: VecDeque<Task>,
 }
 
 impl Lane {
     /// Returns an empty lane that reuses `buffer`, which is empty.
     pub fn new(id: LaneId, buffer: VecDeque<Task>) -> Self {
-        Self { id, unstored: buffer, ..Self::default() }
+        Self { id, tail: buffer, ..Self::default() }
     }
 
     pub fn into_buffer(self) -> VecDeque<Task> {
-        self.unstored
+        self.tail
     }
 
     pub fn is_empty(&self) -> bool {
-        self.first_segment == self.end_segment && self.unstored.is_empty()
+        self.first_segment == self.end_segment && self.tail.is_empty()
+    }
+
+    pub fn iter_tail(&self) -> impl Iterator<Item = &Task> {
+        self.tail.iter()
     }
 
     pub fn push_task(&mut self, task: Task) {
-        self.unstored.push_back(task);
+        self.tail.push_back(task);
     }
 
     pub fn pop_task(&mut self, state: &mut impl StateWrite) -> Result<Task, StateError> {
         if self.first_segment == self.end_segment {
-            return Ok(self.unstored.pop_front().expect("a lane is not empty"));
+            return Ok(self.tail.pop_front().expect("a lane is not empty"));
         }
         let key = Table::Segment.build_key(&[self.serial, self.first_segment]);
         let segment = match self.head.take() {
@@ -68,14 +74,22 @@ impl Lane {
         Ok(task)
     }
 
-    /// Stores the tasks of the current block and frees all memory.
+    /// Moves the tail to segments, unless it is a lone short task, and frees all other memory.
     pub fn write_segments(&mut self, state: &mut impl StateWrite, next_serial: &mut u64) {
         self.head = None;
+        if self.first_segment == self.end_segment
+            && let [task] = self.tail.make_contiguous()
+            && codec::compute_encoded_size(task) <= MAX_INLINE_TASK_BYTES
+        {
+            // The argument may be a slice of a batch, which must not stay in memory.
+            self.tail = [codec::decode(&codec::encode(task)).expect("a task decodes from its encoding")].into();
+            return;
+        }
         if self.end_segment == 0 {
             self.serial = *next_serial;
             *next_serial += 1;
         }
-        let mut tasks = std::mem::take(&mut self.unstored).into_iter();
+        let mut tasks = std::mem::take(&mut self.tail).into_iter();
         let mut buffer = Vec::new();
         while let Some(task) = tasks.next() {
             codec::encode_into(&task, &mut buffer);

@@ -38,6 +38,7 @@ mod keys;
 mod lane;
 mod management;
 mod modules;
+mod prefetch;
 mod query_cache;
 mod reads;
 mod reclaim;

@@ -236,6 +236,14 @@ impl Scheduler {
         self.activated.drain(..max_count.min(self.activated.len())).map(|index| &self.queues[index].service)
     }
 
+    /// Yields the tasks that this block has given to idle services, before any of them runs.
+    pub fn iter_new_tasks(&self) -> impl Iterator<Item = (&ServiceName, &Task)> {
+        self.activated
+            .iter()
+            .map(|index| &self.queues[*index])
+            .flat_map(|queue| queue.record.lanes.iter().flat_map(Lane::iter_tail).map(|task| (&queue.service, task)))
+    }
+
     /// Takes the next task, skipping calls from groups that are blocked. [`Self::charge_fuel`] must follow.
     pub fn pop_task(
         &mut self,

@@ -38,13 +38,19 @@ const SCAN_LOOKAHEAD_COUNT: usize = 6;
 pub struct KeySpace {
     service_id: u64,
     storage_bytes: u64,
+    may_load_pages: bool,
     prefix: Key,
 }
 
 impl KeySpace {
     /// `storage_bytes` affects only which pages are loaded.
     pub fn new(service_id: u64, storage_bytes: u64) -> Self {
-        Self { service_id, storage_bytes, prefix: build_storage_prefix(service_id) }
+        Self { service_id, storage_bytes, may_load_pages: true, prefix: build_storage_prefix(service_id) }
+    }
+
+    /// Returns a key space whose misses neither load a page nor pay for one.
+    pub fn without_loads(service_id: u64) -> Self {
+        Self { may_load_pages: false, ..Self::new(service_id, 0) }
     }
 
     /// Returns by how much a key in the state tree is longer than the service's key.
@@ -209,6 +215,7 @@ impl RowCache {
         let locate_page = |cache: &Self| range.locate_page(cache.get_pages(space.service_id));
         let mut location = locate_page(self);
         if let Err(index) = location
+            && space.may_load_pages
             && self.pay_for_miss()
         {
             self.load_page(state, space, range, index)?;

@@ -7,6 +7,7 @@ mod identity;
 mod induction;
 mod management;
 mod module_loads;
+mod prefetch;
 mod query_cache;
 mod random;
 mod read_errors;

@@ -72,6 +72,15 @@ impl NamedFile {
         }
     }
 
+    /// See [`File::try_read_at`].
+    pub fn try_read_into(&self, offset: u64, buffer: &mut [u8]) -> Option<bool> {
+        self.file.try_read_at(offset, buffer)
+    }
+
+    pub fn prefetch_range(&self, offset: u64, length: u64) {
+        self.file.prefetch_range(offset, length);
+    }
+
     /// Returns `None` where [`Self::read_into`] returns false.
     pub fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StoreError> {
         let mut buffer = vec![0; length];

@@ -106,6 +106,7 @@ struct Disk {
     /// Handles that were opened before the last power loss or restore fail.
     generation: u64,
     capacity_bytes: Option<u64>,
+    lacks_page_cache: bool,
     is_sync_failing: bool,
     remaining_operations: Option<u64>,
 }
@@ -213,6 +214,11 @@ impl MemoryFileSystem {
         lock(&self.0).capacity_bytes = capacity_bytes;
     }
 
+    /// Without a page cache, [`File::try_read_at`] reports that every read needs the disk.
+    pub fn set_page_cache(&self, has_page_cache: bool) {
+        lock(&self.0).lacks_page_cache = !has_page_cache;
+    }
+
     /// Makes syncs fail. The writes that a failed sync covered stay readable until the next power loss.
     pub fn set_sync_failing(&self, is_sync_failing: bool) {
         lock(&self.0).is_sync_failing = is_sync_failing;
@@ -306,6 +312,12 @@ impl File for MemoryFile {
         let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
         inode.unreadable_sectors.range(sectors).next().map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(EIO)))
     }
+
+    fn try_read_at(&self, _: u64, _: &mut [u8]) -> Option<bool> {
+        self.lock_disk().ok()?.lacks_page_cache.then_some(false)
+    }
+
+    fn prefetch_range(&self, _: u64, _: u64) {}
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut disk = self.lock_disk()?;

@@ -46,6 +46,13 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Fills `buffer` from `offset` without waiting for the disk. Returns false if that is known to be impossible, and
+    /// `None` if [`Self::read_at`] has to find out.
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<bool>;
+
+    /// Starts to read `length` bytes from `offset` into the cache of the operating system, if it can.
+    fn prefetch_range(&self, offset: u64, length: u64);
+
     /// Writes all of `data` at `offset`, extending the file if needed.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 

@@ -82,6 +82,30 @@ impl File for fs::File {
         self.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<bool> {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+        match preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(length) => Some(length == buffer.len()),
+            Err(errno) => (errno == Errno::AGAIN).then_some(false),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn try_read_at(&self, _: u64, _: &mut [u8]) -> Option<bool> {
+        None
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // The read that follows reports any error.
+        let _ = rustix::fs::fadvise(self, offset, length.try_into().ok(), rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn prefetch_range(&self, _: u64, _: u64) {}
+
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_all_at(data, offset)
     }

@@ -4,7 +4,7 @@
 //! by index instead of through the cache. Pinned blocks take at most half of the cache's capacity.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,11 +24,14 @@ use crate::file_system::{Directory, NamedFile};
 /// The memory that a cached block takes beyond its contents.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
+/// Further reads of a prefetch are not started, which bounds the memory that one loads.
+const MAX_PREFETCHED_BYTES: u64 = 32 << 20;
+
 /// The first half of a table's digest.
 type TableKey = (u64, u64);
 
-fn get_table_key(table: &Table) -> TableKey {
-    let (words, _) = table.digest.0.as_chunks();
+fn get_table_key(digest: &Digest) -> TableKey {
+    let (words, _) = digest.0.as_chunks();
     (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
 }
 
@@ -47,6 +50,13 @@ impl Weighter<(TableKey, u64), BlockData> for BlockWeighter {
 /// The root block, the index blocks and the filter pages of one table, in that order.
 type PinnedBlocks = Box<[OnceCell<BlockData>]>;
 
+/// The reads that are started and not waited for.
+#[derive(Default)]
+struct Prefetch {
+    blocks: BTreeMap<(Digest, u64), BlockLocation>,
+    size_bytes: u64,
+}
+
 pub(crate) struct TableReader {
     directory: Directory,
     cache_bytes: u64,
@@ -56,6 +66,10 @@ pub(crate) struct TableReader {
     blocks: RefCell<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
     files: RefCell<Cache<Digest, NamedFile, UnitWeighter, FixedState>>,
     read_count: Cell<u64>,
+    /// The reads that the operating system could not serve from memory. Each block halves it.
+    recent_disk_read_count: Cell<u64>,
+    prefetch: RefCell<Option<Prefetch>>,
+    prefetched_count: u64,
 }
 
 impl TableReader {
@@ -72,6 +86,9 @@ impl TableReader {
             blocks: RefCell::new(blocks),
             files: RefCell::new(files),
             read_count: Cell::new(0),
+            recent_disk_read_count: Cell::new(0),
+            prefetch: RefCell::new(None),
+            prefetched_count: 0,
         }
     }
 
@@ -79,7 +96,8 @@ impl TableReader {
     /// blocks of all tables that are not in `tables`, which would otherwise fill the cache whatever the state's size.
     pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>) {
         let tables = Vec::from_iter(tables);
-        let live_keys: HashSet<TableKey, FixedState> = tables.iter().map(|table| get_table_key(table)).collect();
+        let live_keys: HashSet<TableKey, FixedState> =
+            tables.iter().map(|table| get_table_key(&table.digest)).collect();
         self.blocks.get_mut().retain(|(key, _), _| live_keys.contains(key));
         let mut previous = std::mem::take(&mut self.pinned_tables);
         self.pinned_bytes = 0;
@@ -89,7 +107,7 @@ impl TableReader {
             }
             let page_count = (table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES);
             let create_slots = || vec![OnceCell::new(); 1 + table.index_block_count as usize + page_count].into();
-            let key = get_table_key(table);
+            let key = get_table_key(&table.digest);
             self.pinned_tables.insert(key, previous.remove(&key).unwrap_or_else(create_slots));
             self.pinned_bytes += table.metadata_bytes;
         }
@@ -116,42 +134,94 @@ impl TableReader {
         self.read_count.get()
     }
 
+    pub fn get_prefetched_count(&self) -> u64 {
+        self.prefetched_count
+    }
+
+    pub fn get_recent_disk_read_count(&self) -> u64 {
+        self.recent_disk_read_count.get()
+    }
+
+    pub fn halve_recent_disk_read_count(&mut self) {
+        *self.recent_disk_read_count.get_mut() /= 2;
+    }
+
+    pub fn begin_prefetch(&mut self) {
+        *self.prefetch.get_mut() = Some(Prefetch::default());
+    }
+
+    /// Waits for the started reads, and caches their blocks. The next read of a block reports its error.
+    pub fn finish_prefetch(&mut self) {
+        let blocks = self.prefetch.take().unwrap_or_default().blocks;
+        let disk_read_count = self.recent_disk_read_count.get() + blocks.len() as u64;
+        self.prefetched_count += blocks.len() as u64;
+        for ((digest, _), location) in blocks {
+            let _ = self.read_cached(&digest, location);
+        }
+        self.recent_disk_read_count.set(disk_read_count);
+    }
+
     pub fn open_table<'a>(&'a self, table: &'a Table) -> OpenTable<'a> {
         OpenTable {
             reader: self,
             table,
-            pinned_blocks: self.pinned_tables.get(&get_table_key(table)).map_or(&[], |blocks| blocks),
+            pinned_blocks: self.pinned_tables.get(&get_table_key(&table.digest)).map_or(&[], |blocks| blocks),
         }
     }
 
-    fn read_cached(&self, table: &Table, location: BlockLocation) -> Result<BlockData, StoreError> {
-        let key = (get_table_key(table), location.offset);
+    fn read_cached(&self, digest: &Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
+        let key = (get_table_key(digest), location.offset);
         let mut blocks = self.blocks.borrow_mut();
         if let Some(data) = blocks.get(&key) {
             return Ok(data.clone());
         }
-        self.read_uncached(table.digest, location).inspect(|data| blocks.insert(key, data.clone()))
+        self.read_uncached(*digest, location).inspect(|data| blocks.insert(key, data.clone()))
     }
 
     fn read_uncached(&self, digest: Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
-        self.read_count.set(self.read_count.get() + 1);
         let mut data: BlockData = std::iter::repeat_n(0, location.length as usize).collect();
         let buffer = Arc::get_mut(&mut data).expect("a new block is not shared");
         let mut files = self.files.borrow_mut();
         let is_complete = match files.get(&digest) {
-            Some(file) => file.read_into(location.offset, buffer)?,
+            Some(file) => self.read_block(file, digest, location, buffer)?,
             None => {
                 let (file, _) = open_blob(&self.directory, digest)?;
                 files.insert(digest, file.clone());
-                file.read_into(location.offset, buffer)?
+                self.read_block(&file, digest, location, buffer)?
             }
         };
+        self.read_count.update(|count| count + 1);
         match data.split_last_chunk() {
             Some((contents, checksum)) if is_complete && compute_checksum(contents, location.offset) == *checksum => {
                 Ok(data)
             }
             _ => Err(StoreError::CorruptFile(digest)),
         }
+    }
+
+    /// Like [`NamedFile::read_into`], but during a prefetch it only starts a read from the disk.
+    fn read_block(
+        &self,
+        file: &NamedFile,
+        digest: Digest,
+        location: BlockLocation,
+        buffer: &mut [u8],
+    ) -> Result<bool, StoreError> {
+        match (file.try_read_into(location.offset, buffer), &mut *self.prefetch.borrow_mut()) {
+            (Some(true), _) => return Ok(true),
+            (Some(false), Some(prefetch)) => {
+                if prefetch.size_bytes < MAX_PREFETCHED_BYTES
+                    && prefetch.blocks.insert((digest, location.offset), location).is_none()
+                {
+                    prefetch.size_bytes += u64::from(location.length);
+                    file.prefetch_range(location.offset, location.length.into());
+                }
+                return Err(StoreError::ReadInProgress);
+            }
+            (Some(false), None) => self.recent_disk_read_count.update(|count| count + 1),
+            (None, _) => {}
+        }
+        file.read_into(location.offset, buffer)
     }
 }
 
@@ -196,7 +266,7 @@ impl OpenTable<'_> {
     }
 
     pub(super) fn read_data_block(self, parent: &Block, index: usize) -> Result<Block, StoreError> {
-        self.reader.read_cached(self.table, parent.get_child(index)).map(Block::new)
+        self.reader.read_cached(&self.table.digest, parent.get_child(index)).map(Block::new)
     }
 
     #[inline]
@@ -207,7 +277,7 @@ impl OpenTable<'_> {
         decode: impl FnOnce(&BlockData) -> T,
     ) -> Result<T, StoreError> {
         let Some(slot) = self.pinned_blocks.get(slot_index) else {
-            return Ok(decode(&self.reader.read_cached(self.table, locate())?));
+            return Ok(decode(&self.reader.read_cached(&self.table.digest, locate())?));
         };
         if let Some(data) = slot.get() {
             return Ok(decode(data));

@@ -29,6 +29,22 @@ struct Gap {
 }
 
 impl StateTree {
+    /// Returns the number of reads that needed the disk. Those of each earlier block count half as much as those of
+    /// its child. It depends on the cache of the operating system, so it must affect no result.
+    pub fn get_recent_disk_read_count(&self) -> u64 {
+        self.reader.get_recent_disk_read_count()
+    }
+
+    /// Until [`Self::finish_prefetch`], a get or scan that needs the disk starts its read and fails.
+    pub fn begin_prefetch(&mut self) {
+        self.reader.begin_prefetch();
+    }
+
+    /// Waits for the reads that were started since [`Self::begin_prefetch`].
+    pub fn finish_prefetch(&mut self) {
+        self.reader.finish_prefetch();
+    }
+
     /// Returns the current memtable with all writes applied. No write can occur while the result exists.
     fn borrow_memtable(&self) -> Ref<'_, Memtable> {
         if self.write_buffer.borrow().has_queued_writes() {
@@ -64,6 +80,7 @@ impl StateTree {
         end: &[u8],
         direction: Direction,
     ) -> Result<MergingCursor<'a>, StoreError> {
+        let mut is_read_in_progress = false;
         let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
             self.iter_memtables(memtable)
@@ -78,7 +95,14 @@ impl StateTree {
                 let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];
                 let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
                 let key = if direction == Direction::Forward { lower_bound } else { end };
-                let cursor = RunCursor::seek(&self.reader, run, key, direction)?;
+                let cursor = match RunCursor::seek(&self.reader, run, key, direction) {
+                    // The reads of all runs overlap.
+                    Err(StoreError::ReadInProgress) => {
+                        is_read_in_progress = true;
+                        continue;
+                    }
+                    result => result?,
+                };
                 sources.extend(
                     cursor
                         .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
@@ -86,7 +110,7 @@ impl StateTree {
                 );
             }
         }
-        Ok(MergingCursor::new(sources, direction))
+        if is_read_in_progress { Err(StoreError::ReadInProgress) } else { Ok(MergingCursor::new(sources, direction)) }
     }
 
     /// Scans until `visit` breaks, the range ends, or a cached empty range begins. In the last case, returns the start
