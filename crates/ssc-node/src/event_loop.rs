@@ -20,7 +20,7 @@ use crate::NodeError;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
 use crate::peers::{PeerChange, Peers};
-use crate::process::measure_process;
+use crate::process::{measure_process, measure_thread_cpu_time};
 
 /// An admin command costs far more than its few bytes, which are all that the read budget of a round counts.
 const MAX_ADMIN_COMMAND_COUNT: u32 = 64;
@@ -126,6 +126,8 @@ impl EventLoop {
             .map_err(|cause| NodeError::from_system("poll the sockets", cause))?;
         let now = self.clock.read_time();
         let start_time = self.clock.convert_to_instant(now);
+        let start_cpu_time =
+            tracing::enabled!(target: "ssc_node::slow", tracing::Level::DEBUG).then(measure_thread_cpu_time);
         while let Some(result) = self.lanes.poll_result() {
             self.replica.handle_job_result(now, result?);
             self.has_input = true;
@@ -151,8 +153,9 @@ impl EventLoop {
         self.endpoint.flush();
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
-        if let duration @ SLOW_STEP_MS.. = duration.as_millis() {
-            tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms");
+        if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
+            let cpu_ms = (measure_thread_cpu_time() - start_cpu_time).as_millis();
+            tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms, {cpu_ms} ms on the CPU");
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use crate::process::{STACK_BYTES, lower_thread_priority, set_idle_thread_priorit
 /// The replica bounds its jobs far below this. The limit turns a leak into an error.
 const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
 /// A job or a round of the event loop that takes this long is logged under `ssc_node::slow=debug`.
-pub(crate) const SLOW_STEP_MS: u128 = 30;
+pub(crate) const SLOW_STEP_MS: u128 = 20;
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
 /// contended core. The compile lane only waits for [`run_in_idle_time`].

@@ -112,3 +112,7 @@ fn measure_rss_bytes() -> [u64; 2] {
         field.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) << 10
     })
 }
+
+pub(crate) fn measure_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
