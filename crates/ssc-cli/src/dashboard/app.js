@@ -65,7 +65,11 @@ function renderSummary({ cluster, groups, problems, streams }) {
     ["Replicas serving", `${servingCount} of ${replicas.length}`, servingCount < replicas.length && "warning"],
     ["Transactions/s", hasRates ? formatInteger(sumValues(groups, (group) => group.transactions_per_s ?? 0)) : "–"],
     ["Refusals/s", hasRates ? formatInteger(refusalsPerS) : "–", refusalsPerS >= 0.5 && "warning"],
-    ["Stream backlog", formatInteger(sumValues(streams, (stream) => stream.backlog)), streams.some((stream) => stream.isStalled) && "critical"],
+    [
+      "Stream backlog",
+      formatInteger(sumValues(streams, (stream) => stream.backlog)),
+      streams.some((stream) => stream.isStalled) && "critical",
+    ],
   ];
   const createTotal = ([name, value, severity]) =>
     createElement("div", "", createElement("dt", "", name), createElement("dd", severity || "", value));
@@ -79,7 +83,8 @@ function renderSummary({ cluster, groups, problems, streams }) {
 }
 
 function renderProblems({ problems }) {
-  const createItem = ({ severity, message }) => createElement("li", severity, createElement("b", "", severity), message);
+  const createItem = ({ severity, message }) =>
+    createElement("li", severity, createElement("b", "", severity), message);
   const items = problems.slice(0, MAX_PROBLEM_COUNT).map(createItem);
   if (problems.length > items.length) {
     items.push(createItem({ severity: "", message: `${problems.length - items.length} more; see ssc status` }));
@@ -241,7 +246,13 @@ async function fetchSnapshot() {
   if (response?.status === 401) throw new Error("Wrong token: open the URL that ssc dashboard printed");
   if (!response?.ok) throw new Error("ssc dashboard does not answer");
   const { streams, ...fields } = await response.json();
-  const parseStream = ([source, destination, backlog, lagMs, isStalled]) => ({ source, destination, backlog, lagMs, isStalled });
+  const parseStream = ([source, destination, backlog, lagMs, isStalled]) => ({
+    source,
+    destination,
+    backlog,
+    lagMs,
+    isStalled,
+  });
   return { ...fields, streams: streams.map(parseStream) };
 }
 
