@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ssc_crypto::SigningKey;
+use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
     Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Digest, Domain, GroupId,
     MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
@@ -12,6 +12,7 @@ use ssc_types::{
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::session::{OperationResult, StatusRequest, Submission};
+use crate::shared_history::SharedHistory;
 use crate::worker::{Command, WorkerHandle};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 
@@ -26,6 +27,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     registry: Arc<Registry>,
+    history: SharedHistory,
     settings: ClientSettings,
     workers: Vec<WorkerHandle>,
     capacity: Semaphore,
@@ -36,16 +38,28 @@ impl Client {
     /// Starts the I/O threads. It does not connect yet.
     pub fn new(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, ClientError> {
         registry.validate().map_err(|error| ClientError::Internal(format!("invalid registry: {error}")))?;
+        let history = SharedHistory::new(registry.clone().into());
         let workers = (0..settings.max_thread_count.clamp(1, registry.groups.len()))
-            .map(|_| WorkerHandle::spawn(registry.clone(), settings.clone()))
+            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone()))
             .collect::<Result<_, _>>()
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
         let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
         let capacity = Semaphore::new(permit_count);
-        Ok(Self(Arc::new(Shared { registry, settings, workers, capacity, permit_count })))
+        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count })))
     }
 
-    /// Returns the registry that the client trusts.
+    /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
+    pub fn get_history(&self) -> RegistryHistory {
+        self.0.history.get_history()
+    }
+
+    /// Adds the records of `history` that verify. Each replica gets those that it lacks before any later request.
+    pub fn merge_history(&self, history: &RegistryHistory) {
+        self.0.history.merge_history(history);
+        self.0.workers.iter().for_each(WorkerHandle::announce_history);
+    }
+
+    /// Returns the registry with which the client was created. Its slots, limits and group sizes never change.
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.0.registry
     }

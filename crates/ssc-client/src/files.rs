@@ -65,12 +65,17 @@ pub fn load_registry(path: impl AsRef<Path>) -> Result<Registry, FileError> {
 pub fn save_registry(path: impl AsRef<Path>, registry: &Registry) -> Result<(), FileError> {
     let path = path.as_ref();
     let text = toml::to_string(registry).map_err(|error| FileError::new(path, error))?;
-    let temporary_path = path.with_added_extension("tmp");
+    replace_file(path, text.as_bytes())
+}
+
+/// Durably and atomically creates or replaces a file that holds no secret.
+pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     let write_file = || {
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)?;
+        let permissions = fs::Permissions::from_mode(0o666);
+        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent_directory(path))?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
         sync_parent_directory(path)
     };
     write_file().map_err(|error| FileError::new(path, format_args!("cannot write the file: {error}")))

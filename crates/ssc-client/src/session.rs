@@ -135,6 +135,22 @@ impl Session {
         }
     }
 
+    /// Follows a newer registry. A member with a new key or address is dialed at once.
+    pub(crate) fn set_registry(&mut self, now: Instant, registry: Arc<Registry>) {
+        for member in &mut self.members {
+            if registry.get_member(member.id) != self.registry.get_member(member.id) {
+                (member.redial_time, member.failure_count, member.has_mismatch) = (now, 0, false);
+            }
+        }
+        self.registry = registry;
+    }
+
+    /// Returns whether no member is connected and a dial has failed.
+    pub(crate) fn is_unreachable(&self) -> bool {
+        !self.members.iter().any(|member| member.is_connected)
+            && self.members.iter().any(|member| member.failure_count > 0)
+    }
+
     pub(crate) fn get_operation_count(&self) -> usize {
         self.operations.len()
     }

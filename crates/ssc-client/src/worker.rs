@@ -12,9 +12,12 @@ use ssc_types::{GroupId, Registry, ReplicaId};
 
 use crate::ClientSettings;
 use crate::session::{Session, StatusRequest, Submission};
+use crate::shared_history::SharedHistory;
 
 /// The number of operations in progress from which the thread pauses between rounds.
 const COALESCING_OPERATION_COUNT: usize = 32;
+/// The least interval between two searches for the members of an unreachable group.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause is the lowest smoothed latency of a busy group divided by this.
 const COALESCING_LATENCY_DIVISOR: u32 = 16;
 
@@ -30,6 +33,8 @@ struct Inbox {
     commands: Vec<Command>,
     /// Whether the thread may block, so that the next command must wake it.
     needs_wake: bool,
+    /// Whether the shared history may have records that the thread lacks.
+    has_new_history: bool,
     is_closed: bool,
 }
 
@@ -40,18 +45,32 @@ pub(crate) struct WorkerHandle {
 }
 
 impl WorkerHandle {
-    pub(crate) fn spawn(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, TransportError> {
+    pub(crate) fn spawn(history: SharedHistory, settings: ClientSettings) -> Result<Self, TransportError> {
+        let registry = history.get_history().get_registry().clone();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
         let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
         let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker() };
         let (inbox, settings) = (handle.inbox.clone(), Arc::new(settings));
-        let worker = Worker { registry, settings, endpoint, inbox, sessions: foldhash::HashMap::default() };
+        let worker = Worker {
+            registry,
+            history,
+            next_probe_time: Instant::now(),
+            settings,
+            endpoint,
+            inbox,
+            sessions: foldhash::HashMap::default(),
+        };
         std::thread::Builder::new().name("ssc-client".into()).spawn(move || {
             if let Err(error) = worker.run() {
                 tracing::error!("the I/O thread of the client cannot poll its sockets: {error}");
             }
         })?;
         Ok(handle)
+    }
+
+    /// Makes the thread read the shared history before its next command.
+    pub(crate) fn announce_history(&self) {
+        lock_inbox(&self.inbox).has_new_history = true;
     }
 
     /// Queues `command`. If the thread has stopped, the responder of `command` is dropped.
@@ -81,7 +100,10 @@ fn lock_inbox(inbox: &Mutex<Inbox>) -> std::sync::MutexGuard<'_, Inbox> {
 }
 
 struct Worker {
+    /// The current registry of the endpoint.
     registry: Arc<Registry>,
+    history: SharedHistory,
+    next_probe_time: Instant,
     settings: Arc<ClientSettings>,
     endpoint: Endpoint,
     inbox: Arc<Mutex<Inbox>>,
@@ -101,21 +123,32 @@ impl Worker {
             let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
             self.endpoint.wait(if has_commands { Some(Duration::ZERO) } else { timeout })?;
             let now = Instant::now();
-            {
+            let has_new_history = {
                 let mut inbox = lock_inbox(&self.inbox);
                 if inbox.is_closed {
                     return Ok(());
                 }
                 inbox.needs_wake = false;
                 std::mem::swap(&mut inbox.commands, &mut commands);
+                std::mem::take(&mut inbox.has_new_history)
+            };
+            if has_new_history {
+                self.endpoint.merge_history(&self.history.get_history());
             }
             while let Some(event) = self.endpoint.poll_event() {
+                self.follow_registry(now);
                 if let Remote::Replica(replica) = event.remote
                     && let Some(session) = self.sessions.get_mut(&replica.group)
                 {
                     session.handle_event(now, &mut self.endpoint, replica.member.into(), event.kind);
+                    // All members of the group may have moved. Any other group knows where to.
+                    if session.is_unreachable() && self.registry.groups.len() > 1 && now >= self.next_probe_time {
+                        self.next_probe_time = now + PROBE_INTERVAL;
+                        self.endpoint.probe_registry(replica);
+                    }
                 }
             }
+            self.follow_registry(now);
             for command in commands.drain(..) {
                 self.handle_command(now, command);
             }
@@ -124,6 +157,14 @@ impl Worker {
             if !self.endpoint.has_pending_work() {
                 std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
             }
+        }
+    }
+
+    fn follow_registry(&mut self, now: Instant) {
+        if self.endpoint.take_history_change() {
+            self.history.merge_history(self.endpoint.get_history());
+            self.registry = self.endpoint.get_history().get_registry().clone();
+            self.sessions.values_mut().for_each(|session| session.set_registry(now, self.registry.clone()));
         }
     }
 

@@ -22,6 +22,7 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 use crate::admission::{ClientTable, find_client_address};
 use crate::body::{BODY_BUDGET_BYTES, read_body};
 use crate::error::{HttpError, build_json_response};
+use crate::handovers::{HandoverParameters, encode_handovers};
 use crate::{ClusterKeys, GatewaySettings};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
@@ -37,7 +38,7 @@ pub(crate) struct PeerAddress(pub(crate) IpAddr);
 pub(crate) struct Context {
     pub(crate) settings: GatewaySettings,
     pub(crate) clients: Arc<ClientTable>,
-    client: Client,
+    pub(crate) client: Client,
     body_budget: Arc<Semaphore>,
     start_time: Instant,
 }
@@ -61,6 +62,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
     Router::new()
         .route("/v1/query/{*path}", get(run_query).post(run_query))
         .route("/v1/requests", post(relay_request))
+        .route("/v1/handovers", get(get_handovers).post(get_handovers))
         .route("/v1/cluster", get(get_cluster_keys))
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .fallback(async || HttpError::NotFound)
@@ -93,7 +95,14 @@ async fn limit_rate(
 }
 
 async fn get_cluster_keys(State(context): State<Arc<Context>>) -> Response {
-    build_json_response(&ClusterKeys::from(&**context.client.get_registry()))
+    build_json_response(&ClusterKeys::from(&**context.client.get_history().get_registry()))
+}
+
+async fn get_handovers(
+    State(context): State<Arc<Context>>,
+    parameters: Result<Query<HandoverParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], encode_handovers(&context.client, parameters)?).into_response())
 }
 
 fn build_invalid_error(cause: impl ToString) -> HttpError {

@@ -57,6 +57,11 @@ impl Gateway {
         Ok(Self { listener, address, tls_acceptor, context })
     }
 
+    /// Adds the records of `history` that verify, so that the gateway starts with the current addresses.
+    pub fn merge_history(&self, history: &ssc_client::RegistryHistory) {
+        self.context.client.merge_history(history);
+    }
+
     /// Returns the URL of the listener, without a trailing slash.
     pub fn get_url(&self) -> String {
         format!("{}://{}", if self.tls_acceptor.is_some() { "https" } else { "http" }, self.address)

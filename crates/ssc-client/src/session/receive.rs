@@ -78,6 +78,10 @@ impl Session {
         message: &Bytes,
     ) -> Result<(), String> {
         match codec::decode(message).map_err(|error| error.to_string())? {
+            // An honest member may have queued them before the handover. The requests are sent again.
+            ServerMessage::Replies(replies) if replies.header.epoch < self.registry.get_scope(self.group).epoch => {
+                self.disconnect_member(now, endpoint, member, "its replies are from an epoch that has ended");
+            }
             ServerMessage::Replies(replies) => {
                 self.verify_replies(member, &replies).map_err(|error| error.to_string())?;
                 self.deliver_replies(now, endpoint, member, replies);
