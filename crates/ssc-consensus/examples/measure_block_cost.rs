@@ -26,7 +26,9 @@ impl Group {
             let (scope, group) = (registry.get_scope(GroupId(0)), registry.groups[0].clone());
             let broadcasts_votes = std::env::args().any(|argument| argument == "--broadcast-votes");
             let settings = ConsensusSettings { broadcasts_votes, ..ConsensusSettings::default() };
-            let config = ConsensusConfig { scope, member, group, keys, settings };
+            let (identity, key_share) = (keys.identity, Some(keys.group_share));
+            let config =
+                ConsensusConfig { scope, member, group, identity, key_share, past_epochs: Vec::new(), settings };
             let safety = Some(SafetyRecord::create_initial());
             Consensus::new(
                 config,
@@ -71,8 +73,10 @@ impl Group {
                         replica.handle_executed(now, &header);
                     }
                 }
-                Action::Commit { certificate, .. } => replica.set_applied_height(now, certificate.header.height),
-                Action::CatchUp(_) => unreachable!("no message is lost"),
+                Action::Commit { certificate, .. } => {
+                    replica.set_applied_height(now, certificate.unwrap().header.height)
+                }
+                Action::CatchUp(_) | Action::EndEpoch(_) => unreachable!("no message is lost, and no epoch ends"),
             }
         }
         self.cpu_times[usize::from(member)] += start.elapsed();

@@ -3,14 +3,14 @@
 use std::ops::Deref;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use ssc_types::{Bytes, Digest, Domain, Epoch, Header, Height, MemberIndex, Signature, Timestamp, View};
+use ssc_types::{Bytes, Digest, Domain, Epoch, Handover, Header, Height, MemberIndex, Signature, Timestamp, View};
 
 /// The maximum number of uncertified blocks in a chain, not counting blocks that execute nothing.
 pub const MAX_UNCERTIFIED_BLOCKS: usize = 3;
 /// The maximum size of the payload of a block.
 pub const MAX_BLOCK_PAYLOAD_BYTES: usize = 256 << 10;
 
-/// The order of blocks within an epoch: by view, then by height. The genesis has the lowest rank.
+/// The order of blocks: by view, then by height. The genesis has the lowest rank.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rank {
     /// The view in which the block was proposed.
@@ -31,6 +31,12 @@ pub struct BlockId {
 impl From<&Header> for BlockId {
     fn from(header: &Header) -> Self {
         Self { rank: Rank { view: header.view, height: header.height }, digest: header.block_digest }
+    }
+}
+
+impl From<&Handover> for BlockId {
+    fn from(handover: &Handover) -> Self {
+        Self { rank: Rank { view: handover.view, height: handover.height }, digest: handover.block_digest }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ssc_types::{Digest, Header, Height, Timestamp, View};
+use ssc_types::{Digest, Epoch, Header, Height, Timestamp, View};
 
 use crate::{Block, BlockId, MAX_UNCERTIFIED_BLOCKS};
 
@@ -99,10 +99,19 @@ impl BlockTree {
         Ok(chain)
     }
 
+    /// Returns the last of `blocks` if they form a chain from the root.
+    pub fn find_tip(&self, blocks: &[Arc<Block>]) -> Option<BlockId> {
+        blocks.iter().try_fold(self.root, |parent, block| (block.get_parent_id() == parent).then(|| block.get_id()))
+    }
+
+    /// Drops the blocks that the epochs before `epoch` have built above the handover block at `height`.
+    pub fn remove_abandoned_blocks(&mut self, epoch: Epoch, height: Height) {
+        self.entries.retain(|_, entry| entry.block.epoch == epoch || entry.block.height <= height);
+    }
+
     /// Moves the root to a certified block, and drops the blocks that cannot descend from it.
-    pub fn set_root(&mut self, root: &Header) {
-        self.root = root.into();
-        self.root_time = root.time;
+    pub fn set_root(&mut self, root: BlockId, time: Timestamp) {
+        (self.root, self.root_time) = (root, time);
         self.entries.retain(|_, entry| can_descend(&entry.block.get_id(), &self.root));
     }
 

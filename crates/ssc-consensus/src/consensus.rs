@@ -5,6 +5,7 @@
 
 mod certification;
 mod dissemination;
+mod epoch;
 mod ordering;
 mod recovery;
 mod view_change;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_crypto::{RandomSource, SigningKey};
-use ssc_types::{Certificate, Digest, Header, Height, MemberIndex, MonotonicTime, Now, Signature, View};
+use ssc_types::{Certificate, Digest, Epoch, Header, Height, MemberIndex, MonotonicTime, Now, Signature, View};
 
 use self::dissemination::ResponseBudget;
 use self::ordering::PendingProposal;
@@ -33,6 +34,8 @@ use crate::{
 /// How far a replica is in its start-up. It signs proposals, votes, shares and timeouts only while it is active.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
+    /// It has no share of the group key, and only follows certificates.
+    Observing,
     /// It waits for 2f peers to answer its probe (R2).
     Starting,
     /// It has not yet applied the highest certificate that they reported (R4).
@@ -46,6 +49,8 @@ pub enum Phase {
 /// A snapshot of the state of consensus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConsensusStatus {
+    /// The current epoch.
+    pub epoch: Epoch,
     /// The current view.
     pub view: View,
     /// The leader of that view.
@@ -162,35 +167,52 @@ impl Consensus {
         certificate: Option<Certificate>,
         safety: Option<SafetyRecord>,
         stored_blocks: Vec<Arc<Block>>,
+        generator: RandomSource,
+        now: Now,
+    ) -> Self {
+        let mut tree = BlockTree::new(root);
+        stored_blocks.into_iter().for_each(|block| tree.insert(block, PayloadState::Stored));
+        Self::start(config, tree, root.height, certificate, safety, generator, now)
+    }
+
+    fn start(
+        config: ConsensusConfig,
+        mut tree: BlockTree,
+        applied_height: Height,
+        certificate: Option<Certificate>,
+        stored_safety: Option<SafetyRecord>,
         mut generator: RandomSource,
         now: Now,
     ) -> Self {
-        let ConsensusConfig { scope, member, group, keys, settings } = config;
-        let key_share = keys.group_share;
-        assert_eq!(
-            (key_share.get_member(), key_share.get_member_count(), key_share.get_group_key()),
-            (member, group.members.len(), group.key),
-            "the key share must belong to this member of this group"
-        );
-        let mut tree = BlockTree::new(root);
-        stored_blocks.into_iter().for_each(|block| tree.insert(block, PayloadState::Stored));
-        let safety = recovery::restore_safety_record(safety, scope.epoch);
+        let ConsensusConfig { scope, member, group, identity, key_share, past_epochs, settings } = config;
+        if let Some(key_share) = &key_share {
+            assert_eq!(
+                (key_share.get_member(), key_share.get_member_count(), key_share.get_group_key()),
+                (member, group.members.len(), group.key),
+                "the key share must belong to this member of this group"
+            );
+        }
+        let verifier = Verifier { scope, group, past_epochs };
+        let (group, start) = (&verifier.group, verifier.get_start_block());
+        tree.remove_abandoned_blocks(scope.epoch, start.unwrap_or_default().rank.height);
+        let initial_safety = SafetyRecord::create_for_epoch(scope.epoch, start);
+        let safety = recovery::restore_safety_record(stored_safety.as_ref(), initial_safety, key_share.is_some());
         let mut consensus = Self {
             member,
-            identity: keys.identity,
+            identity,
             now,
             start_time: now.monotonic,
             is_blocked: false,
             actions: VecDeque::new(),
             peers: vec![Peer::default(); group.members.len()],
-            is_safety_dirty: safety.is_recovering,
+            is_safety_dirty: safety.is_recovering || stored_safety.is_none_or(|stored| stored.epoch != scope.epoch),
             recovery: Recovery::new(generator.derive_source(), safety.highest_vote),
             safety,
             rejoins: RejoinPool::new(group.members.len()),
             tree,
             highest_certificate: None,
             last_certificate_time: now.monotonic,
-            applied_height: root.height,
+            applied_height,
             catch_up_height: 0,
             executed_tip: None,
             requested_blocks: Vec::new(),
@@ -199,15 +221,15 @@ impl Consensus {
             resend_time: None,
             has_work: false,
             last_vote: None,
-            coordinator: Coordinator::new(&key_share, settings.min_share_timeout),
+            coordinator: Coordinator::new(member, group, settings.min_share_timeout),
             signer: Signer::new(key_share, generator),
-            verifier: Verifier { scope, group },
+            verifier,
             settings,
         };
         consensus.peers[usize::from(member)].connection = Connection::Open;
         consensus.persist_safety_record();
         consensus.record_votes(&consensus.safety.lock.clone());
-        if let Some(certificate) = certificate {
+        if let Some(certificate) = certificate.filter(|certificate| certificate.header.epoch == scope.epoch) {
             consensus.adopt_certificate(certificate);
         }
         consensus.advance();
@@ -228,7 +250,9 @@ impl Consensus {
     /// Handles a new connection to `member`. Messages on an earlier connection may have been lost.
     pub fn handle_peer_connected(&mut self, now: Now, member: MemberIndex) {
         self.set_connection(now, member, Connection::Open);
-        self.resend_to_new_connection(member);
+        if !self.is_observer() {
+            self.resend_to_new_connection(member);
+        }
         self.advance();
     }
 
@@ -298,13 +322,16 @@ impl Consensus {
     }
 
     /// Returns the highest known certificate, whose block may not be committed yet.
+    ///
+    /// Until the first certificate of an epoch it is that of the handover, whose block may lie above the handover block.
     pub fn get_highest_certificate(&self) -> Option<&Certificate> {
-        self.highest_certificate.as_ref()
+        self.highest_certificate.as_ref().or(self.verifier.get_handover_certificate())
     }
 
     /// Returns the view, the leader and the phase.
     pub fn get_status(&self) -> ConsensusStatus {
         ConsensusStatus {
+            epoch: self.verifier.scope.epoch,
             view: self.safety.view,
             leader: self.get_leader(),
             phase: self.get_phase(),
@@ -316,6 +343,7 @@ impl Consensus {
 
     fn dispatch_message(&mut self, from: MemberIndex, message: Message) -> Result<(), MessageError> {
         match message {
+            _ if self.is_observer() => self.observe_message(message),
             Message::Proposal { block, justification } => self.handle_proposal(from, block, justification),
             Message::Vote { vote, commitments } => self.handle_vote(from, vote, &commitments),
             Message::Prepared { certificate, request } => self.handle_prepared(from, certificate, request),
@@ -343,6 +371,9 @@ impl Consensus {
 
     /// Takes every step that the current state allows.
     fn advance(&mut self) {
+        if self.is_observer() {
+            return self.commit_certified_chain();
+        }
         self.resend_due_messages();
         self.aggregate_shares();
         self.commit_certified_chain();
@@ -397,13 +428,16 @@ impl Consensus {
         self.get_phase() == Phase::Active && !self.safety.has_timed_out
     }
 
-    fn get_certified_height(&self) -> Height {
-        let height = self.highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
+    /// Returns the height up to which blocks are known to be final.
+    pub fn get_certified_height(&self) -> Height {
+        let get_start_height = || self.verifier.get_start_block().unwrap_or_default().rank.height;
+        let height = self.highest_certificate.as_ref().map_or_else(get_start_height, |highest| highest.header.height);
         height.max(self.tree.get_root().rank.height)
     }
 
     fn get_heartbeat_time(&self) -> MonotonicTime {
-        self.last_certificate_time + self.settings.heartbeat_interval
+        let interval = if self.awaits_first_certificate() { Duration::ZERO } else { self.settings.heartbeat_interval };
+        self.last_certificate_time + interval
     }
 
     fn persist_safety_record(&mut self) {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ssc_crypto::{GroupKeyShare, NonceCommitment, SignatureShare, SigningPackage, ThresholdError};
-use ssc_types::{Certificate, Header, Height, MemberIndex, MonotonicTime, Scope};
+use ssc_types::{Certificate, Group, Header, Height, MemberIndex, MonotonicTime, Scope};
 
 use crate::proof::build_header_statement;
 use crate::signer::COMMITMENT_BATCH_SIZE;
@@ -66,13 +66,13 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(key_share: &GroupKeyShare, min_share_timeout: Duration) -> Self {
+    pub fn new(own_member: MemberIndex, group: &Group, min_share_timeout: Duration) -> Self {
         Self {
-            own_member: key_share.get_member(),
-            quorum_size: key_share.get_threshold(),
+            own_member,
+            quorum_size: group.get_quorum_size(),
             min_share_timeout,
             mean_share_time: Duration::ZERO,
-            signers: vec![SignerState::default(); key_share.get_member_count()],
+            signers: vec![SignerState::default(); group.members.len()],
             targets: Vec::new(),
             next_attempt_id: 0,
         }

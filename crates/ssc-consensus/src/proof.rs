@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{verify_signature, verify_signatures};
 use ssc_types::{
-    Certificate, Digest, Domain, Group, Header, Height, MemberIndex, Purpose, Scope, Signature, SignedStatement,
-    Statement, View,
+    Certificate, Digest, Domain, Group, Header, Height, MemberIndex, PublicKey, Purpose, Scope, Signature,
+    SignedStatement, Statement, View,
 };
 
-use crate::{BlockId, MessageError, Rank, Rejoin};
+use crate::{BlockId, MessageError, PastEpoch, Rank, Rejoin};
 
 /// A replica's signed vote for a block (C2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub enum Lock {
     Prepared(PrepareCertificate),
     /// The block is certified, which implies that it is prepared.
     Certified(Box<Certificate>),
+    /// The epoch starts from this handover block, which all its members know.
+    Handover(BlockId),
 }
 
 impl Lock {
@@ -46,6 +48,7 @@ impl Lock {
             Self::Genesis => None,
             Self::Prepared(certificate) => Some(certificate.block),
             Self::Certified(certificate) => Some((&certificate.header).into()),
+            Self::Handover(block) => Some(*block),
         }
     }
 
@@ -105,18 +108,42 @@ pub(crate) fn build_header_statement(scope: &Scope, header: &Header) -> Statemen
 pub(crate) struct Verifier {
     pub scope: Scope,
     pub group: Group,
+    pub past_epochs: Vec<PastEpoch>,
 }
 
 impl Verifier {
+    /// Returns the certificate that ended the previous epoch.
+    pub fn get_handover_certificate(&self) -> Option<&Certificate> {
+        self.past_epochs.last().map(|past| &past.certificate)
+    }
+
+    /// Returns the handover block from which the epoch starts.
+    pub fn get_start_block(&self) -> Option<BlockId> {
+        self.get_handover_certificate()?.header.handover.as_ref().map(BlockId::from)
+    }
+
     /// `member` must be an index into the group.
     pub fn attach_key(&self, member: MemberIndex, statement: Statement, signature: Signature) -> SignedStatement {
         SignedStatement { key: self.group.members[usize::from(member)].key, statement, signature }
     }
 
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), MessageError> {
-        let statement = build_header_statement(&self.scope, &certificate.header);
-        let signed = SignedStatement { key: self.group.key, statement, signature: certificate.signature };
-        require_signature(certificate.header.epoch == self.scope.epoch && verify_signature(&signed), "certificate")
+        let is_current = certificate.header.epoch == self.scope.epoch;
+        require_signature(is_current && self.is_signed_by(self.group.key, certificate), "certificate")
+    }
+
+    /// Verifies a certificate of an earlier epoch. The key of that epoch proves nothing above its handover block.
+    pub fn verify_past_certificate(&self, certificate: &Certificate) -> Result<(), MessageError> {
+        let Header { epoch, height, .. } = certificate.header;
+        let past = self.past_epochs.iter().find(|PastEpoch { certificate: Certificate { header, .. }, .. }| {
+            header.epoch == epoch && header.handover.as_ref().is_some_and(|handover| height <= handover.height)
+        });
+        require_signature(past.is_some_and(|past| self.is_signed_by(past.key, certificate)), "past certificate")
+    }
+
+    fn is_signed_by(&self, key: PublicKey, Certificate { header, signature }: &Certificate) -> bool {
+        let statement = build_header_statement(&Scope { epoch: header.epoch, ..self.scope }, header);
+        verify_signature(&SignedStatement { key, statement, signature: *signature })
     }
 
     /// `own_vote` was signed by this replica, and is not verified again.
@@ -140,6 +167,7 @@ impl Verifier {
             Lock::Genesis => Ok(()),
             Lock::Prepared(certificate) => self.verify_prepare_certificate(certificate, None),
             Lock::Certified(certificate) => self.verify_certificate(certificate),
+            Lock::Handover(block) => require_signature(self.get_start_block() == Some(*block), "handover lock"),
         }
     }
 

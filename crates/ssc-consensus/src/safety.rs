@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_types::{Epoch, Height, View};
 
-use crate::{Block, Lock, Rank, TimeoutCertificate};
+use crate::{Block, BlockId, Lock, Rank, TimeoutCertificate};
 
 /// What a replica has promised by its signatures. The newest record replaces all earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +27,18 @@ pub struct SafetyRecord {
 impl SafetyRecord {
     /// Returns the record of a replica whose key has never signed anything.
     pub fn create_initial() -> Self {
+        Self::create_for_epoch(0, None)
+    }
+
+    /// Returns the record of a replica that has signed nothing in `epoch`, which starts at `start` or at the genesis.
+    pub(crate) fn create_for_epoch(epoch: Epoch, start: Option<BlockId>) -> Self {
         Self {
-            epoch: 0,
-            view: 0,
+            epoch,
+            view: start.unwrap_or_default().rank.view,
             has_timed_out: false,
             timeout_certificate: None,
             highest_vote: Rank::default(),
-            lock: Lock::Genesis,
+            lock: start.map_or(Lock::Genesis, Lock::Handover),
             is_recovering: false,
         }
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ssc_crypto::ReplicaKeys;
-use ssc_types::{Group, MemberIndex, Scope};
+use ssc_crypto::{GroupKeyShare, SigningKey};
+use ssc_types::{Certificate, Group, MemberIndex, PublicKey, Scope};
 
 /// Timing settings. Agreement does not depend on them. All members of a group should use the same values.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +45,15 @@ impl Default for ConsensusSettings {
     }
 }
 
+/// An epoch that has ended.
+#[derive(Clone, Debug)]
+pub struct PastEpoch {
+    /// Its group key.
+    pub key: PublicKey,
+    /// A verified certificate of that epoch with a handover.
+    pub certificate: Certificate,
+}
+
 /// All that a replica knows about itself and its group.
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
@@ -54,8 +63,12 @@ pub struct ConsensusConfig {
     pub member: MemberIndex,
     /// The members and the group key.
     pub group: Group,
-    /// The secret keys of this replica.
-    pub keys: ReplicaKeys,
+    /// The key that signs the votes and timeouts of this replica.
+    pub identity: SigningKey,
+    /// Its share of the group key. Without one, it only follows certificates.
+    pub key_share: Option<GroupKeyShare>,
+    /// The earlier epochs, oldest first.
+    pub past_epochs: Vec<PastEpoch>,
     /// The timing settings.
     pub settings: ConsensusSettings,
 }

@@ -18,7 +18,8 @@ pub(crate) struct PendingRequest {
 }
 
 pub(crate) struct Signer {
-    pub key_share: GroupKeyShare,
+    /// `None` in an observer, which signs nothing.
+    pub key_share: Option<GroupKeyShare>,
     pub pending_requests: Vec<PendingRequest>,
     /// Whether the leader has been sent commitments in this view and on this connection.
     pub has_sent_commitments: bool,
@@ -30,7 +31,7 @@ pub(crate) struct Signer {
 }
 
 impl Signer {
-    pub fn new(key_share: GroupKeyShare, generator: RandomSource) -> Self {
+    pub fn new(key_share: Option<GroupKeyShare>, generator: RandomSource) -> Self {
         Self {
             key_share,
             pending_requests: Vec::new(),
@@ -52,13 +53,22 @@ impl Signer {
     }
 
     pub fn precompute_nonces(&mut self) {
-        while self.spare_nonces.len() < COMMITMENT_BATCH_SIZE {
-            self.spare_nonces.push(self.key_share.generate_nonce(&mut self.generator));
+        while self.key_share.is_some() && self.spare_nonces.len() < COMMITMENT_BATCH_SIZE {
+            let nonce = self.generate_nonce();
+            self.spare_nonces.push(nonce);
         }
     }
 
+    fn generate_nonce(&mut self) -> SigningNonce {
+        self.key_share.as_ref().expect("an observer sends no commitments").generate_nonce(&mut self.generator)
+    }
+
+    pub fn derive_generator(&mut self) -> RandomSource {
+        self.generator.derive_source()
+    }
+
     pub fn create_commitment(&mut self) -> NonceCommitment {
-        let nonce = self.spare_nonces.pop().unwrap_or_else(|| self.key_share.generate_nonce(&mut self.generator));
+        let nonce = self.spare_nonces.pop().unwrap_or_else(|| self.generate_nonce());
         let commitment = nonce.get_commitment();
         if self.committed_nonces.len() == MAX_NONCE_COUNT {
             self.committed_nonces.pop_front();

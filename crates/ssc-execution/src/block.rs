@@ -15,6 +15,8 @@ pub struct Payload {
     pub slices: Vec<Slice>,
     /// Records of the registry. Their signatures depend on the state, so execution verifies them.
     pub records: Vec<Arc<ssc_types::RegistryRecord>>,
+    /// A message of the key generation. Execution verifies it too.
+    pub key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
 }
 
 /// A block to execute.
@@ -89,6 +91,8 @@ pub struct ExecutedBlock {
     pub streams: Arc<StreamSnapshot>,
     /// The registry after the block.
     pub history: ssc_crypto::RegistryHistory,
+    /// The key generation that is in progress after the block.
+    pub key_generation: Option<Arc<crate::KeyGenerationAttempt>>,
     /// The statistics.
     pub statistics: BlockStatistics,
     /// The first lines that services logged.

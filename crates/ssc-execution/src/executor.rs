@@ -93,6 +93,17 @@ impl Executor {
         &self.history
     }
 
+    /// Returns the key generation that is in progress after the newest executed block.
+    pub fn get_key_generation(&self) -> Option<Arc<crate::KeyGenerationAttempt>> {
+        self.state.as_ref()?.key_generations.attempt.clone()
+    }
+
+    /// Returns the transcript of the newest completed key generation, if it produced `key`.
+    pub fn find_key_generation(&self, key: &ssc_types::PublicKey) -> Option<&ssc_crypto::KeyGeneration> {
+        let (completed_key, transcript) = self.state.as_ref()?.key_generations.completed.as_ref()?;
+        (completed_key == key).then_some(transcript)
+    }
+
     /// Returns the stream heads of the newest executed block.
     pub fn get_stream_snapshot(&self) -> Arc<StreamSnapshot> {
         self.streams.clone()
@@ -153,13 +164,20 @@ impl Executor {
         if self.state.is_none() {
             self.load_state()?;
         }
-        let BlockInput { height, time, log_bytes, executes_nothing, .. } = *input;
+        // The descendants of a handover block in its epoch only prove it (M1).
+        let mut handover = self.header.handover.clone().filter(|_| self.header.epoch == input.epoch);
+        let BlockInput { height, time, log_bytes, .. } = *input;
+        let executes_nothing = input.executes_nothing || handover.is_some();
         self.tree.begin_block(BlockInfo { height, time, log_bytes, executes_nothing });
         let mut output = BlockOutput::default();
         if !executes_nothing && let Err(error) = self.apply_block(input, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
             let _ = self.roll_back(&self.header.clone());
             return Err(error);
+        }
+        if let Some(state) = self.state.as_mut().filter(|_| !executes_nothing) {
+            handover =
+                state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
         }
         let summary = self.tree.finish_block();
         let BlockOutput { replies, statistics, logs, load_sample } = output;
@@ -177,7 +195,7 @@ impl Executor {
             checkpoint: summary.checkpoint,
             reply_root: reply_root.unwrap_or_else(|| reply_tree.get_root()),
             stream_root: self.streams.get_root(),
-            handover: None,
+            handover,
         };
         Ok(ExecutedBlock {
             header: self.header.clone(),
@@ -185,6 +203,7 @@ impl Executor {
             reply_tree,
             streams: self.streams.clone(),
             history: self.history.clone(),
+            key_generation: self.get_key_generation(),
             statistics,
             logs,
         })

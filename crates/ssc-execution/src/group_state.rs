@@ -74,6 +74,7 @@ fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
 
 pub struct GroupState {
     pub history: ssc_crypto::RegistryHistory,
+    pub key_generations: crate::key_generation::KeyGenerations,
     pub counters: Counters,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
@@ -118,6 +119,7 @@ impl GroupState {
         let cache_bytes = tree.get_reserved_cache_bytes();
         Ok(Self {
             history: self::registry::load_history(registry, tree)?,
+            key_generations: crate::key_generation::KeyGenerations::load(tree)?,
             counters,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,

@@ -41,6 +41,8 @@ pub enum Table {
     Event = 0x0d,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
+    /// 0 → the key generation in progress. 1 → the newest completed one.
+    KeyGeneration = 0x70,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

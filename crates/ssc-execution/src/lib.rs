@@ -34,6 +34,7 @@ mod induction;
 mod injection;
 mod invocation;
 mod invocation_table;
+mod key_generation;
 mod keys;
 mod lane;
 mod management;
@@ -60,5 +61,6 @@ pub use error::*;
 pub use executor::{Executor, compute_genesis_header};
 #[cfg(feature = "injection")]
 pub use injection::{Injection, Injections};
+pub use key_generation::KeyGenerationAttempt;
 pub use modules::{CompileJob, CompileResult};
 pub use requests::validate_request;

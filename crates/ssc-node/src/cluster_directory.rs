@@ -152,8 +152,12 @@ impl ClusterDirectory {
         save_secret_file(&self.get_key_path(id), keys)?;
         let path = self.get_data_path(id);
         let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
-        let config =
-            ReplicaConfig { registry: self.registry.clone(), id, keys: keys.clone(), settings: Default::default() };
+        let config = ReplicaConfig {
+            registry: self.registry.clone(),
+            id,
+            keys: keys.clone().into(),
+            settings: Default::default(),
+        };
         Replica::initialize(Arc::new(file_system), &config).map_err(|error| FileError::new(&path, error))
     }
 }

@@ -51,6 +51,9 @@ pub(crate) struct EventLoop {
     peers: Peers,
     lanes: Lanes,
     replica: Replica,
+    key_path: PathBuf,
+    /// Why the key file could not be replaced. No later action is performed.
+    key_error: Option<ssc_client::FileError>,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
     data_path: PathBuf,
@@ -70,7 +73,7 @@ impl EventLoop {
         peers: Peers,
         lanes: Lanes,
         replica: Replica,
-        data_path: PathBuf,
+        [data_path, key_path]: [PathBuf; 2],
         details_requests: Option<DetailsRequests>,
     ) -> Self {
         Self {
@@ -81,6 +84,8 @@ impl EventLoop {
             replica,
             has_input: true,
             data_path,
+            key_path,
+            key_error: None,
             status: None,
             admin_command_counts: HashMap::default(),
             details_requests,
@@ -149,6 +154,7 @@ impl EventLoop {
             self.replica.advance(now).map_err(NodeError::Replica)?;
         }
         self.perform_actions(now);
+        self.key_error.take().map_or(Ok(()), Err)?;
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.endpoint.flush();
         let duration = start_time.elapsed();
@@ -277,7 +283,9 @@ impl EventLoop {
     }
 
     fn perform_actions(&mut self, now: Now) {
-        while let Some(action) = self.replica.poll_action() {
+        while self.key_error.is_none()
+            && let Some(action) = self.replica.poll_action()
+        {
             match action {
                 Action::SendPeer { peer, message, priority } => {
                     let priority = match priority {
@@ -297,6 +305,9 @@ impl EventLoop {
                 Action::Disconnect(peer) => {
                     self.peers.release_peer(&mut self.endpoint, peer);
                     self.report_peer_changes(now);
+                }
+                Action::SaveKeys(keys) => {
+                    self.key_error = crate::key_file::replace_key_file(&self.key_path, &keys).err()
                 }
                 Action::RunJob(job) => self.lanes.submit_job(job),
             }

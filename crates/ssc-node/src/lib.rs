@@ -12,6 +12,7 @@ mod event_loop;
 mod host_directory;
 mod initialization;
 mod inventory;
+mod key_file;
 mod lanes;
 mod local_cluster;
 mod monitoring;

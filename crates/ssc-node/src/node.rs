@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use ssc_client::{FileError, load_registry, load_secret_file};
-use ssc_crypto::ReplicaKeys;
-use ssc_replica::{Replica, ReplicaConfig, ReplicaSettings};
+use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaSettings};
 use ssc_store::OsFileSystem;
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
@@ -102,24 +101,25 @@ pub(crate) fn load_replica_keys(
     cluster_path: &Path,
     id: ReplicaId,
     key_path: &Path,
-) -> Result<ReplicaKeys, FileError> {
-    let Some(member) = registry.get_member(id) else {
+) -> Result<MemberKeys, FileError> {
+    if registry.get_member(id).is_none() {
         return Err(FileError::new(cluster_path, format_args!("the cluster has no replica {id}")));
-    };
-    let keys: ReplicaKeys = load_secret_file(key_path)?;
-    if keys.identity.get_public_key() != member.key
-        || keys.group_share.get_group_key() != registry.groups[id.group.to_index()].key
-        || keys.group_share.get_member() != id.member
-    {
+    }
+    let keys: MemberKeys = load_secret_file(key_path)?;
+    if keys.restore_history(registry.clone(), id).is_none() {
         let cause = format_args!("these are not the keys of replica {id} in {}", cluster_path.display());
         return Err(FileError::new(key_path, cause));
     }
     Ok(keys)
 }
 
+fn get_key_path(arguments: &NodeArguments, id: ReplicaId) -> std::path::PathBuf {
+    arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id))
+}
+
 fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
     let registry = load_registry(&arguments.cluster)?;
-    let key_path = arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id));
+    let key_path = get_key_path(arguments, id);
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let min_block_interval = std::time::Duration::from_millis(arguments.min_block_interval_ms);
     let mut settings = ReplicaSettings { min_block_interval, ..ReplicaSettings::default() };
@@ -179,7 +179,15 @@ fn create_event_loop(
     for member in 0..registry.groups[id.group.to_index()].members.len() as u8 {
         peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
     }
-    Ok(EventLoop::new(clock, endpoint, peers, lanes, replica, data_path, details_requests))
+    Ok(EventLoop::new(
+        clock,
+        endpoint,
+        peers,
+        lanes,
+        replica,
+        [data_path, get_key_path(arguments, id)],
+        details_requests,
+    ))
 }
 
 fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {

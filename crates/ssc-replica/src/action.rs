@@ -6,6 +6,7 @@ use ssc_execution::{CompileJob, CompileResult};
 use ssc_store::{LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult};
 use ssc_types::{Bytes, MemberIndex, ReplicaId, ServerMessage, codec};
 
+use crate::member_keys::MemberKeys;
 use crate::message::PeerMessage;
 
 /// Identifies a client connection. The driver never reuses one.
@@ -45,6 +46,8 @@ pub enum Action {
     },
     /// Runs a job on its lane, and passes the result to [`crate::Replica::handle_job_result`].
     RunJob(Job),
+    /// Durably and atomically replaces the key file **before any later action**. If that fails, the driver stops.
+    SaveKeys(Box<MemberKeys>),
 }
 
 /// Jobs of one lane run in order, and never wait for a job of another lane.

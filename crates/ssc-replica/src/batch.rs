@@ -27,6 +27,8 @@ const _: () = assert!(MAX_BATCH_RECORD_COUNT * ssc_types::MAX_RECORD_BYTES <= FU
 
 /// Execution verifies up to one signature per operator.
 const RECORD_COST_US: u64 = 64 * ssc_types::MAX_OPERATOR_COUNT as u64;
+/// Execution checks the points of a dealing, or decrypts the shares of the complaints.
+const KEY_GENERATION_COST_US: u64 = 5000;
 const SIGNED_ENTRY_COST_US: u64 = 24;
 const UNSIGNED_ENTRY_COST_US: u64 = 5;
 const BYTES_PER_COST_US: u64 = 256;
@@ -68,6 +70,7 @@ struct BatchContent {
     requests: Vec<Request>,
     slices: Vec<Slice>,
     records: Vec<Arc<RegistryRecord>>,
+    key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
 }
 
 /// A decoded batch with its bytes.
@@ -88,7 +91,8 @@ impl Batch {
     /// Encodes an own batch.
     pub fn encode(serial_number: u64, payload: Payload) -> Self {
         let requests: Vec<&Request> = payload.requests.iter().map(|(_, request)| request).collect();
-        let encoded = codec::encode(&(serial_number, requests, &payload.slices, &payload.records));
+        let encoded =
+            codec::encode(&(serial_number, requests, &payload.slices, &payload.records, &payload.key_generation));
         Self::assemble(Self::compute_digest(&encoded), encoded, payload)
     }
 
@@ -98,10 +102,10 @@ impl Batch {
         if encoded.len() > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { size, count: 1 });
         }
-        let BatchContent { requests, slices, records, .. } = codec::decode(&encoded)?;
+        let BatchContent { requests, slices, records, key_generation, .. } = codec::decode(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
         let requests = requests.into_iter().map(|request| (request.compute_id(cluster, group), request)).collect();
-        let batch = Self::assemble(digest, encoded, Payload { requests, slices, records });
+        let batch = Self::assemble(digest, encoded, Payload { requests, slices, records, key_generation });
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
     }
 
@@ -111,6 +115,7 @@ impl Batch {
         let cost_us = requests.sum::<u64>()
             + slice_cost_us
             + payload.records.len() as u64 * RECORD_COST_US
+            + u64::from(payload.key_generation.is_some()) * KEY_GENERATION_COST_US
             + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
         Self { digest, encoded, payload, cost_us, slice_bytes }

@@ -182,7 +182,7 @@ impl BlockLog {
         let was_recovering = std::mem::replace(&mut self.is_recovering, safety.is_recovering);
         match (was_recovering, self.is_recovering) {
             (false, true) => tracing::warn!("the safety record is lost or stale; no vote until a rejoin is certified"),
-            (true, false) => tracing::info!(view = safety.view, "the rejoin is certified"),
+            (true, false) => tracing::info!(view = safety.view, "the recovery has ended"),
             _ => {}
         }
         self.append_record(&Record::Safety(self.owner, Box::new(safety)));
@@ -210,8 +210,8 @@ impl BlockLog {
         }
     }
 
-    /// Extends the certified chain by `blocks`, the last of which has `certificate`.
-    pub fn append_certified(&mut self, blocks: &[Arc<Block>], certificate: Certificate) {
+    /// Extends the certified chain by `blocks`, the last of which has `certificate` or is a handover block.
+    pub fn append_certified(&mut self, blocks: &[Arc<Block>], certificate: Option<Certificate>) {
         for block in blocks {
             assert_eq!(block.height, self.certified_height + 1, "certified blocks must be consecutive");
             self.append_block(block);
@@ -219,7 +219,9 @@ impl BlockLog {
             self.index.extract_if(same_height, |key, _| key.1 != block.get_digest()).for_each(drop);
             self.certified_height = block.height;
         }
-        self.append_record(&Record::Certificate(Box::new(certificate)));
+        if let Some(certificate) = certificate {
+            self.append_record(&Record::Certificate(Box::new(certificate)));
+        }
     }
 
     /// Forgets all blocks up to `height`, to which a state sync has moved the replica.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_consensus::ConsensusSettings;
-use ssc_crypto::ReplicaKeys;
 use ssc_messaging::ExchangeSettings;
 use ssc_store::{LogSettings, SyncSettings, TreeSettings};
 use ssc_types::{Group, Registry, ReplicaId};
+
+use crate::member_keys::MemberKeys;
 
 /// All that a replica needs beside its data directory.
 #[derive(Clone)]
@@ -17,12 +18,13 @@ pub struct ReplicaConfig {
     /// This replica.
     pub id: ReplicaId,
     /// Its secret keys.
-    pub keys: ReplicaKeys,
+    pub keys: MemberKeys,
     /// Its local settings.
     pub settings: ReplicaSettings,
 }
 
 impl ReplicaConfig {
+    /// Returns the own group as it was at the genesis. Its size never changes.
     pub(crate) fn get_group(&self) -> &Group {
         &self.registry.groups[self.id.group.to_index()]
     }

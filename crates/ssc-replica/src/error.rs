@@ -19,6 +19,9 @@ pub enum ReplicaError {
     /// The registry does not list the replica with the given keys.
     #[error("the registry does not list replica {0} with the keys of its key file")]
     NotAMember(ReplicaId),
+    /// The key file lacks a handover that the log reflects.
+    #[error("the key file is from epoch {0}, but the data directory is from epoch {1}; restore the newest key file")]
+    StaleKeyFile(ssc_types::Epoch, ssc_types::Epoch),
     /// `initialize` found a log.
     #[error("the data directory is already initialized")]
     AlreadyInitialized,

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::Block;
+use ssc_crypto::KeyGenerationMessage;
 use ssc_messaging::StreamMessage;
 use ssc_store::{SyncRequest, SyncResponse};
-use ssc_types::{Bytes, Certificate, Digest, Height};
+use ssc_types::{Bytes, Certificate, Digest, Epoch, Height};
 
 use crate::action::Priority;
 
@@ -42,7 +43,7 @@ pub enum PeerMessage {
     Blocks {
         /// The blocks.
         blocks: Vec<Arc<Block>>,
-        /// The certificates of those that have one, which include the last, by increasing height.
+        /// The certificates of those that have one, by increasing height. The last block has one, or is a handover block.
         certificates: Vec<Certificate>,
     },
     /// The sender's log no longer holds the requested block.
@@ -58,9 +59,20 @@ pub enum PeerMessage {
     Ping(u64),
     /// Answers a [`Self::Ping`].
     Pong(u64),
+    /// The following consensus messages of this connection belong to this epoch.
+    Epoch(Epoch),
+    /// The newest certificate, for a peer that takes no part in consensus.
+    Certificate(Box<Certificate>),
+    /// A joining member asks a member to put its message into a batch.
+    KeyGeneration(Box<KeyGenerationMessage>),
 }
 
 impl PeerMessage {
+    /// Returns whether a joining member needs the message to follow the group and to generate the next key.
+    pub(crate) fn is_open_to_joining_member(&self) -> bool {
+        matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
+    }
+
     /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the
     /// leader's own batch would cause a fetch.
     pub(crate) fn get_priority(&self) -> Priority {

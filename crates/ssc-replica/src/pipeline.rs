@@ -13,6 +13,8 @@ pub(crate) struct Pipeline {
     pub executor: Executor,
     /// The newest block that is both certified and executed.
     applied_header: Header,
+    /// The key generation that is in progress after that block.
+    pub applied_key_generation: Option<std::sync::Arc<ssc_execution::KeyGenerationAttempt>>,
     /// Its executed descendants. Nothing that depends on them leaves the replica, except signature shares.
     executed_blocks: VecDeque<ExecutedBlock>,
 }
@@ -20,7 +22,12 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     pub fn open(tree: StateTree, config: &ReplicaConfig) -> Result<Self, ExecutionError> {
         let executor = Executor::open(config.registry.clone(), config.id.group, tree)?;
-        Ok(Self { applied_header: executor.get_header().clone(), executor, executed_blocks: VecDeque::new() })
+        Ok(Self {
+            applied_header: executor.get_header().clone(),
+            applied_key_generation: executor.get_key_generation(),
+            executor,
+            executed_blocks: VecDeque::new(),
+        })
     }
 
     pub fn get_applied_header(&self) -> &Header {
@@ -78,6 +85,7 @@ impl Pipeline {
         let block = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
         self.executor.commit_block(&block.header);
         self.applied_header = block.header.clone();
+        self.applied_key_generation = block.key_generation.clone();
         block
     }
 }

@@ -2,7 +2,9 @@
 
 mod admin;
 mod batching;
+mod epochs;
 mod fetching;
+mod key_generation;
 mod ordering;
 mod progress;
 mod queues;
@@ -17,12 +19,13 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use ssc_consensus::{Consensus, ConsensusConfig, Phase};
+use ssc_consensus::{Consensus, Phase};
 use ssc_crypto::RandomSource;
 use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
 use ssc_types::{
-    Bytes, Height, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations, ReplicaId, ReplicaPhase, codec,
+    Bytes, Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations,
+    ReplicaId, ReplicaPhase, codec,
 };
 
 use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
@@ -77,6 +80,8 @@ pub struct Replica {
     durations: ReplicaDurations,
 
     registry: registry::KnownRegistry,
+    peer_epochs: epochs::PeerEpochs,
+    participation: key_generation::Participation,
     admission: Admission,
     request_queue: RequestQueue,
     waiters: Waiters,
@@ -121,6 +126,9 @@ impl Replica {
     /// Never call this for a replica that has lost its disk: it could then contradict its earlier votes. Such a
     /// replica is simply opened, and recovers from its peers.
     pub fn initialize(file_system: Arc<dyn FileSystem>, config: &ReplicaConfig) -> Result<(), ReplicaError> {
+        if !config.keys.handovers.is_empty() {
+            return Err(ReplicaError::AlreadyInitialized);
+        }
         BlockLog::create(file_system, config)
     }
 
@@ -131,21 +139,18 @@ impl Replica {
         mut random_source: RandomSource,
         now: Now,
     ) -> Result<Self, ReplicaError> {
-        let ReplicaConfig { registry, id, keys, settings } = &config;
-        if registry.get_member(*id).is_none_or(|member| member.key != keys.identity.get_public_key()) {
-            return Err(ReplicaError::NotAMember(*id));
-        }
+        let ReplicaConfig { registry, id, settings, .. } = &config;
+        let history = config.keys.restore_history(registry.clone(), *id).ok_or(ReplicaError::NotAMember(*id))?;
         let mut random = ChaCha20Rng::from_rng(&mut random_source);
         let (state, checkpoint) = State::open(&file_system, &config, now)?;
         let (log, recovered) = BlockLog::open(file_system.clone(), &config, &checkpoint, random.random())?;
         let group = config.get_group();
-        let consensus_config = ConsensusConfig {
-            scope: registry.get_scope(id.group),
-            member: id.member,
-            group: group.clone(),
-            keys: keys.clone(),
-            settings: settings.consensus.clone(),
-        };
+        let consensus_config = epochs::build_consensus_config(&config, &history);
+        if let Some(safety) = recovered.safety.as_ref().filter(|safety| safety.epoch > consensus_config.scope.epoch) {
+            return Err(ReplicaError::StaleKeyFile(consensus_config.scope.epoch, safety.epoch));
+        }
+        let participation = key_generation::Participation::new(random_source.derive_source());
+        let peer_count = usize::from(JOINING_MEMBER_OFFSET) + group.members.len();
         let mut consensus = Consensus::new(
             consensus_config,
             &recovered.root,
@@ -168,11 +173,13 @@ impl Replica {
             execution_start_time: None,
             counters: ReplicaCounters::default(),
             durations: ReplicaDurations::default(),
-            registry: registry::KnownRegistry::new(registry.clone()),
+            registry: registry::KnownRegistry::new(registry.clone(), history.clone()),
+            peer_epochs: epochs::PeerEpochs::new(),
+            participation,
             admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
             waiters: Waiters::default(),
-            exchange: StreamExchange::new(registry.clone(), *id, settings.exchange.clone(), now),
+            exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),
             is_serving: false,
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
@@ -190,8 +197,8 @@ impl Replica {
             trimmed_height: 0,
             checkpoint_certificate_end: LogPosition::default(),
             state,
-            serve_job_counts: vec![0; group.members.len()],
-            serve_budgets: vec![ServeBudget::default(); group.members.len()],
+            serve_job_counts: vec![0; peer_count],
+            serve_budgets: vec![ServeBudget::default(); peer_count],
             config,
         };
         replica.follow_opened_state(now);
@@ -200,12 +207,18 @@ impl Replica {
 
     /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.
     pub fn handle_peer_connected(&mut self, now: Now, peer: ReplicaId) {
+        if peer == self.config.id {
+            // A joining member has no use for the member that it replaces.
+            return;
+        } else if peer.member >= JOINING_MEMBER_OFFSET {
+            return self.add_group_peer(now, peer.member);
+        }
         self.exchange.handle_peer_connected(now, peer);
         if peer.group != self.config.id.group {
             return;
         }
         self.outbox.set_connected(peer.member, true);
-        self.consensus.handle_peer_connected(now, peer.member);
+        self.add_group_peer(now, peer.member);
         let budget = &mut self.serve_budgets[usize::from(peer.member)];
         if !budget.admit_request(now.monotonic) {
             return;
@@ -218,6 +231,12 @@ impl Replica {
 
     /// Handles the loss of the connection to `peer`.
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
+        if peer.group == self.config.id.group {
+            self.peer_epochs.remove(&peer.member);
+        }
+        if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
+            return;
+        }
         self.exchange.handle_peer_disconnected(now, peer);
         if peer.group != self.config.id.group {
             return;
@@ -236,11 +255,19 @@ impl Replica {
             PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
             PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
             _ if !is_member => return Err(PeerError::WrongSender(peer)),
+            // The sender may already be a member in an epoch that this replica has yet to enter.
+            message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
+            _ if peer == self.config.id => {}
             PeerMessage::OfferBatch { .. }
+            | PeerMessage::KeyGeneration(_)
             | PeerMessage::GetBatches { .. }
             | PeerMessage::GetBlocks { .. }
             | PeerMessage::Ping(_)
                 if !self.serve_budgets[usize::from(member)].admit_request(now.monotonic) => {}
+            PeerMessage::Epoch(epoch) => self.handle_peer_epoch(now, member, epoch),
+            PeerMessage::Certificate(certificate) => self.consensus.observe_certificate(now, *certificate)?,
+            PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
+            PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
@@ -306,10 +333,12 @@ impl Replica {
         }
         self.run_consensus(now)?;
         self.follow_opened_state(now);
+        self.follow_epoch(now)?;
         self.apply_blocks(now)?;
         self.update_availability(now);
         self.run_exchange(now)?;
         self.submit_registry_records(now);
+        self.run_key_generation(now);
         self.send_own_batch(now);
         if self.unverified_batches.is_empty() || self.has_just_verified {
             self.propose_block(now);
@@ -421,19 +450,25 @@ impl Replica {
         self.monitor_leader(now);
     }
 
-    fn get_phase(&self, now: Now) -> ReplicaPhase {
-        let Some(pipeline) = self.state.get_pipeline() else { return ReplicaPhase::Syncing };
-        let applied = pipeline.get_applied_header();
+    fn is_lagging(&self) -> bool {
+        let Some(applied) = self.get_applied_header() else { return true };
         // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
-        let is_lagging = self.consensus.get_highest_certificate().is_some_and(|certificate| {
+        self.consensus.get_highest_certificate().is_some_and(|certificate| {
             certificate.header.height > applied.height + 8
                 && certificate.header.time.get_ms_since(applied.time) > MAX_SERVING_LAG_MS
-        });
+        })
+    }
+
+    fn get_phase(&self, now: Now) -> ReplicaPhase {
+        if self.state.get_pipeline().is_none() {
+            return ReplicaPhase::Syncing;
+        }
         let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
         let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
         match self.consensus.get_status().phase {
             Phase::Starting => ReplicaPhase::Starting,
-            _ if is_lagging => ReplicaPhase::CatchingUp,
+            Phase::Observing => self.get_observer_phase(),
+            _ if self.is_lagging() => ReplicaPhase::CatchingUp,
             Phase::CatchingUp => ReplicaPhase::CatchingUp,
             Phase::Recovering => ReplicaPhase::Recovering,
             Phase::Active if self.log.may_restart_recovering() => ReplicaPhase::Recovering,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use ssc_consensus::{
     Block, BlockContent, Lock, Message, Progress, Vote, build_timeout_statement, build_vote_statement,
 };
-use ssc_crypto::SigningKey;
+use ssc_crypto::{KeyGeneration, KeyGenerationMessage, KeyGenerationPhase, SigningKey};
 use ssc_messaging::{MessageList, Slice, StreamMessage};
-use ssc_replica::{BatchList, BatchReference, PeerMessage};
+use ssc_replica::{BatchList, BatchReference, PeerMessage, ReplicaConfig};
 use ssc_store::BlobPart;
 use ssc_types::{Bytes, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
 
@@ -52,14 +52,16 @@ pub enum Behaviour {
     Fuzzer,
     /// Sends its earlier messages again, also to other recipients.
     Replayer,
+    /// Deals a share of the next group key that one member cannot decrypt.
+    FalseDealer,
 }
 
 impl Behaviour {
     #[rustfmt::skip]
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Twin, Self::Equivocator, Self::Mute, Self::ShareWithholder, Self::ShareCorrupter, Self::SliceWithholder,
         Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::TimeLiar, Self::RecoveryLiar,
-        Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer,
+        Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer, Self::FalseDealer,
     ];
 }
 
@@ -68,7 +70,7 @@ impl Behaviour {
 pub struct Adversary {
     pub behaviour: Behaviour,
     key: SigningKey,
-    scope: Scope,
+    pub scope: Scope,
     /// The share of its opportunities in which it deviates.
     deviation_probability: f64,
     clock_offset_ms: i64,
@@ -245,12 +247,12 @@ impl Adversary {
 
     /// Alters each slice so that its signature is valid and only induction can refuse it.
     fn forge_batch(&self, batch: &[u8]) -> Bytes {
-        let (serial_number, requests, mut slices, records): (
+        let (serial_number, requests, mut slices, rest): (
             u64,
             Vec<Request>,
             Vec<Slice>,
-            Vec<ssc_types::RegistryRecord>,
-        ) = codec::decode(batch).expect("a batch is a serial number, requests, slices and records");
+            (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>),
+        ) = codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
         for slice in &mut slices {
             if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
                 let mut messages = slice.messages.0.to_vec();
@@ -260,7 +262,22 @@ impl Adversary {
                 self.forge_acknowledgement(slice);
             }
         }
-        codec::encode(&(serial_number, requests, slices, records))
+        codec::encode(&(serial_number, requests, slices, rest))
+    }
+
+    /// Replaces the own dealing, if `message` ends with it, by one that encrypts a share with the wrong key.
+    pub fn corrupt_dealing(&self, config: &ReplicaConfig, transcript: &KeyGeneration, message: Bytes) -> Bytes {
+        let is_due = self.behaviour == Behaviour::FalseDealer && transcript.get_phase() == KeyGenerationPhase::Dealing;
+        let Some(pending) = config.keys.pending_secret.as_ref().filter(|_| is_due) else { return message };
+        let build_dealing = |transcript| Some(codec::encode(&pending.secret.build_message(transcript, &self.key)?));
+        let dealing = build_dealing(transcript);
+        let Some(prefix) = dealing.and_then(|dealing| message.strip_suffix(&dealing[..])) else { return message };
+        let mut altered = serde_json::to_value(transcript).expect("a transcript has a JSON form");
+        let dealer = usize::from(config.id.member);
+        let victim = (dealer + 1) % transcript.get_members().len();
+        altered["announcements"][victim.to_string()][dealer] = serde_json::json!(vec![9; 32]);
+        let altered = serde_json::from_value(altered).expect("the altered key has the same form");
+        [prefix, &build_dealing(&altered).expect("the dealer still owes its dealing")].concat().into()
     }
 
     /// Returns what a client receives instead of the encoded `reply`.

@@ -2,12 +2,14 @@
 
 mod files;
 mod history;
+mod keys;
 mod replicas;
 
 use serde::Serialize;
 
 pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
+pub(crate) use self::keys::check_key_file;
 pub(crate) use self::replicas::ReplicaChecker;
 
 /// What a check protects.
@@ -33,6 +35,8 @@ pub enum Property {
     Conservation,
     /// Block time is near the true time.
     BlockTime,
+    /// A replacement ends unless a next member is faulty, all correct ones hold the new key, and old secrets are erased.
+    Membership,
     /// After the faults end, all operations finish, all streams drain and all honest replicas serve.
     Liveness,
     /// No replica panics, stops without a disk fault, or refuses the message of an honest peer or client.

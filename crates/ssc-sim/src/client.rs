@@ -146,7 +146,9 @@ impl Simulation {
                     let (_, request) = &self.clients.requests[self.clients.tags.get(tag as usize)?.0];
                     Some((request.get_id(), request.get_request().nonce))
                 };
-                match verify_replies(&self.scenario.registry, replica.group, &replies, find_request) {
+                let registry =
+                    self.operator.build_registry_at(&self.scenario.registry, replica.group, replies.header.epoch);
+                match verify_replies(&registry, replica.group, &replies, find_request) {
                     Ok(()) => self.handle_certified_replies(replica.group, replies)?,
                     Err(error) => {
                         require!(!is_honest, Property::Agreement, "replica {replica} sent invalid replies: {error}");

@@ -49,6 +49,10 @@ pub enum Event {
         operation: usize,
         attempt: u32,
     },
+    /// The operator signs a membership change.
+    ChangeMembers,
+    /// The operator sends its records to one replica.
+    PollRegistry,
     InjectFault,
     StartFault(Fault, ProcessIndex),
     Repair(Repair),

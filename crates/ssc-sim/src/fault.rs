@@ -48,15 +48,18 @@ pub enum Fault {
     PartitionAfterCertificate,
     /// The replica is down for long enough that its peers trim their logs.
     LongCrash,
+    /// The key file is restored from a backup that lacks the secret of the key generation.
+    LostSecret,
 }
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Crash, Self::PowerLoss, Self::GroupPowerLoss, Self::ClusterPowerLoss, Self::Pause, Self::Isolation,
         Self::Partition, Self::OneWayPartition, Self::ConnectionReset, Self::SlowNetwork, Self::SlowDisk,
         Self::ClockJump, Self::InterruptedWrite, Self::FailedSync, Self::FullDisk, Self::Wipe, Self::Rollback,
         Self::BitFlip, Self::PowerLossAfterSigning, Self::PartitionAfterCertificate, Self::LongCrash,
+        Self::LostSecret,
     ];
 }
 
@@ -72,7 +75,8 @@ pub enum Repair {
 
 impl Simulation {
     pub fn list_group_processes(&self, group: GroupId) -> Vec<ProcessIndex> {
-        (0..self.processes.len()).filter(|&index| self.processes[index].config.id.group == group).collect()
+        let is_in_group = |&index: &usize| self.processes[index].config.id.group == group && !self.is_retired(index);
+        (0..self.processes.len()).filter(is_in_group).collect()
     }
 
     /// Returns a random process, or half of the time the leader that it follows.
@@ -195,6 +199,7 @@ impl Simulation {
                 }
                 Repair::Restart(target)
             }
+            Fault::LostSecret => return self.lose_pending_secret(target).into_iter().collect(),
             Fault::Wipe | Fault::Rollback | Fault::BitFlip => {
                 return self.damage_disk(fault, target).into_iter().collect();
             }
@@ -237,10 +242,10 @@ impl Simulation {
     }
 
     /// Returns whether `target` may become faulty without exceeding the f faults of its group.
-    fn has_fault_budget(&self, target: ProcessIndex) -> bool {
+    pub fn has_fault_budget(&self, target: ProcessIndex) -> bool {
         let id = self.processes[target].config.id;
-        let processes = self.processes.iter().filter(|process| process.config.id.group == id.group);
-        let faulty = processes.filter(|process| process.adversary.is_some() || process.disk_damage != DiskDamage::None);
+        let processes = self.list_group_processes(id.group).into_iter().map(|index| &self.processes[index]);
+        let faulty = processes.filter(|process| process.is_faulty() || process.disk_damage != DiskDamage::None);
         let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain([id.member]).collect();
         members.len() <= self.scenario.registry.groups[id.group.to_index()].get_fault_tolerance()
     }
@@ -270,7 +275,8 @@ impl Simulation {
             };
             process.disk_damage = process.disk_damage.max(damage);
             process.disk.restore_snapshot(&contents);
-            self.replica_checker.record_disk_loss(process.config.id);
+            process.history = process.config.registry.clone().into();
+            self.replica_checker.record_disk_loss(process.config.id, process.get_epoch());
             self.stop_process(target);
         }
         Some(Repair::Restart(target))

@@ -10,6 +10,7 @@ mod command;
 mod event;
 mod fault;
 mod guest;
+mod membership;
 mod network;
 mod overload;
 mod process;

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ssc_replica::Priority;
-use ssc_types::Bytes;
+use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, ReplicaId};
 
 use crate::event::{Event, ProcessIndex};
-use crate::process::Input;
+use crate::process::{Input, Process};
 use crate::simulation::Simulation;
 
 pub type ConnectionId = usize;
@@ -30,6 +30,8 @@ struct Direction {
 struct Connection {
     /// The lower index first.
     processes: [ProcessIndex; 2],
+    /// The ID under which each process is known to the other.
+    ids: [ReplicaId; 2],
     incarnations: [u32; 2],
     is_open: bool,
     /// By sender.
@@ -59,6 +61,13 @@ pub struct Network {
 impl Network {
     fn is_blocked(&self, sender: ProcessIndex, recipient: ProcessIndex) -> bool {
         self.partitions.values().any(|pairs| pairs.contains(&(sender, recipient)))
+    }
+
+    /// Returns the process at the other end of connection `id` from `process`, and its ID on that connection.
+    pub fn get_peer(&self, id: ConnectionId, process: ProcessIndex) -> (ProcessIndex, ReplicaId) {
+        let Connection { processes, ids, .. } = self.connections[id];
+        let side = usize::from(processes[0] == process);
+        (processes[side], ids[side])
     }
 
     pub fn list_open_connections(&self) -> Vec<ConnectionId> {
@@ -100,12 +109,13 @@ impl Simulation {
         if is_blocked || !held_messages.is_empty() {
             held_messages.push(message);
         } else {
+            self.gossip_records(sender, recipient);
             self.push_input(recipient, Input::PeerMessage { connection: id, sender, message });
         }
     }
 
     pub fn deliver_disconnect(&mut self, id: ConnectionId, recipient: ProcessIndex) {
-        let peer = self.processes[self.network.connections[id].get_other_end(recipient)].config.id;
+        let (_, peer) = self.network.get_peer(id, recipient);
         self.push_input(recipient, Input::Disconnected { connection: id, peer });
     }
 
@@ -139,11 +149,16 @@ impl Simulation {
             self.check_connection(id);
         }
         for pair in (0..self.processes.len()).flat_map(|high| (0..high).map(move |low| [low, high])) {
-            if self.is_connection_requested(pair)
-                && self.is_path_clear(pair)
-                && !self.network.open_connections.contains_key(&pair)
+            if !self.is_path_clear(pair) || !self.is_connection_requested(pair) {
+                continue;
+            }
+            self.gossip_records(pair[0], pair[1]);
+            self.gossip_records(pair[1], pair[0]);
+            let [low, high] = pair.map(|index| &self.processes[index]);
+            if !self.network.open_connections.contains_key(&pair)
+                && let Some(ids) = high.authenticate_peer(low).zip(low.authenticate_peer(high))
             {
-                self.open_connection(pair);
+                self.open_connection(pair, ids.into());
             }
         }
         let delay = REDIAL_INTERVAL / 2 + self.random.draw_up_to(REDIAL_INTERVAL / 2);
@@ -152,10 +167,11 @@ impl Simulation {
 
     fn is_connection_requested(&self, [low, high]: [ProcessIndex; 2]) -> bool {
         let (low_process, high_process) = (&self.processes[low], &self.processes[high]);
-        let (low_id, high_id) = (low_process.config.id, high_process.config.id);
-        let is_dialed = low_process.is_dialing(high_id) || high_process.is_dialing(low_id);
-        low_id != high_id
-            && (low_id.group == high_id.group || is_dialed)
+        let is_dialing = |dialer: &Process, other: &Process| {
+            (dialer.config.id.group == other.config.id.group || dialer.is_dialing(other.config.id))
+                && dialer.authenticate_peer(other).is_some_and(|id| id.member < JOINING_MEMBER_OFFSET)
+        };
+        (is_dialing(low_process, high_process) || is_dialing(high_process, low_process))
             && low_process.is_visible_to(high)
             && high_process.is_visible_to(low)
     }
@@ -189,20 +205,21 @@ impl Simulation {
         }
     }
 
-    fn open_connection(&mut self, processes: [ProcessIndex; 2]) {
+    fn open_connection(&mut self, processes: [ProcessIndex; 2], ids: [ReplicaId; 2]) {
         let id = self.network.connections.len();
         let incarnations = processes.map(|index| self.processes[index].incarnation);
         let directions = Default::default();
         self.network.connections.push(Connection {
             processes,
+            ids,
             incarnations,
             is_open: true,
             directions,
             silence_start: None,
         });
         self.network.open_connections.insert(processes, id);
-        for [process, other] in [processes, [processes[1], processes[0]]] {
-            self.push_input(process, Input::Connected { connection: id, peer: self.processes[other].config.id });
+        for (process, peer) in processes.into_iter().zip([ids[1], ids[0]]) {
+            self.push_input(process, Input::Connected { connection: id, peer });
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_crypto::deal_cluster;
-use ssc_replica::{Lane, ReplicaConfig, ReplicaSettings};
+use ssc_replica::{Lane, MemberKeys, ReplicaConfig, ReplicaSettings};
 use ssc_types::{GroupId, Limits, ReplicaId};
 
 use crate::checker::{History, Property, ReplicaChecker, Violation, check_history, require};
@@ -77,6 +77,7 @@ impl OverloadCase {
             services,
             faults: Vec::new(),
             outage_group: None,
+            membership_change_count: 0,
             network_delay: Duration::from_millis(5),
             delay_spike_probability: 0.0,
             step_delay: Duration::from_micros(200),
@@ -85,9 +86,18 @@ impl OverloadCase {
         };
         let registry = &scenario.registry;
         let create_process = |((id, _), keys): ((ReplicaId, _), _)| {
-            Process::new(ReplicaConfig { registry: registry.clone(), id, keys, settings: settings.clone() }, None)
+            Process::initialize(
+                ReplicaConfig {
+                    registry: registry.clone(),
+                    id,
+                    keys: MemberKeys::from(keys),
+                    settings: settings.clone(),
+                },
+                None,
+            )
         };
         simulation.processes = registry.iter_replicas().zip(keys.into_iter().flatten()).map(create_process).collect();
+        simulation.operator.history = registry.clone().into();
         simulation.clients.avoids_stopped_replicas = true;
         simulation.replica_checker = ReplicaChecker::new(GROUP_COUNT);
     }

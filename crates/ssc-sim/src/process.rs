@@ -5,14 +5,14 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_crypto::RandomSource;
+use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_replica::{
     Action, ClientId, Job, JobResult, Lane, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
 };
 use ssc_store::{MemoryFileSystem, MemorySnapshot};
 use ssc_types::{
-    Bytes, ClientMessage, MAX_FRAME_BYTES, Now, ReplicaDetails, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp,
-    codec,
+    Bytes, ClientMessage, Epoch, MAX_FRAME_BYTES, Now, ReplicaDetails, ReplicaId, ReplicaPhase, ReplicaStatus,
+    Timestamp, codec,
 };
 
 use crate::byzantine::Adversary;
@@ -31,6 +31,7 @@ pub enum Input {
     PeerMessage { connection: ConnectionId, sender: ProcessIndex, message: Bytes },
     ClientMessage(ClientId, Box<ClientMessage>),
     JobResult(Box<JobResult>),
+    History(RegistryHistory),
 }
 
 /// What a crash loses.
@@ -44,6 +45,8 @@ pub struct Running {
     step_time: Option<Duration>,
     busy_step_count: u32,
     phase: ReplicaPhase,
+    /// The number of members that its key generation awaits.
+    awaited_count: usize,
 }
 
 /// Why the contents of a disk count against the f faults of its group.
@@ -57,7 +60,12 @@ pub enum DiskDamage {
 }
 
 pub struct Process {
+    /// Its keys are the content of the key file.
     pub config: ReplicaConfig,
+    /// The registry records that its node has stored.
+    pub history: RegistryHistory,
+    /// Whether the machine is lost for good.
+    pub is_destroyed: bool,
     pub adversary: Option<Adversary>,
     pub disk: MemoryFileSystem,
     pub disk_damage: DiskDamage,
@@ -79,13 +87,21 @@ pub struct Process {
 }
 
 impl Process {
+    /// Returns a member of the first epoch.
+    pub fn initialize(config: ReplicaConfig, adversary: Option<Adversary>) -> Self {
+        let process = Self::new(config, adversary);
+        Replica::initialize(Arc::new(process.disk.clone()), &process.config).expect("an empty disk can be initialized");
+        process
+    }
+
+    /// Returns a process with an empty disk.
     pub fn new(config: ReplicaConfig, adversary: Option<Adversary>) -> Self {
-        let disk = MemoryFileSystem::new();
-        Replica::initialize(Arc::new(disk.clone()), &config).expect("an empty disk can be initialized");
         Self {
+            history: config.registry.clone().into(),
+            is_destroyed: false,
             config,
             adversary,
-            disk,
+            disk: MemoryFileSystem::new(),
             disk_damage: DiskDamage::None,
             backup: None,
             is_disk_failing: false,
@@ -114,6 +130,16 @@ impl Process {
         self.adversary.as_ref().is_none_or(|adversary| adversary.is_visible_to(other))
     }
 
+    /// Returns the epoch of its key file, to which its next actions belong.
+    pub fn get_epoch(&self) -> Epoch {
+        self.config.keys.handovers.len() as Epoch
+    }
+
+    /// Returns whether the process may never do its part again.
+    pub fn is_faulty(&self) -> bool {
+        self.adversary.is_some() || self.is_destroyed
+    }
+
     /// Returns whether the replica is bound by all that it has signed.
     pub fn is_correct(&self) -> bool {
         self.adversary.is_none() && self.disk_damage != DiskDamage::Altered
@@ -137,7 +163,7 @@ impl Simulation {
     }
 
     pub fn start_process(&mut self, index: ProcessIndex) -> Result<(), Violation> {
-        if self.processes[index].running.is_some() {
+        if self.processes[index].running.is_some() || self.processes[index].is_destroyed {
             return Ok(());
         }
         self.processes[index].monotonic_offset = self.random.draw_up_to(Duration::from_secs(100));
@@ -147,7 +173,8 @@ impl Simulation {
         process.has_power = true;
         let random_source = RandomSource::from_seed(self.random.draw_bytes());
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
-            Ok(replica) => {
+            Ok(mut replica) => {
+                replica.merge_history(now, &process.history);
                 process.running = Some(Box::new(Running {
                     replica,
                     inputs: Vec::new(),
@@ -157,6 +184,7 @@ impl Simulation {
                     step_time: None,
                     busy_step_count: 0,
                     phase: ReplicaPhase::Starting,
+                    awaited_count: 0,
                 }));
                 self.schedule_step(index, Duration::ZERO);
                 self.schedule_connection_update(self.scenario.network_delay * 4);
@@ -229,17 +257,29 @@ impl Simulation {
         let get_height = |replica: &Replica| replica.get_applied_header().map(|header| header.height);
         let (mut is_spinning, height) = (running.inputs.is_empty(), get_height(&running.replica));
         for input in std::mem::take(&mut running.inputs) {
+            let may_change_peers = matches!(input, Input::History(_) | Input::Connected { .. });
             self.handle_input(index, &mut running, now, input)?;
+            if self.follow_history(index, running.replica.get_history())? || may_change_peers {
+                self.close_refused_connections(index, &mut running, now);
+            }
         }
         if let Err(error) = running.replica.advance(now) {
             return self.handle_replica_error(index, &error);
         }
+        let has_new_records = self.follow_history(index, running.replica.get_history())?;
+        let incarnation = self.processes[index].incarnation;
         while let Some(action) = running.replica.poll_action() {
             is_spinning = false;
             self.perform_action(index, &mut running, action)?;
+            if self.processes[index].incarnation != incarnation {
+                return Ok(());
+            }
+        }
+        if has_new_records {
+            self.close_refused_connections(index, &mut running, now);
         }
         self.observe_replica(index, &mut running, now)?;
-        let deadline = running.replica.get_next_deadline();
+        let deadline = if has_new_records { Some(now.monotonic) } else { running.replica.get_next_deadline() };
         is_spinning &=
             height == get_height(&running.replica) && deadline.is_some_and(|deadline| deadline <= now.monotonic);
         running.busy_step_count = if is_spinning { running.busy_step_count + 1 } else { 0 };
@@ -255,6 +295,19 @@ impl Simulation {
             self.schedule_step(index, deadline);
         }
         Ok(())
+    }
+
+    /// Closes the connections whose peers the newest registry of process `index` no longer lists under their IDs.
+    fn close_refused_connections(&mut self, index: ProcessIndex, running: &mut Running, now: Now) {
+        for (peer, connection) in running.connections.clone() {
+            let (other, _) = self.network.get_peer(connection, index);
+            if self.processes[index].authenticate_peer(&self.processes[other]) != Some(peer) {
+                running.connections.remove(&peer);
+                running.replica.handle_peer_disconnected(now, peer);
+                self.close_connection(connection);
+                self.schedule_connection_update(self.scenario.network_delay * 4);
+            }
+        }
     }
 
     fn handle_input(
@@ -280,7 +333,7 @@ impl Simulation {
             }
             Input::Disconnected { .. } => {}
             Input::PeerMessage { connection, sender, message } => {
-                let (peer, process) = (self.processes[sender].config.id, &self.processes[index]);
+                let ((_, peer), process) = (self.network.get_peer(connection, index), &self.processes[index]);
                 let is_ignored =
                     process.adversary.as_ref().is_some_and(|adversary| adversary.should_ignore(peer, &message));
                 if !is_ignored
@@ -303,6 +356,7 @@ impl Simulation {
             }
             Input::ClientMessage(client, message) => replica.handle_client_message(now, client, *message),
             Input::JobResult(result) => replica.handle_job_result(now, *result),
+            Input::History(history) => replica.merge_history(now, &history),
         }
         Ok(())
     }
@@ -310,6 +364,13 @@ impl Simulation {
     fn perform_action(&mut self, index: ProcessIndex, running: &mut Running, action: Action) -> Result<(), Violation> {
         match action {
             Action::SendPeer { peer, message, priority } => {
+                let process = &self.processes[index];
+                let message = match process.adversary.as_ref().zip(running.replica.get_key_generation()) {
+                    Some((adversary, attempt)) => {
+                        adversary.corrupt_dealing(&process.config, &attempt.transcript, message)
+                    }
+                    None => message,
+                };
                 self.transmit_message(index, peer, running.connections.get(&peer).copied(), message, priority)?;
             }
             Action::Connect(peer) => {
@@ -325,6 +386,7 @@ impl Simulation {
                 let delay = self.draw_network_delay(index);
                 self.queue.schedule_after(delay, Event::DeliverReply { sender: index, message });
             }
+            Action::SaveKeys(keys) => self.save_keys(index, *keys)?,
             Action::RunJob(job) => {
                 let (lane, process) = (job.get_lane(), &self.processes[index]);
                 let max_delay = self.scenario.job_delays[lane as usize] + process.extra_disk_delay;
@@ -351,7 +413,7 @@ impl Simulation {
         let message: PeerMessage = codec::decode(&encoded).expect("a replica encodes valid messages");
         tracing::trace!(%peer, "sends {:.400}", format!("{message:?}"));
         if process.is_correct() {
-            self.replica_checker.check_message(process.config.id, &message)?;
+            self.replica_checker.check_message(process.config.id, process.get_epoch(), &message)?;
         }
         self.check_armed_fault(index, &message);
         let message = match &mut self.processes[index].adversary {
@@ -359,13 +421,17 @@ impl Simulation {
             None => Some(encoded),
         };
         if let Some((connection, message)) = connection.zip(message) {
-            self.replica_checker.record_delivery(peer, &message);
+            self.replica_checker.record_delivery(peer, self.processes[index].get_epoch(), &message);
             self.send_peer_message(index, connection, message, priority);
         }
         Ok(())
     }
 
     fn observe_replica(&mut self, index: ProcessIndex, running: &mut Running, now: Now) -> Result<(), Violation> {
+        let awaited_count = running.replica.list_awaited_members().len();
+        if std::mem::replace(&mut running.awaited_count, awaited_count) != awaited_count {
+            self.handle_key_generation_step(index, &running.replica);
+        }
         let process = &mut self.processes[index];
         if let Some(header) = running.replica.get_applied_header() {
             self.replica_checker.check_header(process.config.id, header, self.queue.get_wall_time())?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
 use ssc_replica::{Lane, ReplicaConfig, ReplicaSettings};
-use ssc_types::{GroupId, Limits, Registry, ReplicaId, ServiceName};
+use ssc_types::{GroupId, Limits, Operators, Registry, ReplicaId, ServiceName};
 
 use crate::byzantine::{Adversary, Behaviour};
 use crate::fault::Fault;
@@ -26,7 +26,7 @@ const CLUSTERS: [(&[usize], usize); 10] = [
 #[derive(Debug)]
 pub struct Scenario {
     pub registry: Arc<Registry>,
-    /// Owns the namespace and signs all requests.
+    /// Owns the namespace, signs all requests, and is the one operator key.
     pub user_key: SigningKey,
     /// The permanent services, then one transient service per group, which clients delete and deploy again.
     /// Transient services call only each other, so the journals of the permanent ones are complete.
@@ -43,6 +43,10 @@ pub struct Scenario {
     pub max_fault_duration_ms: u64,
     /// If set, the only fault of the environment is that this group loses its quorum.
     pub outage_group: Option<GroupId>,
+    /// How often the operator replaces members during the fault phase.
+    pub membership_change_count: usize,
+    /// The probability of a fault at each step of a key generation or a handover.
+    pub membership_fault_probability: f64,
     /// The minimum one-way delay.
     pub network_delay: Duration,
     /// The share of messages that take up to 1.5 s longer during the fault phase.
@@ -62,6 +66,7 @@ impl Scenario {
         let (mut registry, keys) = deal_cluster(group_sizes, |replica| replica.to_string(), random.draw_bytes());
         let user_key = SigningKey::from_seed(random.draw_bytes());
         registry.namespaces.insert("sim".to_owned(), vec![user_key.get_public_key()]);
+        registry.operators = Operators::new([user_key.get_public_key()]);
         registry.limits = draw_limits(random);
         let fault_probability = random.draw_item(&[0.15, 0.4, 1.0]);
         let has_outage = group_sizes.len() > 1 && random.draw_bool(0.1);
@@ -80,6 +85,8 @@ impl Scenario {
             mean_fault_interval: random.draw_duration_ms(80, 1500),
             max_fault_duration_ms: random.draw_item(&[300, 2000, 4000]),
             outage_group: has_outage.then(|| GroupId(random.draw_index(group_sizes.len()) as u16)),
+            membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
+            membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),
             step_delay: random.draw_duration_us(10, 2000),
@@ -118,10 +125,15 @@ impl Scenario {
                     Adversary::new(random, behaviour, keys.identity.clone(), self.registry.get_scope(group))
                 });
                 let id = ReplicaId { group, member: member as u8 };
-                let config = ReplicaConfig { registry: self.registry.clone(), id, keys, settings: settings.clone() };
+                let config = ReplicaConfig {
+                    registry: self.registry.clone(),
+                    id,
+                    keys: keys.into(),
+                    settings: settings.clone(),
+                };
                 let twin = adversary.as_ref().and_then(Adversary::create_twin);
-                processes.extend(twin.map(|twin| Process::new(config.clone(), Some(twin))));
-                processes.push(Process::new(config, adversary));
+                processes.extend(twin.map(|twin| Process::initialize(config.clone(), Some(twin))));
+                processes.push(Process::initialize(config, adversary));
             }
         }
         processes

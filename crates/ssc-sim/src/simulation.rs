@@ -12,6 +12,7 @@ use crate::checker::{History, Property, ReplicaChecker, Violation, check_history
 use crate::client::Clients;
 use crate::event::{Event, EventQueue};
 use crate::guest::{EntryKind, decode_entries};
+use crate::membership::Operator;
 use crate::network::Network;
 use crate::process::{Input, Process};
 use crate::random::Random;
@@ -35,6 +36,7 @@ pub struct Simulation {
     pub processes: Vec<Process>,
     pub network: Network,
     pub clients: Clients,
+    pub operator: Operator,
     pub is_fault_phase: bool,
     pub replica_checker: ReplicaChecker,
     /// Covers every message that a replica sends, and its time.
@@ -51,6 +53,7 @@ impl Simulation {
         let (scenario, processes) = Scenario::generate(&mut random);
         Self {
             replica_checker: ReplicaChecker::new(scenario.registry.groups.len()),
+            operator: Operator::new(scenario.registry.clone().into()),
             scenario,
             random,
             queue: EventQueue::default(),
@@ -87,6 +90,7 @@ impl Simulation {
         tracing::info!(time = ?repair_time, "all faults end");
         self.repair_all()?;
         self.wait_for_operations("the operations of the fault phase")?;
+        self.finish_replacements()?;
         let service_count = self.scenario.permanent_service_count;
         for service in 0..service_count {
             let operation = self.workload.create_transfer(service, (service + 1) % service_count);
@@ -181,6 +185,7 @@ impl Simulation {
     fn run_fault_phase(&mut self) -> Result<(), Violation> {
         self.is_fault_phase = true;
         self.schedule_workload();
+        self.schedule_membership_changes();
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
         self.run_for(self.scenario.fault_phase_duration)
     }
@@ -230,7 +235,7 @@ impl Simulation {
                     status.phase == ReplicaPhase::Serving && status.height == height
                 });
                 let is_drained = process.running.as_ref().is_some_and(|running| running.replica.is_drained());
-                process.adversary.is_some() || (is_current && is_drained)
+                process.adversary.is_some() || simulation.is_retired(index) || (is_current && is_drained)
             })
         })
     }
@@ -254,7 +259,7 @@ impl Simulation {
         Ok(History { records, journals })
     }
 
-    fn wait_until(
+    pub fn wait_until(
         &mut self,
         property: Property,
         description: &str,
@@ -275,7 +280,8 @@ impl Simulation {
                 .as_ref()
                 .map_or(format!("{:?}", process.disk_damage), |adversary| format!("{:?}", adversary.behaviour));
             let state = self.get_status(index).map_or("down".to_owned(), |status| {
-                format!("{:?} view {} height {}", status.phase, status.view, status.height)
+                let epoch = process.config.keys.handovers.len();
+                format!("{:?} epoch {epoch} view {} height {}", status.phase, status.view, status.height)
             });
             format!("{} ({role}) {state}", process.config.id)
         };
@@ -299,6 +305,8 @@ impl Simulation {
                 Event::DeliverReply { sender, message } => self.handle_server_message(sender, &message)?,
                 Event::UpdateConnections => self.update_connections(),
                 Event::SubmitOperation { operation, attempt } => self.submit_operation(operation, attempt),
+                Event::ChangeMembers => self.change_members(),
+                Event::PollRegistry => self.poll_registry(),
                 Event::InjectFault => self.inject_fault(),
                 Event::StartFault(fault, process) => self.start_fault(fault, process),
                 Event::Repair(repair) => self.apply_repair(repair)?,

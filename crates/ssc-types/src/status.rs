@@ -27,11 +27,15 @@ pub enum ReplicaPhase {
     Draining,
     /// It computed another header than its group certified, and has halted until an operator acts.
     Diverged,
+    /// It has no share of the group key, and follows the group until a handover gives it one.
+    Joining,
+    /// A handover has replaced it. Its group refuses its key.
+    Removed,
 }
 
 impl ReplicaPhase {
     /// All phases.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Starting,
         Self::Syncing,
         Self::CatchingUp,
@@ -40,6 +44,8 @@ impl ReplicaPhase {
         Self::Serving,
         Self::Draining,
         Self::Diverged,
+        Self::Joining,
+        Self::Removed,
     ];
 
     /// Returns whether the replica takes part in certifying blocks.
@@ -59,6 +65,8 @@ impl fmt::Display for ReplicaPhase {
             Self::Serving => "serving",
             Self::Draining => "draining",
             Self::Diverged => "diverged",
+            Self::Joining => "joining",
+            Self::Removed => "removed",
         })
     }
 }
@@ -208,6 +216,8 @@ pub struct ReplicaStatus {
     pub phase: ReplicaPhase,
     /// The membership epoch of its group.
     pub epoch: Epoch,
+    /// The next members whose message the key generation of the next epoch awaits. It is empty if none is in progress.
+    pub awaited_members: Vec<MemberIndex>,
     /// Its current view.
     pub view: View,
     /// The leader of that view.

@@ -170,6 +170,8 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
         ReplicaPhase::Recovering => {
             predicates.push("has lost its safety record, and votes once its rejoin is certified".into())
         }
+        ReplicaPhase::Joining => predicates.push("has no key share, and votes after the next handover".into()),
+        ReplicaPhase::Removed => predicates.push("has been replaced, and can be stopped".into()),
         ReplicaPhase::Draining => predicates.push("is draining: it votes but declines requests".into()),
         ReplicaPhase::NoQuorum if group.has_quorum => predicates.push("sees no quorum, but its group has one".into()),
         ReplicaPhase::NoQuorum | ReplicaPhase::Serving => {}

@@ -45,15 +45,20 @@ impl Consensus {
             return Ok(());
         }
         blocks.retain(|block| block.height > root.rank.height);
-        let tip =
-            blocks.iter().try_fold(root, |parent, block| (block.get_parent_id() == parent).then(|| block.get_id()));
-        if tip != Some((&certificate.header).into()) {
+        if self.tree.find_tip(&blocks) != Some((&certificate.header).into()) {
             return Err(MessageError::BrokenChain { root_height: root.rank.height, certified_height });
         }
-        self.verifier.verify_certificate(&certificate)?;
         self.set_time(now);
-        self.adopt_certificate(certificate.clone());
-        self.commit_blocks(blocks, certificate);
+        if certificate.header.epoch < self.verifier.scope.epoch {
+            self.verifier.verify_past_certificate(&certificate)?;
+        } else {
+            self.verifier.verify_certificate(&certificate)?;
+            self.adopt_certificate(certificate.clone());
+            if certificate.header.handover.is_some() {
+                return Ok(());
+            }
+        }
+        self.commit_blocks(blocks, Some(certificate));
         self.advance();
         Ok(())
     }
@@ -62,7 +67,7 @@ impl Consensus {
     ///
     /// Unfinished [`Action::StorePayload`] and [`Action::Execute`] requests are issued again.
     pub fn reset_root(&mut self, now: Now, root: &Header) {
-        self.tree.set_root(root);
+        self.tree.set_root(root.into(), root.time);
         self.tree.cancel_requests();
         self.applied_height = root.height;
         self.catch_up_height = 0;
@@ -133,8 +138,9 @@ impl Consensus {
 
     fn sign_header(&mut self, header: &Header, pending: PendingRequest) -> Option<SignatureShare> {
         let statement = build_header_statement(&self.verifier.scope, header);
-        let package = self.signer.key_share.build_package(&statement, &pending.request.commitments).ok()?;
-        let share = self.signer.key_share.sign_package(&package, pending.nonce).ok();
+        let key_share = self.signer.key_share.as_ref()?;
+        let package = key_share.build_package(&statement, &pending.request.commitments).ok()?;
+        let share = key_share.sign_package(&package, pending.nonce).ok();
         self.coordinator.cache_package(pending.request.attempt_id, package);
         share
     }
@@ -209,10 +215,10 @@ impl Consensus {
 
     /// Turns complete attempts into certificates, lowest block first, so that each block commits with its own.
     pub(super) fn aggregate_shares(&mut self) {
-        while let Some(certificate) =
-            self.coordinator.aggregate_shares(&self.verifier.scope, &self.signer.key_share, |block| {
-                self.tree.get_header(&block.digest)
-            })
+        while let Some(key_share) = &self.signer.key_share
+            && let Some(certificate) = self
+                .coordinator
+                .aggregate_shares(&self.verifier.scope, key_share, |block| self.tree.get_header(&block.digest))
         {
             self.send(Recipient::AllPeers, Message::Certified(Box::new(certificate.clone())));
             self.adopt_certificate(certificate);
@@ -235,6 +241,10 @@ impl Consensus {
 
     /// Records a verified certificate. It stands in for the prepare certificate of its block (C5).
     pub(super) fn adopt_certificate(&mut self, certificate: Certificate) {
+        if certificate.header.handover.is_some() {
+            self.coordinator.remove_targets(certificate.header.height);
+            return self.actions.push_back(Action::EndEpoch(certificate));
+        }
         if !self.is_new_certificate(&certificate) {
             return;
         }
@@ -252,11 +262,12 @@ impl Consensus {
 
     /// Commits up to the highest certificate, or asks the replica to fetch the blocks that are missing for that.
     pub(super) fn commit_certified_chain(&mut self) {
+        self.commit_start_block();
         let root = self.tree.get_root();
         let is_above_root = |certificate: &&Certificate| certificate.header.height > root.rank.height;
         let Some(certificate) = self.highest_certificate.as_ref().filter(is_above_root).cloned() else { return };
         match self.tree.find_chain((&certificate.header).into()) {
-            Ok(blocks) => self.commit_blocks(blocks, certificate),
+            Ok(blocks) => self.commit_blocks(blocks, Some(certificate)),
             Err(ChainError::Missing(_)) if certificate.header.height > self.catch_up_height => {
                 self.catch_up_height = certificate.header.height;
                 self.actions.push_back(Action::CatchUp(certificate));
@@ -269,9 +280,11 @@ impl Consensus {
         }
     }
 
-    fn commit_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Certificate) {
-        self.tree.set_root(&certificate.header);
-        let rejoin_blocks: Vec<_> = blocks.iter().filter(|block| !block.rejoins.is_empty()).cloned().collect();
+    pub(super) fn commit_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
+        let tip = blocks.last().expect("a commit extends the root");
+        self.tree.set_root(tip.get_id(), tip.time);
+        let has_rejoins = |block: &&Arc<Block>| !block.rejoins.is_empty() && block.epoch == self.verifier.scope.epoch;
+        let rejoin_blocks: Vec<_> = blocks.iter().filter(has_rejoins).cloned().collect();
         self.actions.push_back(Action::Commit { blocks, certificate });
         rejoin_blocks.iter().for_each(|block| self.apply_rejoins(block));
     }

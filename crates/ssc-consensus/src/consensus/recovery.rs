@@ -5,7 +5,7 @@
 
 use rand_chacha::rand_core::RngCore;
 use ssc_crypto::RandomSource;
-use ssc_types::{Epoch, Height, MemberIndex};
+use ssc_types::{Height, MemberIndex};
 
 use super::{Connection, Consensus, Phase};
 use crate::{
@@ -63,18 +63,25 @@ fn draw_nonce(generator: &mut RandomSource) -> [u8; 16] {
     nonce
 }
 
-/// A record that is lost, or that has been used in another epoch, says nothing about the signatures of `epoch`.
-pub(super) fn restore_safety_record(record: Option<SafetyRecord>, epoch: Epoch) -> SafetyRecord {
-    let initial = SafetyRecord::create_initial();
+/// Returns the record for the epoch of `initial` (R1, M4).
+///
+/// A replica has signed nothing in an epoch if its record is from an earlier one, or if it has no key share yet.
+pub(super) fn restore_safety_record(
+    record: Option<&SafetyRecord>,
+    initial: SafetyRecord,
+    has_key_share: bool,
+) -> SafetyRecord {
     match record {
-        Some(record) if record.epoch == epoch => record,
-        record => SafetyRecord { epoch, is_recovering: record.as_ref() != Some(&initial), ..initial },
+        Some(record) if record.epoch == initial.epoch => record.clone(),
+        Some(record) if record.epoch < initial.epoch => initial,
+        _ => SafetyRecord { is_recovering: has_key_share, ..initial },
     }
 }
 
 impl Consensus {
     pub(super) fn get_phase(&self) -> Phase {
         match self.recovery.stage {
+            _ if self.is_observer() => Phase::Observing,
             Stage::Probing => Phase::Starting,
             Stage::CatchingUp { .. } => Phase::CatchingUp,
             Stage::CaughtUp if self.safety.is_recovering => Phase::Recovering,

@@ -191,9 +191,11 @@ impl Consensus {
         let lock = self.safety.lock.get_rank();
         let highest = lock.max(self.safety.highest_vote);
         let view = self.safety.view;
-        let has_led_before = highest.view == view && highest > self.view_state.proposal_rank.unwrap_or_default();
+        let get_start_rank = || self.verifier.get_start_block().unwrap_or_default().rank;
+        let has_led_before =
+            highest.view == view && highest > self.view_state.proposal_rank.unwrap_or_else(get_start_rank);
         match self.get_phase() {
-            Phase::Starting => false,
+            Phase::Observing | Phase::Starting => false,
             Phase::CatchingUp | Phase::Recovering => true,
             Phase::Active => {
                 has_led_before

@@ -112,11 +112,14 @@ impl Cluster {
             (safety.is_recovering, safety.has_timed_out) = (false, false);
             safety.highest_vote = safety.lock.get_rank().max(Rank { view: safety.view.saturating_sub(1), height: 0 });
         }
+        let keys = self.keys[usize::from(node.member)].clone();
         let config = ConsensusConfig {
             scope: self.registry.get_scope(GroupId(0)),
             member: node.member,
             group: self.registry.groups[0].clone(),
-            keys: self.keys[usize::from(node.member)].clone(),
+            identity: keys.identity,
+            key_share: Some(keys.group_share),
+            past_epochs: Vec::new(),
             settings: self.settings.clone(),
         };
         let (root, certificate) = (node.get_root(), node.certificate.clone());
@@ -351,7 +354,8 @@ impl Cluster {
             Action::Persist(safety) => self.nodes[index].log.push(Record::Safety(safety)),
             Action::StorePayload(block) => self.schedule_event(Duration::ZERO, index, Event::FetchPayload(block)),
             Action::Execute(blocks) => self.execute_blocks(index, &blocks),
-            Action::Commit { blocks, certificate } => self.commit_blocks(index, blocks, certificate),
+            Action::Commit { blocks, certificate } => self.commit_blocks(index, blocks, certificate.unwrap()),
+            Action::EndEpoch(_) => unreachable!("no header has a handover"),
             Action::CatchUp(_) => {
                 if !std::mem::replace(&mut self.get_process(index).is_catching_up, true) {
                     let delay = self.draw_delay(self.delays.network * 2);

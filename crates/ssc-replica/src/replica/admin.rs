@@ -40,6 +40,7 @@ impl Replica {
             replica: self.config.id,
             phase: self.get_phase(now),
             epoch: self.get_history().get_registry().get_scope(self.config.id.group).epoch,
+            awaited_members: self.list_awaited_members(),
             view: consensus.view,
             leader: consensus.leader,
             height: applied.map_or(0, |header| header.height),

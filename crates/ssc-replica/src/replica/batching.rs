@@ -146,13 +146,19 @@ impl Replica {
         if payload.requests.is_empty() && payload.slices.is_empty() {
             return;
         }
-        let batch = Arc::new(Batch::encode(self.random.random(), payload));
+        let digest = self.broadcast_payload(now, payload);
         if let Some(record) = record {
             let is_full = !self.request_queue.is_empty();
-            self.admission.insert_batch(BatchedRequests { digest: batch.digest, cost_us, size, record, is_full });
+            self.admission.insert_batch(BatchedRequests { digest, cost_us, size, record, is_full });
         }
+    }
+
+    /// Broadcasts and pools an own batch with the valid `payload`, and returns its digest.
+    pub(super) fn broadcast_payload(&mut self, now: Now, payload: Payload) -> Digest {
+        let batch = Arc::new(Batch::encode(self.random.random(), payload));
         self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
-        self.pool.insert(now.monotonic, self.config.id.member, batch);
+        self.pool.insert(now.monotonic, self.config.id.member, batch.clone());
+        batch.digest
     }
 
     /// Returns the entries whose signatures are valid, and registers the waiters of those requests.

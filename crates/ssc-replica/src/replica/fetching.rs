@@ -31,7 +31,7 @@ impl Replica {
         }
 
         let certified_height = self.log.get_certified_height();
-        let is_behind = self.get_highest_height() > certified_height;
+        let is_behind = self.consensus.get_certified_height() > certified_height;
         if is_behind
             && self.get_applied_height().is_some_and(|height| certified_height < height + MAX_FETCHED_BLOCK_COUNT)
         {
@@ -60,10 +60,6 @@ impl Replica {
         first_peer.or_else(|| self.outbox.choose_peer(rotation))
     }
 
-    fn get_highest_height(&self) -> Height {
-        self.consensus.get_highest_certificate().map_or(0, |certificate| certificate.header.height)
-    }
-
     pub(super) fn handle_blocks(
         &mut self,
         now: Now,
@@ -78,11 +74,13 @@ impl Replica {
         if !blocks.is_empty() {
             let is_answer_short = (blocks.len() as Height) < BLOCKS_PER_ANSWER;
             let mut blocks = blocks.into_iter().peekable();
-            for certificate in certificates {
+            let epoch = self.get_epoch();
+            for certificate in certificates.into_iter().take_while(|certificate| certificate.header.epoch <= epoch) {
                 let covered = std::iter::from_fn(|| blocks.next_if(|block| block.height <= certificate.header.height));
                 self.consensus.handle_certified_blocks(now, covered.collect(), certificate)?;
             }
             self.catch_up.finish_request(now.monotonic, peer, is_answer_short || blocks.peek().is_some());
+            self.consensus.handle_handover_blocks(now, blocks.collect());
         }
         Ok(())
     }
@@ -117,9 +115,10 @@ impl Replica {
             let block = self.log.read_block(key)?;
             self.serve_budgets[usize::from(peer)].charge_item(now.monotonic, block.payload.len());
             blocks.push(block);
-            let Some(certificate) = self.log.read_certificate(key)? else { continue };
-            certificates.push(certificate);
-            if blocks.len() as Height >= BLOCKS_PER_ANSWER || height == self.log.get_certified_height() {
+            let certificate = self.log.read_certificate(key)?;
+            let is_full = certificate.is_some() && blocks.len() as Height >= BLOCKS_PER_ANSWER;
+            certificates.extend(certificate);
+            if is_full || height == self.log.get_certified_height() {
                 return Ok(Some(PeerMessage::Blocks { blocks, certificates }));
             }
         }

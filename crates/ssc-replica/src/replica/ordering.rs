@@ -74,6 +74,9 @@ impl Replica {
             Action::Commit { blocks, certificate } => self.handle_commit(now, &blocks, certificate)?,
             // `fetch_missing` compares the highest certificate with the log.
             Action::CatchUp(_) => {}
+            Action::EndEpoch(certificate) => {
+                self.add_registry_record(now, ssc_types::RegistryRecord::Handover(self.config.id.group, certificate));
+            }
         }
         Ok(())
     }
@@ -168,8 +171,14 @@ impl Replica {
         });
     }
 
-    fn handle_commit(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Certificate) -> Result<(), ReplicaError> {
-        self.pacer.observe_commit(now.monotonic, certificate.header.height);
+    fn handle_commit(
+        &mut self,
+        now: Now,
+        blocks: &[Arc<Block>],
+        certificate: Option<Certificate>,
+    ) -> Result<(), ReplicaError> {
+        self.pacer.observe_commit(now.monotonic, self.log.get_certified_height() + blocks.len() as Height);
+        certificate.iter().for_each(|certificate| self.forward_certificate(certificate));
         self.log.append_certified(blocks, certificate);
         // The window takes its batches from the pool before they are removed there.
         self.load_certified_blocks(now)?;

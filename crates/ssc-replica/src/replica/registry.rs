@@ -6,14 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
 use ssc_crypto::RegistryHistory;
 use ssc_execution::Payload;
 use ssc_types::{Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
 
 use super::Replica;
-use crate::batch::{Batch, MAX_BATCH_RECORD_COUNT};
-use crate::message::PeerMessage;
+use crate::batch::MAX_BATCH_RECORD_COUNT;
 
 /// The interval at which records are submitted again while the certified state lacks them.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,8 +27,8 @@ pub(super) struct KnownRegistry {
 }
 
 impl KnownRegistry {
-    pub fn new(genesis: Arc<Registry>) -> Self {
-        Self { history: genesis.clone().into(), applied: genesis.into(), submission_time: None }
+    pub fn new(genesis: Arc<Registry>, history: RegistryHistory) -> Self {
+        Self { history, applied: genesis.into(), submission_time: None }
     }
 }
 
@@ -119,9 +117,7 @@ impl Replica {
         let batch_count =
             self.pool.iter_sender(own_member).filter(|pooled| !pooled.batch.payload.records.is_empty()).count();
         if !records.is_empty() && batch_count < MAX_RECORD_BATCH_COUNT {
-            let batch = Arc::new(Batch::encode(self.random.random(), Payload { records, ..Payload::default() }));
-            self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
-            self.pool.insert(now.monotonic, own_member, batch);
+            self.broadcast_payload(now, Payload { records, ..Payload::default() });
         }
         self.wake_at(now.monotonic);
     }

@@ -48,8 +48,12 @@ impl Group {
         };
         let now = group.get_now();
         for (index, keys) in keys.remove(0).into_iter().enumerate() {
-            let config =
-                ReplicaConfig { registry: registry.clone(), id: build_id(index), keys, settings: Default::default() };
+            let config = ReplicaConfig {
+                registry: registry.clone(),
+                id: build_id(index),
+                keys: keys.into(),
+                settings: Default::default(),
+            };
             let disk = Arc::new(MemoryFileSystem::new());
             Replica::initialize(disk.clone(), &config).unwrap();
             let mut replica = Replica::open(config, disk, RandomSource::from_seed([index as u8; 32]), now).unwrap();

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use ssc_consensus::{BlockId, Message, Rank};
 use ssc_replica::PeerMessage;
-use ssc_types::{Digest, GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View, codec};
+use ssc_types::{Digest, Epoch, GroupId, Header, HeaderSummary, Height, ReplicaId, Timestamp, View, codec};
 
 use super::{Property, Violation, require};
 
 /// How far block time may be ahead: the clock error of an honest voter plus the skew that it tolerates.
 const MAX_BLOCK_TIME_LEAD_MS: u64 = 10_000;
 
-/// What one replica has signed over all its restarts.
+/// What one replica has signed in one epoch, over all its restarts.
 #[derive(Default)]
 struct SignedHistory {
     highest_vote: BlockId,
@@ -30,7 +30,7 @@ struct SignedHistory {
 pub struct ReplicaChecker {
     /// The applied headers, by group.
     headers: Vec<BTreeMap<Height, Header>>,
-    signed: BTreeMap<ReplicaId, SignedHistory>,
+    signed: BTreeMap<(ReplicaId, Epoch), SignedHistory>,
     /// The rank of the parent of each proposed first block of a view, by the digest of that block.
     parent_ranks: BTreeMap<Digest, Rank>,
 }
@@ -49,15 +49,15 @@ impl ReplicaChecker {
         (0..self.headers.len()).map(|index| self.get_certified_height(GroupId(index as u16))).sum()
     }
 
-    pub fn record_disk_loss(&mut self, replica: ReplicaId) {
+    pub fn record_disk_loss(&mut self, replica: ReplicaId, epoch: Epoch) {
         let certified_height = self.get_certified_height(replica.group);
-        let signed = self.signed.entry(replica).or_default();
+        let signed = self.signed.entry((replica, epoch)).or_default();
         signed.disk_loss_height = certified_height;
         signed.disk_loss_view = (signed.highest_vote != BlockId::default()).then_some(signed.highest_vote.rank.view);
     }
 
     /// Records what the encoded `message` asks `recipient` to sign.
-    pub fn record_delivery(&mut self, recipient: ReplicaId, message: &[u8]) {
+    pub fn record_delivery(&mut self, recipient: ReplicaId, epoch: Epoch, message: &[u8]) {
         let Ok(PeerMessage::Consensus(message)) = codec::decode(message) else { return };
         match message {
             Message::Proposal { block, justification: Some(_) } => {
@@ -65,7 +65,7 @@ impl ReplicaChecker {
             }
             Message::SignRequest(request) | Message::Prepared { request: Some(request), .. } => {
                 let (blocks, rank) =
-                    (&mut self.signed.entry(recipient).or_default().requested_blocks, request.block.rank);
+                    (&mut self.signed.entry((recipient, epoch)).or_default().requested_blocks, request.block.rank);
                 blocks.entry((rank.view, request.attempt_id)).or_insert(Some(rank)).take_if(|known| *known != rank);
             }
             _ => {}
@@ -73,9 +73,11 @@ impl ReplicaChecker {
     }
 
     /// Checks that the first block of a view, for which `replica` votes, extends all that earlier views certified.
-    fn check_parent(&self, replica: ReplicaId, block: BlockId) -> Result<(), Violation> {
+    fn check_parent(&self, replica: ReplicaId, epoch: Epoch, block: BlockId) -> Result<(), Violation> {
         let Some(&parent_rank) = self.parent_ranks.get(&block.digest) else { return Ok(()) };
-        let header = self.headers[replica.group.to_index()].values().rfind(|header| header.view < block.rank.view);
+        let header = self.headers[replica.group.to_index()]
+            .values()
+            .rfind(|header| header.epoch <= epoch && header.view < block.rank.view);
         let certified_rank = header.map(BlockId::from).unwrap_or_default().rank;
         require!(
             parent_rank >= certified_rank,
@@ -100,7 +102,8 @@ impl ReplicaChecker {
         for (parent, child) in
             parent.zip(Some(header)).into_iter().chain(Some(header).zip(headers.get(&(header.height + 1))))
         {
-            let is_linked = child.parent_header_digest == parent.compute_digest();
+            let is_linked = child.parent_header_digest == parent.compute_digest()
+                && child.epoch == parent.epoch + Epoch::from(parent.handover.is_some());
             require!(
                 is_linked,
                 Property::Agreement,
@@ -125,9 +128,9 @@ impl ReplicaChecker {
     }
 
     /// Checks a message of a correct replica against all that it has signed, also before it lost its disk.
-    pub fn check_message(&mut self, replica: ReplicaId, message: &PeerMessage) -> Result<(), Violation> {
+    pub fn check_message(&mut self, replica: ReplicaId, epoch: Epoch, message: &PeerMessage) -> Result<(), Violation> {
         let PeerMessage::Consensus(message) = message else { return Ok(()) };
-        let signed = self.signed.entry(replica).or_default();
+        let signed = self.signed.entry((replica, epoch)).or_default();
         let highest_timeout = signed.highest_timeout;
         let is_open = |view: View| highest_timeout.is_none_or(|(timeout_view, _)| view > timeout_view);
         match message {
@@ -146,7 +149,7 @@ impl ReplicaChecker {
                     signed.disk_loss_view
                 );
                 signed.highest_vote = block;
-                self.check_parent(replica, block)?;
+                self.check_parent(replica, epoch, block)?;
             }
             Message::Share { view, attempt_id, share: Some(_), .. } => {
                 let rank = signed.requested_blocks.get(&(*view, *attempt_id)).copied().flatten();

@@ -1,0 +1,26 @@
+//! The key file of a replica, which the replica replaces at each change of its secrets.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use ssc_client::FileError;
+use ssc_replica::MemberKeys;
+
+/// Durably and atomically replaces the key file at `path`, or the target of that link, with mode 0600.
+///
+/// The temporary file has a fixed name, so that the next call also erases the secrets that a crash has left in it.
+pub(crate) fn replace_key_file(path: &Path, keys: &MemberKeys) -> Result<(), FileError> {
+    let write_file = || {
+        let (path, text) = (fs::canonicalize(path)?, toml::to_string(keys).map_err(io::Error::other)?);
+        let temporary_path = path.with_added_extension("tmp");
+        let _ = fs::remove_file(&temporary_path);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)?;
+        File::open(path.parent().expect("a canonical file has a directory"))?.sync_all()
+    };
+    write_file().map_err(|error| FileError::new(path, format_args!("cannot replace the key file: {error}")))
+}

@@ -1,0 +1,58 @@
+//! The content of the key file of a replica, which lives outside its data directory.
+
+use serde::{Deserialize, Serialize};
+use ssc_crypto::{GroupKeyShare, KeyGenerationSecret, RegistryHistory, ReplicaKeys, SigningKey};
+use ssc_types::{Certificate, Epoch, RegistryRecord, ReplicaId};
+
+/// The secrets of a replica, and the epoch to which they belong. Its `Debug` output holds no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberKeys {
+    /// Signs votes and timeouts, and authenticates connections.
+    pub identity: SigningKey,
+    /// The share of the group key of the current epoch. A member that joins or is removed has none.
+    pub group_share: Option<GroupKeyShare>,
+    /// The secret from which the next share is derived.
+    pub pending_secret: Option<PendingSecret>,
+    /// One certificate for each past epoch of the group, oldest first. They prove the current epoch after the old
+    /// shares are erased, even if the data directory is lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Certificate>,
+}
+
+/// The secret of a member in all attempts to generate the key of one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PendingSecret {
+    /// The epoch of the key.
+    pub epoch: Epoch,
+    /// The secret.
+    pub secret: KeyGenerationSecret,
+}
+
+impl MemberKeys {
+    /// Returns the keys of a member that has yet to join its group.
+    pub fn from_identity(identity: SigningKey) -> Self {
+        Self { identity, group_share: None, pending_secret: None, handovers: Vec::new() }
+    }
+
+    /// Returns `genesis` with the handovers, or `None` if they or the share do not belong to replica `id` of it.
+    pub fn restore_history(&self, genesis: impl Into<RegistryHistory>, id: ReplicaId) -> Option<RegistryHistory> {
+        let mut history = genesis.into();
+        for certificate in &self.handovers {
+            history.add_record(RegistryRecord::Handover(id.group, certificate.clone())).ok()?;
+        }
+        let registry = history.get_registry();
+        let expected = (registry.get_member(id)?.key, registry.get_group(id.group)?.key, id.member);
+        let is_own_share = |share: &GroupKeyShare| {
+            (self.identity.get_public_key(), share.get_group_key(), share.get_member()) == expected
+        };
+        self.group_share.as_ref().is_none_or(is_own_share).then_some(history)
+    }
+}
+
+impl From<ReplicaKeys> for MemberKeys {
+    fn from(keys: ReplicaKeys) -> Self {
+        Self { group_share: Some(keys.group_share), ..Self::from_identity(keys.identity) }
+    }
+}

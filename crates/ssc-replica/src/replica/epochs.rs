@@ -1,0 +1,145 @@
+//! Moves the replica from one epoch to the next, and tracks the epoch of each connected member.
+//!
+//! Consensus messages name no epoch. Instead a member announces its epoch on each connection once it holds that
+//! epoch's key share, and its peers pass its messages to consensus only while both are in the same epoch. All other
+//! peers, such as a joining member, are sent certificates and fetch the blocks.
+
+use std::collections::BTreeMap;
+
+use ssc_consensus::{ConsensusConfig, PastEpoch};
+use ssc_crypto::RegistryHistory;
+use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
+
+use super::Replica;
+use crate::action::Action;
+use crate::config::ReplicaConfig;
+use crate::error::ReplicaError;
+use crate::message::PeerMessage;
+
+/// The epoch that each connected member or joining member has announced, or else that of the genesis.
+pub(super) type PeerEpochs = BTreeMap<MemberIndex, Epoch>;
+
+/// Returns the configuration for the newest epoch of `history`, to which the keys of `config` must belong.
+pub(super) fn build_consensus_config(config: &ReplicaConfig, history: &RegistryHistory) -> ConsensusConfig {
+    let ReplicaConfig { id, keys, settings, .. } = config;
+    let later_keys = keys.handovers.iter().filter_map(|certificate| Some(certificate.header.handover.as_ref()?.key));
+    let group_keys = std::iter::once(config.get_group().key).chain(later_keys);
+    let past_epochs = group_keys.zip(keys.handovers.clone()).map(|(key, certificate)| PastEpoch { key, certificate });
+    ConsensusConfig {
+        scope: history.get_registry().get_scope(id.group),
+        member: id.member,
+        group: history.get_registry().groups[id.group.to_index()].clone(),
+        identity: keys.identity.clone(),
+        key_share: keys.group_share.clone(),
+        past_epochs: past_epochs.collect(),
+        settings: settings.consensus.clone(),
+    }
+}
+
+impl Replica {
+    /// Returns the epoch in which the replica runs consensus. Its applied block may be from an earlier one.
+    pub fn get_epoch(&self) -> Epoch {
+        self.config.get_group().epoch + self.config.keys.handovers.len() as Epoch
+    }
+
+    pub(super) fn get_newest_group(&self) -> &Group {
+        &self.get_history().get_registry().groups[self.config.id.group.to_index()]
+    }
+
+    pub(super) fn has_own_key(&self, members: &[Member]) -> bool {
+        members[usize::from(self.config.id.member)].key == self.config.keys.identity.get_public_key()
+    }
+
+    /// Returns the phase of a replica without a key share.
+    pub(super) fn get_observer_phase(&self) -> ReplicaPhase {
+        let group = self.get_newest_group();
+        let handovers =
+            self.config.keys.handovers.iter().filter_map(|certificate| certificate.header.handover.as_ref());
+        let mut past_members = handovers.map(|handover| &handover.members).chain([&self.config.get_group().members]);
+        let is_listed = group.next_members.iter().chain([&group.members]).any(|members| self.has_own_key(members));
+        let is_removed = !is_listed && past_members.any(|members| self.has_own_key(members));
+        if is_removed { ReplicaPhase::Removed } else { ReplicaPhase::Joining }
+    }
+
+    /// Enters the newest epoch of the history, and installs its key share as soon as the state yields it (M3).
+    pub(super) fn follow_epoch(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let &Group { epoch, key, .. } = self.get_newest_group();
+        let is_new_epoch = epoch > self.get_epoch();
+        let pending = self.config.keys.pending_secret.as_ref().filter(|pending| pending.epoch == epoch);
+        // The certified key identifies the transcript, so it may come from a block that is executed but not applied.
+        let derivation = pending.and_then(|pending| {
+            let transcript = self.state.get_pipeline()?.executor.find_key_generation(&key)?;
+            Some(pending.secret.compute_key_share(transcript, self.config.id.member))
+        });
+        if !is_new_epoch && derivation.is_none() {
+            return Ok(());
+        }
+        let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
+        let keys = &mut self.config.keys;
+        keys.pending_secret.take_if(|pending| pending.epoch < epoch || derivation.is_some());
+        (keys.group_share, keys.handovers) = (derivation.flatten(), handovers);
+        self.save_keys();
+
+        let config = build_consensus_config(&self.config, self.get_history());
+        tracing::info!(epoch, has_key_share = config.key_share.is_some(), "the replica enters the epoch");
+        self.consensus.reconfigure(now, config);
+        self.held_messages.clear();
+        self.locked_chain.clear();
+        let start_height = self.consensus.get_certified_height();
+        self.window.blocks.retain(|&(height, _), _| height <= start_height);
+        for peer in (0..self.config.get_group().members.len() as MemberIndex)
+            .filter(|peer| *peer != self.config.id.member)
+            .collect::<Vec<_>>()
+        {
+            if self.peer_epochs.contains_key(&peer) {
+                self.greet_peer(now, peer);
+            } else {
+                self.consensus.handle_peer_disconnected(now, peer);
+            }
+        }
+        self.run_consensus(now)
+    }
+
+    pub(super) fn save_keys(&mut self) {
+        self.outbox.actions.push_back(Action::SaveKeys(Box::new(self.config.keys.clone())));
+    }
+
+    /// Returns whether the consensus messages of `peer` belong to the epoch of this replica.
+    pub(super) fn is_in_own_epoch(&self, peer: MemberIndex) -> bool {
+        peer < JOINING_MEMBER_OFFSET && self.peer_epochs.get(&peer) == Some(&self.get_epoch())
+    }
+
+    /// Handles a new connection to a member or a joining member.
+    pub(super) fn add_group_peer(&mut self, now: Now, peer: MemberIndex) {
+        self.peer_epochs.insert(peer, self.config.get_group().epoch);
+        self.greet_peer(now, peer);
+    }
+
+    fn greet_peer(&mut self, now: Now, peer: MemberIndex) {
+        if self.config.keys.group_share.is_some() && !self.config.keys.handovers.is_empty() {
+            self.outbox.send_member(peer, &PeerMessage::Epoch(self.get_epoch()));
+        }
+        if self.is_in_own_epoch(peer) {
+            self.consensus.handle_peer_connected(now, peer);
+        } else if let Some(certificate) = self.consensus.get_highest_certificate() {
+            self.outbox.send_member(peer, &PeerMessage::Certificate(Box::new(certificate.clone())));
+        }
+    }
+
+    pub(super) fn handle_peer_epoch(&mut self, now: Now, peer: MemberIndex, epoch: Epoch) {
+        if let Some(known_epoch) = self.peer_epochs.get_mut(&peer).filter(|known_epoch| **known_epoch < epoch) {
+            *known_epoch = epoch;
+            if self.is_in_own_epoch(peer) {
+                self.consensus.handle_peer_connected(now, peer);
+            }
+        }
+    }
+
+    /// Sends `certificate` to the peers that take no part in consensus.
+    pub(super) fn forward_certificate(&mut self, certificate: &Certificate) {
+        let observers = self.peer_epochs.keys().copied().filter(|peer| !self.is_in_own_epoch(*peer));
+        for peer in Vec::from_iter(observers) {
+            self.outbox.send_member(peer, &PeerMessage::Certificate(Box::new(certificate.clone())));
+        }
+    }
+}

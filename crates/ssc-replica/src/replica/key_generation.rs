@@ -1,0 +1,132 @@
+//! This replica's part in the key generation that its certified state holds.
+//!
+//! All messages of a member derive from one stored secret and the transcript, so a restart repeats them. A message
+//! travels in a batch of its own. A joining member may not send batches, so the members do that for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_crypto::{KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret, RandomSource};
+use ssc_execution::{KeyGenerationAttempt, Payload};
+use ssc_store::LogPosition;
+use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now};
+
+use super::Replica;
+use crate::member_keys::PendingSecret;
+use crate::message::PeerMessage;
+
+/// The interval at which a message is sent again until the certified transcript has it.
+const RESEND_INTERVAL: Duration = Duration::from_millis(200);
+/// The check of a message takes as long as serving this many bytes.
+const CHECK_COST_BYTES: usize = 1 << 20;
+
+pub(super) struct Participation {
+    secret_source: RandomSource,
+    /// The end of the log when this process first owed a message.
+    log_position: Option<LogPosition>,
+    /// The attempt and the phase of `message`.
+    step: Option<(Height, KeyGenerationPhase)>,
+    message: Option<KeyGenerationMessage>,
+    send_time: MonotonicTime,
+}
+
+impl Participation {
+    pub fn new(secret_source: RandomSource) -> Self {
+        Self { secret_source, log_position: None, step: None, message: None, send_time: Duration::ZERO }
+    }
+}
+
+impl Replica {
+    /// Returns the key generation that is in progress in the certified state.
+    pub fn get_key_generation(&self) -> Option<&Arc<KeyGenerationAttempt>> {
+        self.state
+            .get_pipeline()?
+            .applied_key_generation
+            .as_ref()
+            .filter(|attempt| attempt.epoch == self.get_epoch() + 1)
+    }
+
+    /// Returns the next members whose message the key generation awaits. It is empty if none is in progress.
+    pub fn list_awaited_members(&self) -> Vec<MemberIndex> {
+        self.get_key_generation().map(|attempt| attempt.transcript.list_missing_members()).unwrap_or_default()
+    }
+
+    /// Sends the message that this replica owes. It waits while it lags, so that it is ready at the handover.
+    pub(super) fn run_key_generation(&mut self, now: Now) {
+        let Some(attempt) = self.get_key_generation().filter(|_| !self.is_lagging()).cloned() else { return };
+        let (keys, member) = (&self.config.keys, self.config.id.member);
+        if attempt.transcript.get_members()[usize::from(member)] != keys.identity.get_public_key()
+            || !attempt.transcript.list_missing_members().contains(&member)
+            || keys.pending_secret.as_ref().is_some_and(|pending| pending.epoch < attempt.epoch)
+        {
+            return;
+        }
+        // A replica that held a share and no durable safety record would be recovering after a power loss.
+        if self.log.log.get_synced_end() < *self.participation.log_position.get_or_insert(self.log.log.get_end()) {
+            return;
+        }
+        let step = Some((attempt.start_height, attempt.transcript.get_phase()));
+        if self.participation.step != step {
+            self.participation.message = self.build_key_generation_message(&attempt);
+            (self.participation.step, self.participation.send_time) = (step, now.monotonic);
+        }
+        let Some(message) = self.participation.message.clone() else { return };
+        if !self.check_due(now, self.participation.send_time) {
+            return;
+        }
+        self.participation.send_time = now.monotonic + RESEND_INTERVAL;
+        self.wake_at(self.participation.send_time);
+        if self.has_own_key(&self.get_newest_group().members) {
+            self.submit_key_generation_message(now, Box::new(message));
+        } else {
+            self.outbox.broadcast(&PeerMessage::KeyGeneration(Box::new(message)));
+        }
+    }
+
+    fn build_key_generation_message(&mut self, attempt: &KeyGenerationAttempt) -> Option<KeyGenerationMessage> {
+        let KeyGenerationAttempt { epoch, start_height, ref transcript, .. } = *attempt;
+        if self.config.keys.pending_secret.is_none() {
+            let secret = KeyGenerationSecret::generate(&mut self.participation.secret_source);
+            self.config.keys.pending_secret = Some(PendingSecret { epoch, secret });
+            self.save_keys();
+        }
+        let keys = &self.config.keys;
+        let message = keys.pending_secret.as_ref()?.secret.build_message(transcript, &keys.identity);
+        match &message {
+            Some(message) => tracing::info!(epoch, start_height, phase = ?message.get_phase(), "key generation"),
+            None => tracing::warn!(epoch, "the key file lacks the secret of the key generation; it will start again"),
+        }
+        message
+    }
+
+    /// Submits the valid message of the joining member `peer`.
+    pub(super) fn relay_key_generation_message(
+        &mut self,
+        now: Now,
+        peer: MemberIndex,
+        message: Box<KeyGenerationMessage>,
+    ) {
+        if peer.checked_sub(JOINING_MEMBER_OFFSET) != Some(message.sender) {
+            return;
+        }
+        self.serve_budgets[usize::from(peer)].charge_item(now.monotonic, CHECK_COST_BYTES);
+        if self.get_key_generation().is_some_and(|attempt| attempt.transcript.check_message(&message).is_ok()) {
+            self.submit_key_generation_message(now, message);
+        }
+    }
+
+    /// Broadcasts a batch with `message`, unless an own batch with a message of that sender is uncertified.
+    fn submit_key_generation_message(&mut self, now: Now, message: Box<KeyGenerationMessage>) {
+        let mut pooled = self.pool.iter_sender(self.config.id.member);
+        let is_pending =
+            pooled.any(|pooled| {
+                pooled.batch.payload.key_generation.as_ref().is_some_and(|pending| {
+                    (pending.sender, pending.get_phase()) == (message.sender, message.get_phase())
+                })
+            });
+        drop(pooled);
+        if !is_pending {
+            self.broadcast_payload(now, Payload { key_generation: Some(message), ..Payload::default() });
+        }
+    }
+}

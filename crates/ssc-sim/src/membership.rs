@@ -1,0 +1,291 @@
+//! The operator, who replaces members, and the part of the transport that follows the registry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_crypto::{RegistryHistory, SigningKey};
+use ssc_replica::{MemberKeys, Replica, ReplicaConfig};
+use ssc_types::{
+    Epoch, Group, GroupId, Member, MemberIndex, Registry, RegistryChange, RegistryRecord, RegistryUpdate, Replacement,
+    ReplicaId, SignedUpdate,
+};
+
+use crate::byzantine::{Adversary, Behaviour};
+use crate::checker::{Property, Violation, check_key_file, require};
+use crate::event::{Event, ProcessIndex};
+use crate::fault::{Fault, Repair};
+use crate::process::{DiskDamage, Input, Process};
+use crate::simulation::Simulation;
+
+/// The interval at which the operator exchanges records with a replica while a replacement is in progress.
+const OPERATOR_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the operator lets a key generation wait for a faulty member before it replaces that member.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Operator {
+    /// All records that the operator has signed or seen.
+    pub history: RegistryHistory,
+    is_polling: bool,
+}
+
+impl Operator {
+    pub fn new(history: RegistryHistory) -> Self {
+        Self { history, is_polling: false }
+    }
+
+    /// Returns the registry with which a client that follows the handovers verifies the replies of `group` in `epoch`.
+    pub fn build_registry_at(&self, genesis: &Arc<Registry>, group: GroupId, epoch: Epoch) -> Arc<Registry> {
+        let mut history = RegistryHistory::from(genesis.clone());
+        for certificate in self.history.iter_handovers(group).take(epoch as usize) {
+            history.restore_record(RegistryRecord::Handover(group, certificate.clone()).into());
+        }
+        history.get_registry().clone()
+    }
+
+    fn get_group(&self, group: GroupId) -> &Group {
+        &self.history.get_registry().groups[group.to_index()]
+    }
+
+    fn has_open_replacement(&self) -> bool {
+        self.history.get_registry().groups.iter().any(|group| group.next_members.is_some())
+    }
+}
+
+impl Process {
+    /// Returns the ID under which this process accepts `other`, whose key it looks up in its newest registry.
+    pub fn authenticate_peer(&self, other: &Self) -> Option<ReplicaId> {
+        let (own_id, other_id, key) = (self.config.id, other.config.id, other.config.keys.identity.get_public_key());
+        let mut peers = self.history.get_registry().groups[other_id.group.to_index()].iter_peers();
+        let id = ReplicaId { member: peers.find(|(_, member)| member.key == key)?.0, ..other_id };
+        (own_id != other_id && (id == other_id || id.group == own_id.group)).then_some(id)
+    }
+}
+
+impl Simulation {
+    /// Schedules the membership changes of the fault phase.
+    pub fn schedule_membership_changes(&mut self) {
+        for _ in 0..self.scenario.membership_change_count {
+            let delay = self.random.draw_up_to(self.scenario.fault_phase_duration * 3 / 4);
+            self.queue.schedule_after(delay, Event::ChangeMembers);
+        }
+    }
+
+    /// Replaces up to f members of a random group. An unfinished replacement is usually awaited, or else superseded.
+    pub fn change_members(&mut self) {
+        if !self.is_fault_phase {
+            return;
+        }
+        let group = self.processes[self.random.draw_index(self.processes.len())].config.id.group;
+        let entry = self.operator.get_group(group).clone();
+        if entry.next_members.is_some() {
+            if self.random.draw_bool(0.95) {
+                return self.queue.schedule_after(2 * OPERATOR_INTERVAL, Event::ChangeMembers);
+            } else if self.random.draw_bool(0.5) {
+                self.count_occurrence("cancelled_replacement");
+                return self.sign_change(RegistryChange::CancelReplacement { group, epoch: entry.epoch });
+            }
+        }
+        let mut members = if self.random.draw_bool(0.7) { self.list_faulty_members(group) } else { Vec::new() };
+        let member_count = if self.random.draw_bool(0.1) { 0 } else { entry.get_fault_tolerance() };
+        while members.len() < member_count && (members.is_empty() || self.random.draw_bool(0.7)) {
+            let member = self.random.draw_index(entry.members.len()) as MemberIndex;
+            if !members.contains(&member) {
+                members.push(member);
+            }
+        }
+        self.replace_members(group, &members);
+    }
+
+    fn find_process(&self, member: &Member) -> ProcessIndex {
+        let has_key = |process: &Process| process.config.keys.identity.get_public_key() == member.key;
+        self.processes.iter().position(has_key).expect("every member has a process")
+    }
+
+    fn list_faulty_members(&self, group: GroupId) -> Vec<MemberIndex> {
+        let members = (0..).zip(&self.operator.get_group(group).members);
+        members
+            .filter(|(_, member)| self.processes[self.find_process(member)].is_faulty())
+            .map(|entry| entry.0)
+            .collect()
+    }
+
+    /// Starts a joining process for each of `members`. In the fault phase, the old one may die or the new one be faulty.
+    fn replace_members(&mut self, group: GroupId, members: &[MemberIndex]) {
+        tracing::info!(time = ?self.queue.get_time(), %group, ?members, "the operator replaces members");
+        let (entry, mut replacements) = (self.operator.get_group(group).clone(), Vec::new());
+        for &index in members {
+            let old_process = self.find_process(&entry.members[usize::from(index)]);
+            let may_fail = self.is_fault_phase && self.has_fault_budget(old_process);
+            if may_fail && self.processes[old_process].adversary.is_none() && self.random.draw_bool(0.5) {
+                self.count_occurrence("replaced_dead_member");
+                self.cut_power(old_process);
+                self.processes[old_process].is_destroyed = true;
+            }
+            let identity = SigningKey::from_seed(self.random.draw_bytes());
+            let member = Member { key: identity.get_public_key(), address: format!("joiner:{}", self.processes.len()) };
+            replacements.push(Replacement { index, member });
+            let adversary = (may_fail && self.random.draw_bool(0.2)).then(|| {
+                self.count_occurrence("byzantine_joiner");
+                let behaviour = self.random.draw_item(&Behaviour::ALL);
+                Adversary::new(&mut self.random, behaviour, identity.clone(), self.scenario.registry.get_scope(group))
+            });
+            let keys = MemberKeys::from_identity(identity);
+            let config = ReplicaConfig { keys, ..self.processes[old_process].config.clone() };
+            let twin = adversary.as_ref().and_then(Adversary::create_twin);
+            for adversary in twin.map(Some).into_iter().chain([adversary]) {
+                let mut process = Process::new(config.clone(), adversary);
+                process.history = self.operator.history.clone();
+                self.processes.push(process);
+                let delay = self.random.draw_duration_ms(1, 500);
+                self.queue.schedule_after(delay, Event::Repair(Repair::Restart(self.processes.len() - 1)));
+            }
+        }
+        self.sign_change(RegistryChange::ReplaceMembers { group, epoch: entry.epoch, replacements });
+    }
+
+    fn sign_change(&mut self, change: RegistryChange) {
+        let update = RegistryUpdate::new(self.operator.history.get_registry(), vec![change]);
+        let key = &self.scenario.user_key;
+        let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
+        let record = RegistryRecord::Update(SignedUpdate { update, signatures });
+        assert_eq!(self.operator.history.add_record(record), Ok(true), "the operator signs valid updates");
+        if !std::mem::replace(&mut self.operator.is_polling, true) {
+            self.queue.schedule_after(Duration::ZERO, Event::PollRegistry);
+        }
+    }
+
+    /// Gives the records of the operator to one replica. They spread from there.
+    pub fn poll_registry(&mut self) {
+        let index = self.random.draw_index(self.processes.len());
+        if !self.processes[index].history.get_position().covers(self.operator.history.get_position()) {
+            self.push_input(index, Input::History(self.operator.history.clone()));
+        }
+        self.queue.schedule_after(OPERATOR_INTERVAL, Event::PollRegistry);
+    }
+
+    /// Passes the records of `sender` to `recipient`, as the transport does even before it authenticates either.
+    pub fn gossip_records(&mut self, sender: ProcessIndex, recipient: ProcessIndex) {
+        let (source, known) = (&self.processes[sender], self.processes[recipient].history.get_position());
+        if source.adversary.is_none() && !known.covers(source.history.get_position()) {
+            self.push_input(recipient, Input::History(source.history.clone()));
+        }
+    }
+
+    /// Follows the history of the replica of process `index`, as its node does. Returns whether it has changed.
+    pub fn follow_history(&mut self, index: ProcessIndex, history: &RegistryHistory) -> Result<bool, Violation> {
+        if Arc::ptr_eq(self.processes[index].history.get_registry(), history.get_registry()) {
+            return Ok(false);
+        }
+        self.processes[index].history = history.clone();
+        self.schedule_connection_update(self.scenario.network_delay);
+        let records = Vec::from_iter(history.iter_missing(self.operator.history.get_position()).cloned());
+        for record in records {
+            assert_eq!(self.operator.history.add_record(record.clone()), Ok(true), "replicas hold valid records");
+            let RegistryRecord::Handover(group, certificate) = &*record else { continue };
+            let handover = certificate.header.handover.as_ref().expect("the record has a handover");
+            tracing::info!(%group, epoch = certificate.header.epoch + 1, height = handover.height, "handover");
+            self.count_occurrence("handover");
+            if certificate.header.height > handover.height {
+                self.count_occurrence("handover_proved_by_descendant");
+            }
+            for process in handover.members.iter().map(|member| &self.processes[self.find_process(member)]) {
+                let pending = process.config.keys.pending_secret.as_ref();
+                require!(
+                    !process.is_correct()
+                        || pending.is_some_and(|pending| pending.epoch == certificate.header.epoch + 1),
+                    Property::Membership,
+                    "group {group} hands over to a key whose secret replica {} has not stored",
+                    process.config.id
+                );
+            }
+        }
+        Ok(true)
+    }
+
+    /// Replaces the key file of process `index`, which may lose power just before or after that.
+    pub fn save_keys(&mut self, index: ProcessIndex, keys: MemberKeys) -> Result<(), Violation> {
+        check_key_file(self.processes[index].config.id, &keys)?;
+        let loses_power = self.is_fault_phase && self.random.draw_bool(self.scenario.membership_fault_probability);
+        if !loses_power || self.random.draw_bool(0.5) {
+            if keys.group_share.is_some()
+                && keys.handovers.len() == self.processes[index].config.keys.handovers.len()
+                && self.processes[index].config.keys.group_share.is_none()
+            {
+                self.count_occurrence("late_key_share");
+            }
+            let process = &mut self.processes[index];
+            process.adversary.iter_mut().for_each(|adversary| adversary.scope.epoch = keys.handovers.len() as Epoch);
+            process.config.keys = keys;
+        }
+        if loses_power {
+            self.count_occurrence("power_loss_at_key_change");
+            self.start_fault(Fault::PowerLoss, index);
+        }
+        Ok(())
+    }
+
+    /// May start an enabled fault soon, because process `index` has seen the key generation advance.
+    pub fn handle_key_generation_step(&mut self, index: ProcessIndex, replica: &Replica) {
+        if replica.get_key_generation().is_some_and(|attempt| !attempt.transcript.list_faulty_members().is_empty()) {
+            self.count_occurrence("dealer_complaint");
+        }
+        if !self.scenario.faults.is_empty() && self.random.draw_bool(self.scenario.membership_fault_probability / 2.0) {
+            let (fault, delay) =
+                (self.random.draw_item(&self.scenario.faults), self.random.draw_up_to(8 * self.scenario.network_delay));
+            self.queue.schedule_after(delay, Event::StartFault(fault, index));
+        }
+    }
+
+    /// Restores a key file from before the key generation, if the process has a secret to lose.
+    pub fn lose_pending_secret(&mut self, target: ProcessIndex) -> Option<Repair> {
+        let has_budget = self.has_fault_budget(target);
+        let process = &mut self.processes[target];
+        process.config.keys.pending_secret.take_if(|_| has_budget)?;
+        process.disk_damage = DiskDamage::Altered;
+        self.stop_process(target);
+        Some(Repair::Restart(target))
+    }
+
+    /// Returns whether process `index` is neither a member nor a joining member.
+    pub fn is_retired(&self, index: ProcessIndex) -> bool {
+        let ReplicaConfig { id, keys, .. } = &self.processes[index].config;
+        let key = keys.identity.get_public_key();
+        self.operator.get_group(id.group).iter_peers().all(|(_, member)| member.key != key)
+    }
+
+    /// Waits for the open replacements, which only a faulty next member may block. Then it replaces the faulty members
+    /// of each group that is blocked, has a destroyed member, or has a member without a share.
+    pub fn finish_replacements(&mut self) -> Result<(), Violation> {
+        if !self.operator.is_polling {
+            return Ok(());
+        }
+        for _ in 0..3 {
+            self.run_for(BLOCKED_TIMEOUT)?;
+            self.wait_until(Property::Membership, "the replacements", |simulation| {
+                simulation.operator.history.get_registry().groups.iter().all(|group| {
+                    let is_faulty = |member| simulation.processes[simulation.find_process(member)].is_faulty();
+                    group.next_members.as_ref().is_none_or(|members| members.iter().any(is_faulty))
+                })
+            })?;
+            let registry = self.operator.history.get_registry().clone();
+            for (id, group) in registry.iter_groups() {
+                let mut processes = group.members.iter().map(|member| &self.processes[self.find_process(member)]);
+                let needs_repair =
+                    processes.any(|Process { config: ReplicaConfig { keys, .. }, is_destroyed, .. }| {
+                        let is_current = keys.handovers.len() == group.epoch as usize;
+                        *is_destroyed || (keys.pending_secret.is_none() && !(is_current && keys.group_share.is_some()))
+                    });
+                if needs_repair || group.next_members.is_some() {
+                    self.count_occurrence("replacement_after_the_faults");
+                    self.replace_members(id, &self.list_faulty_members(id));
+                }
+            }
+            if !self.operator.has_open_replacement() {
+                break;
+            }
+        }
+        self.wait_until(Property::Membership, "the last replacements", |simulation| {
+            !simulation.operator.has_open_replacement()
+        })
+    }
+}
