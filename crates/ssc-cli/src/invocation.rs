@@ -51,6 +51,8 @@ pub struct Invocation {
     group: GroupId,
     /// `None` while it is queued.
     id: Option<u64>,
+    /// Whether it is queued because its service is paused.
+    is_paused: bool,
     age_ms: Option<u64>,
     caller: String,
     request_id: Option<String>,
@@ -91,8 +93,9 @@ fn format_duration(duration_ms: u64) -> String {
 impl Invocation {
     fn new(report: InvocationReport, group: GroupId, time: Timestamp) -> Self {
         let InvocationReport { origin, caller, service, method, progress } = report;
+        let is_paused = matches!(progress, InvocationProgress::Queued { is_paused: true, .. });
         let (id, start_time, await_count, wait_count, waits) = match progress {
-            InvocationProgress::Queued { accepted_time } => (None, accepted_time, 0, 0, Vec::new()),
+            InvocationProgress::Queued { accepted_time, .. } => (None, accepted_time, 0, 0, Vec::new()),
             InvocationProgress::Suspended { id, start_time, await_count, wait_count, waits } => {
                 let waits = waits.into_iter().map(|wait| Wait::new(wait, group, id, time)).collect();
                 (Some(id), Some(start_time), await_count, wait_count, waits)
@@ -105,7 +108,7 @@ impl Invocation {
         };
         let request_id = if let InvocationOrigin::Request(id) = origin { Some(id.to_string()) } else { None };
         let age_ms = start_time.map(|start_time| time.get_ms_since(start_time));
-        Self { service, method, group, id, age_ms, caller, request_id, await_count, wait_count, waits }
+        Self { service, method, group, id, is_paused, age_ms, caller, request_id, await_count, wait_count, waits }
     }
 
     /// Prints the invocation, and below it each wait followed by what `print_callee` prints for it.
@@ -123,6 +126,7 @@ impl Invocation {
             }
         }
         match self.wait_count as usize {
+            0 if self.is_paused => printer.print_text(format_args!("{indent}  waits for the service to be resumed")),
             0 if self.id.is_some() => printer.print_text(format_args!("{indent}  is queued to resume")),
             wait_count if wait_count > self.waits.len() => {
                 printer.print_text(format_args!("{indent}  waits for {} more", wait_count - self.waits.len()));

@@ -6,11 +6,13 @@ use ssc_sdk::{CallError, Caller, Cell, Log, ServiceName, get_caller, get_service
 #[ssc_sdk::describe]
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum AccountError {
+    /// The caller may not use the method.
     NotAuthorized,
+    /// The balance is less than the amount.
     InsufficientFunds { balance: u64 },
-    /// The recipient provably has not got the money, and it is back in the account.
+    /// The recipient provably did not receive the money, and it is back in the account.
     Refunded(CallError),
-    /// The recipient may have got the money. `list_unsettled` shows the transfer.
+    /// The recipient may have received the money. `list_unsettled` shows the transfer.
     Unsettled(CallError),
 }
 
@@ -37,9 +39,12 @@ impl Account {
         if self.owner.get() != Some(get_caller()) {
             return Err(AccountError::NotAuthorized);
         }
-        // Debit before the await. The debit and the call commit together, and other transfers see the new balance.
+        // Debit before the await, so that other transfers see the new balance.
         let balance = self.get_balance();
-        self.balance.set(&balance.checked_sub(amount).ok_or(AccountError::InsufficientFunds { balance })?);
+        let Some(remainder) = balance.checked_sub(amount) else {
+            return Err(AccountError::InsufficientFunds { balance });
+        };
+        self.balance.set(&remainder);
         log!("sending {amount} to {recipient}");
 
         let result = AccountClient::new(&recipient).deposit(amount).await;
@@ -62,7 +67,9 @@ impl Account {
     /// Adds `amount` for a service of the same namespace. After an `Err`, nothing was added.
     #[update]
     fn deposit(&mut self, amount: u64) -> Result<(), AccountError> {
-        let Caller::Service(sender) = get_caller() else { return Err(AccountError::NotAuthorized) };
+        let Caller::Service(sender) = get_caller() else {
+            return Err(AccountError::NotAuthorized);
+        };
         if sender.get_namespace() != get_service_name().get_namespace() {
             return Err(AccountError::NotAuthorized);
         }
@@ -80,7 +87,10 @@ impl Account {
     /// Returns the recipient and the amount of the latest transfers that need reconciliation.
     #[query]
     fn list_unsettled(&self) -> Vec<(ServiceName, u64)> {
-        self.unsettled.iter_latest(100).map(|(_index, transfer)| transfer).collect()
+        self.unsettled
+            .iter_latest(100)
+            .map(|(_index, transfer)| transfer)
+            .collect()
     }
 }
 

@@ -3,9 +3,12 @@ use ssc_test::{Module, TestCluster, TestService};
 
 use crate::{AccountClient, AccountError};
 
-/// Returns a cluster, and the accounts `dev/alice` with 100 and `dev/bob` with `bob_balance`, in different groups.
-fn deploy_accounts(bob_balance: u64) -> (TestCluster, AccountClient<TestService>, AccountClient<TestService>) {
-    let (cluster, module) = (TestCluster::new(2), Module::build(env!("CARGO_MANIFEST_DIR")));
+type Client = AccountClient<TestService>;
+
+/// Deploys `dev/alice` with 100 and `dev/bob` with `bob_balance`, which are in different groups.
+fn deploy_accounts(bob_balance: u64) -> (TestCluster, Client, Client) {
+    let cluster = TestCluster::new(2);
+    let module = Module::build(env!("CARGO_MANIFEST_DIR"));
     let alice = AccountClient::from(cluster.deploy("dev/alice", &module, (100,)));
     let bob = AccountClient::from(cluster.deploy("dev/bob", &module, (bob_balance,)));
     (cluster, alice, bob)
@@ -16,9 +19,16 @@ fn only_the_owner_transfers() {
     let (cluster, alice, bob) = deploy_accounts(0);
     assert_eq!(alice.transfer("dev/bob", 30).get_reply(), Ok(70));
 
-    let other_user = AccountClient::from(cluster.connect("dev/alice").with_caller(PublicKey([1; 32])));
-    assert_eq!(other_user.transfer("dev/bob", 30).get_reply(), Err(AccountError::NotAuthorized));
-    assert_eq!(bob.deposit(30).get_reply(), Err(AccountError::NotAuthorized));
+    let other_user =
+        AccountClient::from(cluster.connect("dev/alice").with_caller(PublicKey([1; 32])));
+    assert_eq!(
+        other_user.transfer("dev/bob", 30).get_reply(),
+        Err(AccountError::NotAuthorized)
+    );
+    assert_eq!(
+        bob.deposit(30).get_reply(),
+        Err(AccountError::NotAuthorized)
+    );
     assert_eq!(bob.get_balance().get_reply(), 30);
 }
 
@@ -28,12 +38,18 @@ fn interleaved_transfers_cannot_overdraw() {
     cluster.pause_group(cluster.get_group("dev/bob"));
     let first = alice.transfer("dev/bob", 60);
     assert!(first.is_pending());
-    assert_eq!(alice.transfer("dev/bob", 60).get_reply(), Err(AccountError::InsufficientFunds { balance: 40 }));
+    assert_eq!(
+        alice.transfer("dev/bob", 60).get_reply(),
+        Err(AccountError::InsufficientFunds { balance: 40 })
+    );
 
     // An accepted call never times out, but new calls to a silent group are refused.
     cluster.advance_time_ms(60_000);
     let refusal = CallError::Refused(Refusal::GroupUnavailable);
-    assert_eq!(alice.transfer("dev/bob", 10).get_reply(), Err(AccountError::Refunded(refusal)));
+    assert_eq!(
+        alice.transfer("dev/bob", 10).get_reply(),
+        Err(AccountError::Refunded(refusal))
+    );
 
     cluster.resume_group(cluster.get_group("dev/bob"));
     assert_eq!(first.get_reply(), Ok(40));
@@ -43,7 +59,10 @@ fn interleaved_transfers_cannot_overdraw() {
 #[test]
 fn a_panic_of_the_recipient_is_refunded() {
     let (cluster, alice, _bob) = deploy_accounts(u64::MAX);
-    assert!(matches!(alice.transfer("dev/bob", 1).get_reply(), Err(AccountError::Refunded(CallError::Failed(_)))));
+    assert!(matches!(
+        alice.transfer("dev/bob", 1).get_reply(),
+        Err(AccountError::Refunded(CallError::Failed(_)))
+    ));
     assert_eq!(alice.get_balance().get_reply(), 100);
     assert!(cluster.list_log_lines("dev/bob")[1].ends_with("attempt to add with overflow"));
 }
@@ -51,9 +70,22 @@ fn a_panic_of_the_recipient_is_refunded() {
 #[test]
 fn a_failure_after_a_commit_is_not_refunded() {
     let (cluster, alice, bob) = deploy_accounts(0);
-    let failure = Failure { reason: FailureReason::Aborted, has_committed: true, message: "injected".into() };
+    let failure = Failure {
+        reason: FailureReason::Aborted,
+        has_committed: true,
+        message: "injected".into(),
+    };
     cluster.inject_error("dev/bob", "deposit", CallError::Failed(failure.clone()));
-    assert_eq!(alice.transfer("dev/bob", 30).get_reply(), Err(AccountError::Unsettled(CallError::Failed(failure))));
-    assert_eq!((alice.get_balance().get_reply(), bob.get_balance().get_reply()), (70, 30));
+    assert_eq!(
+        alice.transfer("dev/bob", 30).get_reply(),
+        Err(AccountError::Unsettled(CallError::Failed(failure)))
+    );
+    assert_eq!(
+        (
+            alice.get_balance().get_reply(),
+            bob.get_balance().get_reply()
+        ),
+        (70, 30)
+    );
     assert_eq!(alice.list_unsettled().get_reply(), [("dev/bob".into(), 30)]);
 }

@@ -1,6 +1,6 @@
 //! Diagnostic queries: signed reads of logs and of unfinished invocations.
 //!
-//! They run after the block has stored its queues and invocations, so they read only the state tree. No index serves
+//! They run after the block has stored its queues and invocations, so the state tree is current. No index serves
 //! them, because every call would pay for it. A search instead visits one bounded page of records per request.
 
 use std::collections::BTreeMap;
@@ -9,15 +9,15 @@ use ssc_messaging::visit_unacknowledged_messages;
 use ssc_types::{
     Action, Bytes, CallOutcome, Caller, DiagnosticQuery, GroupId, InvocationOrigin, InvocationPage, InvocationProgress,
     InvocationReport, InvocationWait, MAX_REPORTED_INVOCATION_COUNT, MAX_REPORTED_WAIT_COUNT, MethodName, PublicKey,
-    Request, RequestOutcome, StateError, StateWrite, Timestamp, UnacknowledgedCall, codec,
+    Request, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnacknowledgedCall, codec,
 };
 
 use crate::context::BlockContext;
 use crate::invocation::{Invocation, Slot, SlotState};
 use crate::invocation_table::read_invocation;
-use crate::keys::{Key, Table, read_key_number, read_required, scan_records};
+use crate::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
 use crate::management::reject_unauthorized;
-use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin};
+use crate::task::{CallOrigin, InvocationKey, Operation, Origin, RequestOrigin, Task};
 use crate::transaction::reject_missing_service;
 use crate::wire::{Incoming, MessageReader};
 
@@ -29,6 +29,10 @@ const BLOCK_BYTES: usize = 4 << 20;
 const MESSAGE_BYTES: usize = 8 << 20;
 /// What visiting a record counts beside its size.
 const RECORD_COST_BYTES: usize = 256;
+
+// A trace visits these tables as one range, in the order in which an invocation moves through them.
+const _: () =
+    assert!(Table::Queue as u8 + 1 == Table::Segment as u8 && Table::Segment as u8 + 1 == Table::Invocation as u8);
 
 impl From<Origin> for InvocationOrigin {
     fn from(origin: Origin) -> Self {
@@ -116,7 +120,7 @@ impl BlockContext<'_> {
                 cursor,
             ),
             DiagnosticQuery::Trace { origins, cursor } => {
-                (Some(&origins[..]), Table::Invocation.build_key(&[]), Table::Invocation.build_key(&[u64::MAX]), cursor)
+                (Some(&origins[..]), Table::Queue.build_key(&[]), Table::Invocation.build_key(&[u64::MAX]), cursor)
             }
         };
         let mut search = Search { origins, ..Search::default() };
@@ -133,7 +137,7 @@ impl BlockContext<'_> {
         Ok(CallOutcome::Replied(codec::encode(&page)))
     }
 
-    /// Visits the queue segments and invocations from `start` to `end`, and returns the first key that it left out.
+    /// Visits the queues, their segments and the invocations from `start` to `end`, and returns the first key that it left out.
     fn search_page(&self, start: &[u8], end: &[u8], search: &mut Search) -> Result<Option<Bytes>, StateError> {
         let mut next_cursor = None;
         scan_records(self.tree, start, end, |key, value| {
@@ -142,11 +146,65 @@ impl BlockContext<'_> {
                 return Ok(false);
             }
             search.visited_bytes += value.len() + RECORD_COST_BYTES;
-            let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
-            self.report_invocation(key, read_invocation(self.tree, key, value)?, search)?;
+            if key[0] == Table::Queue as u8 {
+                let service =
+                    String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?;
+                for task in self.state.scheduler.iter_tail_tasks(&service) {
+                    self.report_task(task, || Some(&service), search);
+                }
+            } else if key[0] == Table::Segment as u8 {
+                self.search_segment(key, value, search)?;
+            } else {
+                let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
+                self.report_invocation(key, read_invocation(self.tree, key, value)?, search)?;
+            }
             Ok(true)
         })?;
         Ok(next_cursor)
+    }
+
+    fn search_segment(&self, key: &[u8], segment: &[u8], search: &mut Search) -> Result<(), StateError> {
+        let (serial, segment_index, mut remainder) = (read_key_number(key, 0), read_key_number(key, 1), segment);
+        while !remainder.is_empty() {
+            let task;
+            let offset_bytes = segment.len() - remainder.len();
+            (task, remainder) = postcard::take_from_bytes(remainder).map_err(|error| build_record_error(key, error))?;
+            self.report_task(
+                &task,
+                || self.state.scheduler.find_task_owner(serial, segment_index, offset_bytes),
+                search,
+            );
+        }
+        Ok(())
+    }
+
+    /// Reports a selected call or request, unless `find_service` says that it has left its queue.
+    fn report_task<'a>(
+        &self,
+        task: &Task,
+        find_service: impl FnOnce() -> Option<&'a ServiceName>,
+        search: &mut Search,
+    ) {
+        let (origin, caller, method, accepted_time) = match task {
+            Task::Call(call) if search.is_selected(Origin::Call(call.origin)) => {
+                (Origin::Call(call.origin), Caller::Service(call.caller.clone()), Some(&call.payload.method), None)
+            }
+            Task::Request(request) if search.is_selected(Origin::Request(request.origin)) => {
+                let method = if let Operation::Update(method) = &request.operation { Some(method) } else { None };
+                (Origin::Request(request.origin), request.caller.clone(), method, Some(request.accepted_time))
+            }
+            _ => return,
+        };
+        let Some(service) = find_service().cloned() else { return };
+        let progress =
+            InvocationProgress::Queued { accepted_time, is_paused: self.state.scheduler.is_paused(&service) };
+        search.reports.push(InvocationReport {
+            origin: origin.into(),
+            caller,
+            service,
+            method: method.cloned(),
+            progress,
+        });
     }
 
     fn report_invocation(

@@ -48,6 +48,12 @@ impl Lane {
         self.tail.iter()
     }
 
+    /// Returns whether the task at `offset_bytes` of a stored segment is in this lane and has not been taken.
+    pub fn holds_task(&self, serial: u64, segment_index: u64, offset_bytes: usize) -> bool {
+        let positions = (self.first_segment, self.offset_bytes)..(self.end_segment, 0);
+        self.serial == serial && positions.contains(&(segment_index, offset_bytes))
+    }
+
     pub fn push_task(&mut self, task: Task) {
         self.tail.push_back(task);
     }

@@ -194,6 +194,17 @@ impl Scheduler {
         self.heap.iter().any(|Reverse((.., index))| self.queues[*index].record.select_lane(&is_blocked).is_some())
     }
 
+    /// Returns the service for which a task in a stored segment is still queued.
+    pub fn find_task_owner(&self, serial: u64, segment_index: u64, offset_bytes: usize) -> Option<&ServiceName> {
+        let holds_task = |lane: &Lane| lane.holds_task(serial, segment_index, offset_bytes);
+        self.queues.iter().find(|queue| queue.record.lanes.iter().any(holds_task)).map(|queue| &queue.service)
+    }
+
+    /// Iterates over the queued tasks of `service` that are in no segment.
+    pub fn iter_tail_tasks(&self, service: &ServiceName) -> impl Iterator<Item = &Task> {
+        self.find_record(service).into_iter().flat_map(|record| &record.lanes).flat_map(Lane::iter_tail)
+    }
+
     pub fn push_task(&mut self, service: &ServiceName, task: Task) {
         let index = self.indices.get(service).copied().unwrap_or_else(|| self.create_queue(service));
         let queue = &mut self.queues[index];

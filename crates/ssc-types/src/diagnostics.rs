@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, GroupId, MethodName, RequestId, ServiceName, Timestamp};
+use crate::{Caller, GroupId, MAX_SERVICE_NAME_BYTES, MethodName, RequestId, ServiceName, Timestamp};
 
 /// The number of lines that the log of a service keeps.
 pub const MAX_LOG_LINE_COUNT: u64 = 512;
@@ -12,7 +12,7 @@ pub const MAX_REPORTED_INVOCATION_COUNT: usize = 64;
 /// The number of waits in one [`InvocationReport`].
 pub const MAX_REPORTED_WAIT_COUNT: usize = 8;
 /// The size of the cursor of an [`InvocationPage`].
-pub const MAX_CURSOR_BYTES: usize = 32;
+pub const MAX_CURSOR_BYTES: usize = 1 + MAX_SERVICE_NAME_BYTES;
 
 /// What an [`Action::Diagnose`](crate::Action::Diagnose) reads. Its reply is in the encoding of [`crate::codec`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +146,8 @@ pub enum InvocationProgress {
     Queued {
         /// When the group accepted the request. A call has no such time.
         accepted_time: Option<Timestamp>,
+        /// Whether its service is paused.
+        is_paused: bool,
     },
     /// It has committed a transaction and is suspended.
     Suspended {

@@ -1,27 +1,37 @@
 //! Follows `docs/tutorial.md` and the other pages with commands, each in an empty directory.
 //!
 //! A code block whose first line is a comment with a path becomes that file. A `console` block runs, and its output
-//! must match, with `...` standing for any text. `cargo build` needs a Wasm toolchain, so it runs only if
-//! `SSC_TEST_WASM_BUILD` is set, as `scripts/test` does. Otherwise the committed module of the same source is used.
+//! must match. There, `...` stands for any text, and `<name>` for an identifier that later steps repeat.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::BufRead;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
-use crate::harness::{COUNTER_MODULE, Output, Process, ROOT, SSC, build_command};
+use crate::harness::{Output, Process, ROOT, SSC, build_command};
 
 /// The address in the pages. The test uses a free port instead.
 const GATEWAY_ADDRESS: &str = "127.0.0.1:8470";
-const BUILT_MODULE: &str = "target/wasm32-unknown-unknown/release/counter.wasm";
+const PLACEHOLDERS: [&str; 3] = ["<request-id>", "<reference>", "<invocation>"];
 
-fn matches_pattern(text: &str, pattern: &str) -> bool {
-    let Some((prefix, remaining_pattern)) = pattern.split_once("...") else { return text == pattern };
-    text.strip_prefix(prefix).is_some_and(|text| {
-        (0..=text.len()).filter_map(|index| text.get(index..)).any(|suffix| matches_pattern(suffix, remaining_pattern))
-    })
+/// Returns whether `text` matches `pattern`, and adds the value of each placeholder in it to `values`.
+fn match_pattern(text: &str, pattern: &str, values: &mut BTreeMap<&'static str, String>) -> bool {
+    let wildcards = PLACEHOLDERS.into_iter().chain(["..."]);
+    let Some((index, wildcard)) = wildcards.filter_map(|wildcard| Some((pattern.find(wildcard)?, wildcard))).min()
+    else {
+        return text == pattern;
+    };
+    let Some(text) = text.strip_prefix(&pattern[..index]) else { return false };
+    let pattern = &pattern[index + wildcard.len()..];
+    if wildcard == "..." {
+        let mut suffixes = (0..=text.len()).filter_map(|index| text.get(index..));
+        return suffixes.any(|suffix| match_pattern(suffix, pattern, values));
+    }
+    let suffix = text.trim_start_matches(|character: char| character.is_ascii_hexdigit() || character == '-');
+    let value = &text[..text.len() - suffix.len()];
+    *values.entry(wildcard).or_insert_with(|| value.into()) == value && match_pattern(suffix, pattern, values)
 }
 
 fn write_file(path: &Path, content: &[u8]) {
@@ -29,64 +39,99 @@ fn write_file(path: &Path, content: &[u8]) {
     fs::write(path, content).unwrap();
 }
 
-/// Returns what the command prints. `ssc dev` and `ssc gateway` stay in `servers` until the next of their kind.
-fn run_command(directory: &Path, command: &str, servers: &mut BTreeMap<String, Process>) -> String {
-    if let ["ssc", arguments @ ..] = &Vec::from_iter(command.split_whitespace())[..]
-        && let [kind @ ("dev" | "gateway"), ..] = arguments
-    {
-        servers.remove(*kind);
-        let process = Process::spawn(build_command(SSC, directory).args(arguments));
-        return servers.entry(kind.to_string()).or_insert(process).take_stdout().lines().next().unwrap().unwrap();
-    }
-    if command.starts_with("cargo build") && std::env::var_os("SSC_TEST_WASM_BUILD").is_none() {
-        write_file(&directory.join(BUILT_MODULE), &fs::read(COUNTER_MODULE).unwrap());
-        return String::new();
-    }
-    let script =
-        format!(r#"ssc() {{ "$SSC" "$@"; }}; cargo() {{ "$ROOT/scripts/wasm-cargo" "$@"; }}; exec 2>&1; {command}"#);
-    let mut shell = build_command("bash", directory);
-    shell
-        .args(["-c", &script])
-        .envs([("SSC", SSC), ("ROOT", ROOT)])
-        .env_remove("CARGO_TARGET_DIR")
-        .env_remove("RUSTFLAGS");
-    let output = Output::from(shell.output().unwrap());
-    assert!(output.exit_code == Some(0) || command.starts_with("ssc"), "{output:#?}");
-    output.stdout
+/// The terminals of a user who follows pages.
+struct Session {
+    /// `ssc dev` and `ssc gateway` stay here until the next of their kind.
+    servers: BTreeMap<String, Process>,
+    directory: PathBuf,
+    gateway_address: String,
+    values: BTreeMap<&'static str, String>,
+    parent_directory: TempDir,
 }
 
-/// Follows `docs/PAGE` in an empty directory beside a link to the repository, and returns their parent.
-fn follow_page(page: &str, directory_name: &str, min_command_count: usize) -> TempDir {
-    let parent_directory = tempfile::tempdir().unwrap();
-    std::os::unix::fs::symlink(ROOT, parent_directory.path().join("subnet-service-computer")).unwrap();
-    let directory = parent_directory.path().join(directory_name);
-    fs::create_dir(&directory).unwrap();
-    let text = fs::read_to_string(format!("{ROOT}/docs/{page}")).unwrap();
-    let mut gateway_address = String::from("127.0.0.1:0");
-    let (mut servers, mut command_count) = (BTreeMap::new(), 0);
-    for (language, block) in text.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap()) {
-        if language == "console" {
-            for step in format!("\n{block}").split("\n$ ").skip(1) {
-                let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
-                let mut actual =
-                    run_command(&directory, &command.replace(GATEWAY_ADDRESS, &gateway_address), &mut servers);
-                if command.starts_with("ssc gateway") {
-                    gateway_address = actual.rsplit('/').next().unwrap().to_owned();
-                    actual = actual.replace(&gateway_address, GATEWAY_ADDRESS);
-                }
-                assert!(
-                    matches_pattern(actual.trim_end(), expected.trim_end()),
-                    "$ {command}\n{actual}\nexpected:\n{expected}"
-                );
-                command_count += 1;
-            }
-        } else if let Some(file) = block.strip_prefix("# ").or(block.strip_prefix("// ")) {
-            let (path, content) = file.split_once('\n').unwrap();
-            write_file(&directory.join(path), content.as_bytes());
-        }
+impl Session {
+    fn new(directory_name: &str) -> Self {
+        let parent_directory = tempfile::tempdir().unwrap();
+        let directory = parent_directory.path().join(directory_name);
+        fs::create_dir(&directory).unwrap();
+        let gateway_address = "127.0.0.1:0".into();
+        Self { servers: BTreeMap::new(), directory, gateway_address, values: BTreeMap::new(), parent_directory }
     }
-    assert!(command_count >= min_command_count, "only {command_count} commands were found");
-    parent_directory
+
+    /// Returns what the command prints.
+    fn run_command(&mut self, command: &str) -> String {
+        if let Some(directory) = command.strip_prefix("cd ") {
+            self.directory.push(directory);
+            return String::new();
+        }
+        if let ["ssc", arguments @ ..] = &Vec::from_iter(command.split_whitespace())[..]
+            && let [kind @ ("dev" | "gateway"), ..] = arguments
+        {
+            self.servers.remove(*kind);
+            let process = Process::spawn(build_command(SSC, &self.directory).args(arguments));
+            return self
+                .servers
+                .entry(kind.to_string())
+                .or_insert(process)
+                .take_stdout()
+                .lines()
+                .next()
+                .unwrap()
+                .unwrap();
+        }
+        let script = format!(r#"ssc() {{ "$SSC" "$@"; }}; exec 2>&1; {command}"#);
+        let mut shell = build_command("bash", &self.directory);
+        shell.args(["-c", &script]).env("SSC", SSC).env_remove("CARGO_TARGET_DIR").env_remove("RUSTFLAGS");
+        let output = Output::from(shell.output().unwrap());
+        assert!(output.exit_code == Some(0) || command.starts_with("ssc"), "$ {command}\n{}", output.stdout);
+        output.stdout
+    }
+
+    fn run_step(&mut self, step: &str) {
+        let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
+        let command = command.replace(GATEWAY_ADDRESS, &self.gateway_address);
+        let command = self.values.iter().fold(command, |command, (name, value)| command.replace(name, value));
+        let mut actual = self.run_command(&command);
+        if command.starts_with("ssc gateway") {
+            self.gateway_address = actual.rsplit('/').next().unwrap().to_owned();
+            actual = actual.replace(&self.gateway_address, GATEWAY_ADDRESS);
+        }
+        let is_match = match_pattern(actual.trim_end(), expected.trim_end(), &mut self.values);
+        assert!(is_match, "$ {command}\n{actual}\nexpected:\n{expected}");
+    }
+
+    fn follow_page(&mut self, page: &str, min_command_count: usize) {
+        let mut command_count = 0;
+        for (language, block) in list_code_blocks(page) {
+            if language == "console" {
+                for step in format!("\n{block}").split("\n$ ").skip(1) {
+                    self.run_step(step);
+                    command_count += 1;
+                }
+            } else if let Some((path, content)) = split_file_block(&block) {
+                write_file(&self.directory.join(path), content.as_bytes());
+            }
+        }
+        assert!(command_count >= min_command_count, "only {command_count} commands were found");
+    }
+}
+
+/// Returns the language and the content of each code block of `docs/PAGE`.
+fn list_code_blocks(page: &str) -> Vec<(String, String)> {
+    let text = fs::read_to_string(format!("{ROOT}/docs/{page}")).unwrap();
+    let blocks = text.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap());
+    blocks.map(|(language, block)| (language.into(), block.into())).collect()
+}
+
+fn split_file_block(block: &str) -> Option<(&str, &str)> {
+    block.strip_prefix("# ").or(block.strip_prefix("// "))?.split_once('\n')
+}
+
+/// Follows `docs/PAGE` in an empty directory beside a link to the repository.
+fn follow_page(page: &str, directory_name: &str, min_command_count: usize) {
+    let mut session = Session::new(directory_name);
+    std::os::unix::fs::symlink(ROOT, session.parent_directory.path().join("subnet-service-computer")).unwrap();
+    session.follow_page(page, min_command_count);
 }
 
 #[test]
@@ -100,11 +145,26 @@ fn the_services_page_works_as_written() {
 }
 
 #[test]
-fn the_tutorial_works_as_written() {
-    let parent_directory = follow_page("tutorial.md", "counter", 10);
-    let directory = parent_directory.path().join("counter");
-    for (path, example_path) in [("src/lib.rs", "counter/src/lib.rs"), (".cargo/config.toml", ".cargo/config.toml")] {
-        let example = fs::read_to_string(format!("{ROOT}/examples/{example_path}")).unwrap();
-        assert_eq!(fs::read_to_string(directory.join(path)).unwrap(), example);
-    }
+fn the_debugging_page_works_as_written() {
+    follow_page("debugging.md", "app", 10);
+}
+
+#[test]
+#[ignore = "needs a Wasm toolchain and compiles a new project; scripts/test runs it"]
+fn the_tutorial_and_its_sequel_work_as_written_without_a_checkout() {
+    let mut session = Session::new("a directory with spaces");
+    session.follow_page("tutorial.md", 20);
+    session.follow_page("awaits.md", 3);
+}
+
+#[test]
+fn rust_excerpts_are_those_of_the_template() {
+    let remove_indentation = |code: &str| Vec::from_iter(code.lines().map(str::trim_start)).join("\n");
+    let template =
+        remove_indentation(concat!(include_str!("../../template/lib.rs"), include_str!("../../template/tests.rs")));
+    let mut blocks = ["tutorial.md", "awaits.md", "testing.md"].map(list_code_blocks).concat();
+    blocks.retain(|(language, block)| language == "rust" && split_file_block(block).is_none());
+    assert!(blocks.len() >= 4, "{blocks:#?}");
+    blocks.retain(|(_, block)| !template.contains(&remove_indentation(block)));
+    assert_eq!(blocks, []);
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod credits;
+mod diagnostics;
 mod harness;
 mod identity;
 mod induction;
