@@ -194,6 +194,31 @@ pub fn check_input(input: &[u8]) {
     FIXTURE.set(Some(fixture));
 }
 
+/// Returns requests that pause, export, inspect, replace and resume the first service.
+fn encode_management(fixture: &Fixture) -> Vec<u8> {
+    let (service, module) = (&fixture.names[0], fixture.module);
+    let entries = codec::encode(&vec![
+        StateEntry::Timer { due_time: START_TIME, method: "run".parse().unwrap(), argument: Bytes::new() },
+        StateEntry::Value { key: vec![1].into(), value: vec![2].into() },
+    ]);
+    let initial_checksum = Digest::default();
+    let checksum = extend_export_checksum(&initial_checksum, &entries);
+    let commands = [
+        Command::Pause,
+        Command::StartExport { allows_suspended: true },
+        Command::StartImport(ImportPlan { module, formats: Vec::new(), initial_checksum, checksum, may_replace: true }),
+        Command::ImportPage { checksum, index: 0, entries },
+        Command::FinishImport { checksum, may_replace: true, is_paused: true },
+        Command::Resume,
+    ];
+    let actions = commands.map(|command| Action::Manage { service: service.clone(), command }).into_iter().chain([
+        Action::Inspect(Inspection::ListServices { prefix: "dev/".into(), start: None }),
+        Action::Inspect(Inspection::ReadSnapshot { service: service.clone(), id: 1, cursor: Bytes::new() }),
+        Action::PinModule { module, namespace: "dev".into(), is_pinned: true },
+    ]);
+    actions.flat_map(|action| encode_record(REQUEST, &codec::encode(&build_request(3, action)))).collect()
+}
+
 /// Returns blocks that use every import, every action and every kind of stream item.
 pub fn build_seeds() -> Vec<Vec<u8>> {
     const STORAGE: &[u8] = &[0, 1, 9, 1, 0, 2, 200, 1, 2, 1, 9, 0, 3, 0, 9, 4, 1, 1, 0, 1];
@@ -219,6 +244,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         vec![encode_record(SLICE, &codec::encode(&build_slice(&fixture.registry, &[&call, &call], 0)))],
         vec![encoded_requests.join(&block()[..])],
         vec![encode_record(REQUEST, &codec::encode(&upload))],
+        vec![encode_program(UPDATE, WAITS), block(), encode_management(&fixture), encode_program(UPDATE, STORAGE)],
     ];
     seeds.map(|records| records.concat()).into()
 }

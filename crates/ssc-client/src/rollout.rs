@@ -38,7 +38,9 @@ pub enum RolloutDirection {
         wasm: Bytes,
         /// The share of the services that run it afterwards, up to 100. A larger share includes every smaller one.
         percent: f64,
-        /// Selects the services that run this module. Without it, all must have the same service type.
+        /// The name of its service struct, if it is known.
+        service_type: Option<String>,
+        /// Selects the services that run this module. Without it, all must have the service type of `wasm`.
         from_module: Option<Digest>,
     },
     /// Returns each service that runs this module to the one that it ran before.
@@ -58,33 +60,35 @@ pub struct RolloutReport {
     pub failures: Vec<(ServiceName, ManagementError)>,
 }
 
-/// A service, its module, and the module to which it goes.
-type Change = (ServiceName, Digest, Digest);
+/// A service, its module, and the module to which it goes, unless there is none to return to.
+type Change = (ServiceName, Digest, Option<Digest>);
 
 impl Rollout {
     fn plan_changes(&self, mut services: Vec<ServiceDescription>) -> Result<Vec<Change>, ManagementError> {
-        let (wasm, percent, from_module) = match &self.direction {
-            RolloutDirection::Upgrade { wasm, percent, from_module } => (wasm, *percent, *from_module),
+        let (wasm, percent, service_type, from_module) = match &self.direction {
+            RolloutDirection::Upgrade { wasm, percent, service_type, from_module } => {
+                (wasm, *percent, service_type, *from_module)
+            }
             RolloutDirection::Undo(module) => {
                 services.retain(|service| service.module == *module);
-                let plan_change = |service: ServiceDescription| Some((service.name, *module, service.previous_module?));
-                return Ok(services.into_iter().filter_map(plan_change).collect());
+                let plan_change = |service: ServiceDescription| (service.name, *module, service.previous_module);
+                return Ok(services.into_iter().map(plan_change).collect());
             }
         };
         let module = Client::compute_module_digest(wasm);
         if let Some(from_module) = from_module {
             services.retain(|service| [from_module, module].contains(&service.module));
         }
-        let types = BTreeSet::from_iter(services.iter().map(|service| &service.service_type));
+        let types = BTreeSet::from_iter(services.iter().map(|service| &service.service_type).chain(service_type));
         if from_module.is_none() && types.len() > 1 {
-            let message = format!("the services under {} have different types: {types:?}", self.prefix);
+            let message = format!("the module and the services under {} have different types: {types:?}", self.prefix);
             return Err(ManagementError::Invalid(format!("{message}; use a longer prefix, or select them by module")));
         }
         // The high bits of the hash select the group.
         services.sort_by_cached_key(|service| service.name.compute_hash() as u32);
         services.truncate((services.len() as f64 * percent / 100.0).ceil() as usize);
         services.retain(|service| service.module != module);
-        Ok(services.into_iter().map(|service| (service.name, service.module, module)).collect())
+        Ok(services.into_iter().map(|service| (service.name, service.module, Some(module))).collect())
     }
 }
 
@@ -130,6 +134,9 @@ impl Client {
         }
         let is_stopped = &AtomicBool::new(false);
         let apply_change = |(name, current_module, module): Change| async move {
+            let Some(module) = module else {
+                return (name, Err(ManagementError::Invalid("it has no previous module".into())));
+            };
             let (argument, unchecked_fields) = (rollout.argument.clone(), rollout.unchecked_fields.clone());
             let upgrade = Upgrade { module, argument, expected_module: Some(current_module), unchecked_fields };
             let result = self.require_success(key, name.clone(), Command::Upgrade(upgrade)).await;

@@ -1,6 +1,6 @@
 //! `ssc generate typescript`: typed bindings for the client in `clients/typescript`.
 
-mod description;
+pub mod description;
 mod syntax;
 mod types;
 

@@ -62,7 +62,8 @@ fn rollout_under_load_is_atomic_resumable_and_reversible() {
     }
     // A custom section gives the same code another digest.
     std::fs::write(cluster.get_path("new.wasm"), [&old_wasm[..], b"\x00\x02\x01x"].concat()).unwrap();
-    let deploy = |options: &[&str]| cluster.run(&[&["deploy", "--prefix", "dev/app/", "new.wasm", "--json"], options].concat());
+    let deploy =
+        |options: &[&str]| cluster.run(&[&["deploy", "--prefix", "dev/app/", "new.wasm", "--json"], options].concat());
     let list_names = |module: &Value| {
         let report = cluster.run(&["service", "list", "dev/app/", "--json"]).parse_json(0);
         let services = report["services"].as_array().unwrap().iter().filter(|service| service["module"] == *module);
@@ -94,11 +95,16 @@ fn rollout_under_load_is_atomic_resumable_and_reversible() {
     }
     assert_eq!(received_count, call_count);
 
+    cluster.run(&["deploy", "--prefix", "dev/app/", COUNTER_MODULE]).assert_error(1, "different types");
     cluster.run(&["deploy", "dev/app/counter", COUNTER_MODULE, "--json"]).parse_json(0);
     deploy(&[]).assert_error(1, "different types");
     let old_module = ssc_client::Client::compute_module_digest(&old_wasm).to_string();
     assert_eq!(deploy(&["--from", &old_module]).parse_json(0)["changed_count"], 40);
-    assert_eq!(cluster.run(&["deploy", "dev/app/00", "new.wasm", "--undo", "--json"]).parse_json(0)["outcome"], "replied");
+    assert_eq!(
+        cluster.run(&["deploy", "dev/app/00", "new.wasm", "--undo", "--json"]).parse_json(0)["outcome"],
+        "replied"
+    );
+    cluster.run(&["deploy", "--prefix", "dev/app/", COUNTER_MODULE, "--undo"]).assert_error(1, "no previous module");
     cluster.run(&["deploy", "--prefix", "dev/none/", "new.wasm"]).assert_error(1, "manages no service");
     deploy(&["--canary", "0"]).assert_error(2, "above 0");
 }
@@ -135,10 +141,13 @@ fn export_is_consistent_under_writes_and_its_import_resumes_in_another_cluster()
     };
     Vec::from_iter(INITIAL_KEYS).chunks(5000).for_each(set_numbers);
     // Each transaction adds one key to the first and one to the last page.
-    run_under_load(|index| set_numbers(&[index, INITIAL_KEYS.end + index]), || {
-        kill_process(source.replica_pids[0], Signal::KILL).unwrap();
-        source.run(&["service", "export", &service.name, "my state", "--json"]).parse_json(0);
-    });
+    run_under_load(
+        |index| set_numbers(&[index, INITIAL_KEYS.end + index]),
+        || {
+            kill_process(source.replica_pids[0], Signal::KILL).unwrap();
+            source.run(&["service", "export", &service.name, "my state", "--json"]).parse_json(0);
+        },
+    );
     source.run(&["service", "export", &service.name, "my state"]).assert_error(1, "the file exists");
     let content = std::fs::read(source.get_path("my state")).unwrap();
 

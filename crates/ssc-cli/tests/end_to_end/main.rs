@@ -8,6 +8,7 @@ mod gateway;
 mod harness;
 mod hosts;
 mod key_generation;
+mod lifecycle;
 mod monitoring;
 mod projects;
 mod restart;

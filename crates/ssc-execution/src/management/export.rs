@@ -54,7 +54,9 @@ impl BlockContext<'_> {
         let mut service = self.require_service(name)?;
         let has_suspended_invocations = self.state.invocations.get_suspended_bytes(service.id) > 0;
         if has_suspended_invocations && !allows_suspended {
-            let message = format!("service {name} has suspended invocations, which an export cannot contain");
+            let message = format!(
+                "service {name} has suspended invocations; pause it until they end, or allow the export without them"
+            );
             return Err(reject(RejectionReason::Conflict, message));
         }
         service.snapshot_id = self.state.counters.allocate_sequence();

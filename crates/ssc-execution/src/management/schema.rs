@@ -7,6 +7,8 @@
 mod compatibility;
 mod values;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use ssc_sdk::cbor;
 use ssc_sdk::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, SCHEMA_METHOD, Schema};
@@ -93,6 +95,10 @@ fn parse_schema(outcome: CallOutcome) -> Result<ModuleSchema, String> {
     };
     let schema = cbor::decode::<Schema>(&reply).ok().filter(|schema| schema.service_type.len() <= MAX_NAME_BYTES);
     let Schema { service_type, fields } = schema.ok_or("its reply is not a schema")?;
+    // This also bounds the check, which decodes the recorded formats of a prefix once per new format.
+    if BTreeSet::from_iter(fields.iter().map(|(prefix, _)| prefix)).len() < fields.len() {
+        return Err("two storage fields have the same prefix".into());
+    }
     let encode_field = |(prefix, schema)| FieldFormat { prefix, schema: cbor::encode(&schema).into() };
     let formats = Vec::from_iter(fields.into_iter().map(encode_field));
     check_formats(&formats).map(|()| ModuleSchema { service_type, formats })

@@ -6,6 +6,7 @@ mod diagnostics;
 mod harness;
 mod identity;
 mod induction;
+mod lifecycle;
 mod management;
 mod module_loads;
 mod prefetch;

@@ -1,4 +1,4 @@
-//! Random workloads under random small limits, with outages, deletions, forks and restarts.
+//! Random workloads under random small limits, with outages, deletions, pauses, upgrades, snapshots, forks and restarts.
 //!
 //! `SSC_EXECUTION_SEEDS=A..B` selects the seeds.
 
@@ -31,6 +31,7 @@ fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
         acknowledgement_timeout_ms: choose(&[300, 3000]),
         max_unacknowledged_response_bytes: choose(&[1, 500, 1 << 20]),
         stream_ack_delay_ms: choose(&[1, 100]),
+        reclaim_delay_ms: 200,
         ..Limits::default()
     }
 }
@@ -58,9 +59,15 @@ impl Workload {
         let [service, peer] = [(); 2].map(|()| names.choose(random).unwrap());
         let peers: Vec<_> = (0..random.random_range(1..6)).map(|_| names.choose(random).unwrap()).collect();
         let durations_ms: [u64; 3] = std::array::from_fn(|_| random.random_range(0..200));
-        let id = match random.random_range(0..30) {
+        let id = match random.random_range(0..35) {
             0 => cluster.submit_delete(&names[random.random_range(4..6)]),
-            1..3 => cluster.submit_deploy(service, Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), ()),
+            1..3 => {
+                // A custom section gives the same code another digest.
+                let wasm = Bytes::from([TEST_SERVICE, &[0, 2, 1, random.random_range(b'a'..b'd')]].concat());
+                let module = Digest::hash_parts(Domain::Module, &[&wasm]);
+                cluster.submit_action(cluster.route_name(service), Some(OWNER), Action::UploadModule(wasm));
+                cluster.submit_deploy(service, module, ())
+            }
             3 => cluster.submit_update(service, "loop_forever", ()),
             4..8 => cluster.submit_update(service, "append_to_all", (peers, random.random_range(1..5))),
             8..11 => cluster.submit_update(service, "count_hops", (peers,)),
@@ -70,6 +77,9 @@ impl Workload {
             18 => cluster.submit_update(service, "set_timers", (durations_ms[0], random.random_bool(0.2))),
             19 => cluster.submit_update(service, "send_in_order", (peer,)),
             20 => cluster.submit_query(service, "get_line_count", ()),
+            21 => cluster.submit_command(OWNER, service, Command::Pause),
+            22..25 => cluster.submit_command(OWNER, service, Command::Resume),
+            25 => cluster.submit_command(OWNER, service, Command::StartExport { allows_suspended: true }),
             _ => {
                 let text = format!("traced {} {}", self.ids.len(), "x".repeat(*[0, 300, 5000].choose(random).unwrap()));
                 let (should_suspend, should_panic) = (random.random_bool(0.8), random.random_bool(0.3));
@@ -132,6 +142,11 @@ fn run_seed(seed: u64) {
         cluster.run_rounds(1);
     }
     workload.cluster.groups.iter_mut().for_each(|group| group.is_down = false);
+    for name in &workload.names {
+        while workload.cluster.run_command(name, Command::Resume) == RequestOutcome::Unknown(UnknownReason::Overloaded)
+        {
+        }
+    }
     workload.cluster.drain_work();
     for id in &workload.ids {
         assert_eq!(workload.cluster.outcomes.get(id).map(Vec::len), Some(1), "leaves of request {id}");
@@ -141,8 +156,10 @@ fn run_seed(seed: u64) {
 
     workload.names.iter().for_each(|name| _ = workload.cluster.submit_delete(name));
     workload.cluster.drain_work();
-    for group in &workload.cluster.groups {
-        assert_eq!(group.statistics.storage_bytes, TEST_SERVICE.len() as u64);
+    workload.cluster.time = workload.cluster.time.add_ms(400);
+    for index in 0..3 {
+        (0..2).for_each(|_| workload.cluster.run_block(index, Some(Default::default())));
+        assert_eq!(workload.cluster.groups[index].statistics.storage_bytes, 0);
     }
 }
 

@@ -13,12 +13,12 @@ const NOTEBOOK_V1: &[u8] = include_bytes!("../../../../../examples/modules/noteb
 const NOTEBOOK_V2: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v2.wasm");
 
 impl Cluster {
-    fn submit_command(&mut self, sender: PublicKey, service: &str, command: Command) -> RequestId {
+    pub fn submit_command(&mut self, sender: PublicKey, service: &str, command: Command) -> RequestId {
         let action = Action::Manage { service: service.parse().unwrap(), command };
         self.submit_action(self.route_name(service), Some(sender), action)
     }
 
-    fn run_command(&mut self, service: &str, command: Command) -> RequestOutcome {
+    pub fn run_command(&mut self, service: &str, command: Command) -> RequestOutcome {
         let id = self.submit_command(OWNER, service, command);
         self.wait_for_outcome(id)
     }
@@ -119,6 +119,7 @@ fn pause_holds_calls_in_order_and_refuses_further_ones_at_the_sender() {
     cluster.run_rounds(400);
     assert_eq!(cluster.groups[1].replica.executor.get_next_work_time(), None, "waiting calls cause no blocks");
     assert_eq!(cluster.groups[1].statistics.backlogged_service_count, 0);
+    assert_eq!(expect_rejection(&cluster.run_update(&service, "append", ("x",))), RejectionReason::ServicePaused);
     assert_eq!(cluster.list_lines(&service), ["started"]);
     let description = cluster.describe_service(&service);
     assert_eq!((description.is_paused, description.queued_call_count, description.timer_count), (true, 41, 2));

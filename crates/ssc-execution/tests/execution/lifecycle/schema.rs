@@ -41,7 +41,10 @@ fn convert_outcome(outcome: RequestOutcome) -> Result<(), String> {
             reason: RejectionReason::IncompatibleSchema,
             message,
         })) => Err(message),
-        outcome => Ok(decode_reply(&outcome)),
+        outcome => {
+            decode_reply::<()>(&outcome);
+            Ok(())
+        }
     }
 }
 
@@ -159,6 +162,18 @@ fn formats_of_earlier_versions_count_across_upgrades_and_rollbacks() {
     assert_eq!(expect_rejection(&outcome), RejectionReason::InvalidRequest);
     cluster.call_command::<()>("dev/a", build_upgrade(module, None, &["data"]));
     cluster.finish_test();
+}
+
+#[test]
+fn examined_values_keep_the_formats_of_their_unknown_fields() {
+    #[derive(Serialize, Deserialize)]
+    struct Wide {
+        id: u64,
+        extra: u32,
+    }
+    let mut cluster = Cluster::new(1, build_limits());
+    upgrade_value::<_, Base>(&mut cluster, Wide { id: 1, extra: 2 }).unwrap();
+    assert_refused(deploy_field::<Cell<WithDefault<String>>>(&mut cluster, "dev/a"), "a stored value does not decode");
 }
 
 #[test]
