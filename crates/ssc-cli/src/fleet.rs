@@ -1,4 +1,4 @@
-//! `ssc cluster init`, `ssc cluster deal`, `ssc node keygen` and `ssc node init`: a new cluster on several hosts.
+//! The commands that create a cluster on several hosts.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::{Value, json};
 use ssc_node::{
-    ClusterError, ClusterPlan, HostDirectory, Initialization, Inventory, compute_fingerprint,
+    ClusterError, ClusterPlan, HostDirectory, Initialization, Inventory, UnitSettings, compute_fingerprint,
     coordinate_initialization, create_host_key, deal_host_directories, take_part_in_initialization,
+    write_systemd_units,
 };
 
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -33,6 +34,18 @@ pub struct ClusterDealArguments {
     /// The directory to create
     #[arg(long, value_name = "DIRECTORY", default_value = "cluster")]
     output_dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct ClusterUnitsArguments {
+    /// The hosts, and the number and size of the groups
+    #[arg(value_name = "INVENTORY.toml")]
+    inventory: PathBuf,
+    /// Gets one directory per host
+    #[arg(long, value_name = "DIRECTORY", default_value = "units")]
+    output_dir: PathBuf,
+    #[command(flatten)]
+    settings: UnitSettings,
 }
 
 #[derive(Args)]
@@ -110,6 +123,20 @@ pub fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer) -> Re
         format_args!(
             "dealt cluster {cluster}; move each directory under {} to its host, and run `ssc node init` there",
             arguments.output_dir.join("hosts").display()
+        ),
+    );
+    Ok(ExitStatus::Success)
+}
+
+pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> Result<ExitStatus> {
+    let inventory = Inventory::load_file(&arguments.inventory)?;
+    let paths = write_systemd_units(&arguments.output_dir, &inventory, &arguments.settings)?;
+    printer.print_result(
+        &json!({ "units": Vec::from_iter(paths.iter().map(|path| path.to_string_lossy())) }),
+        format_args!(
+            "wrote {} units; copy {}/NAME/* to /etc/systemd/system on host NAME, and run `systemctl enable --now ssc.target`",
+            paths.len(),
+            arguments.output_dir.display()
         ),
     );
     Ok(ExitStatus::Success)

@@ -5,8 +5,10 @@ mod dashboard;
 mod demo;
 mod demo_app;
 mod dev;
+mod drain;
 mod fleet;
 mod gateway;
+mod group_status;
 mod health;
 mod invocation;
 mod key;
@@ -14,7 +16,9 @@ mod logs;
 mod management;
 mod output;
 mod project;
+mod recover;
 mod reference;
+mod replay;
 mod report;
 mod request;
 mod signal;
@@ -103,6 +107,8 @@ enum Command {
     /// Operate the replicas of one host
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Execute the log of a stopped replica again, and name the first block and keys that differ
+    Replay(ssc_node::ReplayArguments),
     /// Run a workload, check its answers, and report throughput and latency
     Bench(ssc_bench::BenchArguments),
     /// Check recorded histories for lost, repeated or stale operations
@@ -123,6 +129,10 @@ enum ClusterCommand {
     Init(fleet::ClusterInitArguments),
     /// For benchmarks only: deal all keys on this machine, and write a directory per host
     Deal(fleet::ClusterDealArguments),
+    /// Write the systemd units of each host of an inventory
+    Units(fleet::ClusterUnitsArguments),
+    /// Say what a group that lost more than f disks can lose, and with --confirm restart it
+    Recover(recover::RecoverArguments),
     /// Print the group keys as JSON, for clients that verify the responses of a gateway
     Export(cluster::ClusterArguments),
 }
@@ -135,6 +145,8 @@ enum NodeCommand {
     Init(fleet::NodeInitArguments),
     /// Run the replicas of this host, or one of them, until SIGINT or SIGTERM
     Run(ssc_node::NodeArguments),
+    /// Hand over the leadership and the requests of the replicas of this host, unless a group would lose its quorum
+    Drain(drain::DrainArguments),
 }
 
 fn main() -> ExitCode {
@@ -181,6 +193,9 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => block_on(fleet::run_cluster_init(arguments, printer)),
         Command::Cluster(ClusterCommand::Deal(arguments)) => fleet::run_cluster_deal(arguments, printer),
+        Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
+        Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
+        Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),
         Command::Node(NodeCommand::Keygen(arguments)) => fleet::run_node_keygen(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
         Command::Node(NodeCommand::Run(arguments)) => {
@@ -194,6 +209,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
             printer.print_json(&json!({ "replica": replica, "event": "stopped" }));
             Ok(ExitStatus::Success)
         }
+        Command::Replay(arguments) => replay::run_replay(arguments, printer),
         Command::Bench(arguments) => ssc_bench::run_bench(arguments).map(|()| ExitStatus::Success),
         Command::Check(arguments) => ssc_bench::run_check(arguments).map(|()| ExitStatus::Success),
         Command::Sim(arguments) => ssc_sim::run_sim(arguments).map(|()| ExitStatus::Success),

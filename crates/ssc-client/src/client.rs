@@ -143,7 +143,6 @@ impl Client {
     pub async fn get_details(&self, replica: ReplicaId) -> Result<ReplicaDetails, ClientError> {
         match self.run_admin_command(replica, AdminCommand::GetDetails).await? {
             AdminReply::Details(details) => Ok(*details),
-            #[allow(unreachable_patterns)]
             _ => Err(build_mismatch_error(replica)),
         }
     }

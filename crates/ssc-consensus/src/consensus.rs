@@ -150,6 +150,7 @@ pub struct Consensus {
     view_timer: ViewTimer,
     resend_time: Option<MonotonicTime>,
     has_work: bool,
+    is_draining: bool,
     last_vote: Option<Vote>,
     signer: Signer,
     coordinator: Coordinator,
@@ -220,6 +221,7 @@ impl Consensus {
             view_timer: ViewTimer::new(&settings),
             resend_time: None,
             has_work: false,
+            is_draining: false,
             last_vote: None,
             coordinator: Coordinator::new(member, group, settings.min_share_timeout),
             signer: Signer::new(key_share, generator),
@@ -285,6 +287,15 @@ impl Consensus {
     pub fn set_has_work(&mut self, now: Now, has_work: bool) {
         if self.has_work != has_work {
             self.has_work = has_work;
+            self.handle_timeout(now);
+        }
+    }
+
+    /// States whether the replica is about to stop. It then proposes nothing, and resigns once its blocks are certified.
+    pub fn set_draining(&mut self, now: Now, is_draining: bool) {
+        let is_draining = is_draining && self.peers.len() > 1;
+        if self.is_draining != is_draining {
+            self.is_draining = is_draining;
             self.handle_timeout(now);
         }
     }

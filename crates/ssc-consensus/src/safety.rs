@@ -78,11 +78,10 @@ impl SafetyRecord {
         }
     }
 
-    /// Applies R3 for the certified block of `rank` that carries this replica's rejoin.
-    pub(crate) fn finish_recovery(&mut self, rank: Rank) {
-        assert!(self.lock.get_rank() >= rank, "lock {:?} is below the rejoin at {rank:?}", self.lock.get_rank());
-        self.highest_vote = self.highest_vote.max(Rank { view: rank.view, height: Height::MAX });
-        self.has_timed_out |= self.view == rank.view;
+    /// Ends a recovery, given that the replica has signed nothing after `view` (R3, R5).
+    pub(crate) fn finish_recovery(&mut self, view: View) {
+        self.highest_vote = self.highest_vote.max(Rank { view, height: Height::MAX });
+        self.has_timed_out |= self.view == view;
         self.is_recovering = false;
     }
 }

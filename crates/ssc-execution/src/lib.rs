@@ -35,6 +35,7 @@ mod injection;
 mod invocation;
 mod invocation_table;
 mod key_generation;
+mod key_owner;
 mod keys;
 mod lane;
 mod management;
@@ -62,5 +63,6 @@ pub use executor::{Executor, compute_genesis_header};
 #[cfg(feature = "injection")]
 pub use injection::{Injection, Injections};
 pub use key_generation::KeyGenerationAttempt;
+pub use key_owner::{KeyOwner, find_key_owner};
 pub use modules::{CompileJob, CompileResult};
 pub use requests::validate_request;

@@ -25,6 +25,9 @@ use crate::process::{measure_process, measure_thread_cpu_time};
 /// An admin command costs far more than its few bytes, which are all that the read budget of a round counts.
 const MAX_ADMIN_COMMAND_COUNT: u32 = 64;
 
+/// The longest drain after SIGINT or SIGTERM.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The source of [`Now`].
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -64,6 +67,7 @@ pub(crate) struct EventLoop {
     /// The requests of the monitoring server, if there is one.
     details_requests: Option<DetailsRequests>,
     round_durations: DurationHistogram,
+    stop_deadline: Option<Duration>,
 }
 
 impl EventLoop {
@@ -90,15 +94,27 @@ impl EventLoop {
             admin_command_counts: HashMap::default(),
             details_requests,
             round_durations: DurationHistogram::default(),
+            stop_deadline: None,
         }
     }
 
-    /// Runs until `is_stopping` is set and the waker of the endpoint fires, or until an error.
+    /// Drains the replica once `is_stopping` is set, and returns whether that has finished or timed out.
+    fn is_stop_due(&mut self, is_stopping: &AtomicBool) -> bool {
+        if !is_stopping.load(Ordering::Relaxed) {
+            return false;
+        }
+        let now = self.clock.read_time();
+        self.replica.set_draining(now, true);
+        self.replica.is_ready_to_stop()
+            || *self.stop_deadline.get_or_insert(now.monotonic + STOP_TIMEOUT) <= now.monotonic
+    }
+
+    /// Runs until `is_stopping` is set, the waker of the endpoint fires and the replica is drained, or until an error.
     pub(crate) fn run(mut self, is_stopping: Arc<AtomicBool>) -> Result<(), NodeError> {
         if has_diverged(&self.data_path) {
             return self.halt_replica(&is_stopping);
         }
-        while !is_stopping.load(Ordering::Relaxed) {
+        while !self.is_stop_due(&is_stopping) {
             match self.run_round() {
                 Err(NodeError::Replica(error @ ReplicaError::Diverged { .. })) => {
                     record_divergence(&self.data_path, &error);
@@ -171,7 +187,8 @@ impl EventLoop {
             return Some(Duration::ZERO);
         }
         let redial_deadline = self.peers.get_next_deadline().map(|deadline| deadline - self.clock.origin);
-        let deadline = self.replica.get_next_deadline().into_iter().chain(redial_deadline).min()?;
+        let deadline =
+            self.replica.get_next_deadline().into_iter().chain(redial_deadline).chain(self.stop_deadline).min()?;
         Some(deadline.saturating_sub(self.clock.origin.elapsed()))
     }
 
@@ -268,7 +285,6 @@ impl EventLoop {
         let mut reply = self.replica.handle_admin_command(now, self.endpoint.get_proved_key(connection), command)?;
         match &mut reply {
             AdminReply::Details(details) => self.complete_details(details),
-            #[allow(unreachable_patterns)]
             _ => self.has_input = true,
         }
         Ok(reply)

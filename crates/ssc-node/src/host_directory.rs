@@ -128,6 +128,11 @@ impl HostDirectory {
         self.data_path.join(replica.to_string())
     }
 
+    /// Reads the identity key of `replica`.
+    pub fn load_identity(&self, replica: ReplicaId) -> Result<SigningKey, FileError> {
+        Ok(self.load_config(replica)?.keys.identity)
+    }
+
     /// Creates the safety records of the replicas, once. It leaves out all replicas if `is_replacement`, and otherwise
     /// those whose group has already certified a block.
     pub async fn initialize_replicas(

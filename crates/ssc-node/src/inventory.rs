@@ -39,6 +39,9 @@ pub struct Inventory {
     /// The keys of which a majority signs registry updates.
     #[serde(default)]
     pub operator_keys: Vec<PublicKey>,
+    /// The keys that may read the details of every replica.
+    #[serde(default)]
+    pub monitor_keys: Vec<PublicKey>,
     /// By host name: the key with which the host takes part in the key generation.
     #[serde(default)]
     pub host_keys: BTreeMap<String, PublicKey>,
@@ -203,7 +206,7 @@ impl Inventory {
             update_digest: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             operators: Operators::new(self.operator_keys.iter().copied()),
-            monitors: Vec::new(),
+            monitors: self.monitor_keys.clone(),
             namespaces: self.namespaces.iter().map(|name| (name.clone(), self.developer_keys.clone())).collect(),
             limits: self.limits.clone(),
             groups,

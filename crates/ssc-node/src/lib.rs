@@ -21,7 +21,9 @@ mod partition;
 mod peers;
 mod ports;
 mod process;
+mod replay;
 mod supervisor;
+mod systemd;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES};
@@ -36,3 +38,5 @@ pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use monitoring::{BearerToken, is_log_format_json};
 pub use node::run_node;
 pub use process::raise_descriptor_limit;
+pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};
+pub use systemd::{UnitSettings, write_systemd_units};

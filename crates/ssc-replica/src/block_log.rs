@@ -12,6 +12,7 @@ use ssc_consensus::{Block, SafetyRecord};
 use ssc_store::{FileSystem, Log, LogPosition, LogRecovery, LogSettings};
 use ssc_types::{Bytes, Certificate, ClusterId, Digest, Header, Height, ReplicaId, codec};
 
+use crate::batch::Batch;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 
@@ -34,8 +35,8 @@ struct Owner {
 }
 
 impl Owner {
-    fn new(config: &ReplicaConfig) -> Self {
-        Self { format_version: FORMAT_VERSION, cluster: config.registry.cluster, replica: config.id }
+    fn new(cluster: ClusterId, replica: ReplicaId) -> Self {
+        Self { format_version: FORMAT_VERSION, cluster, replica }
     }
 }
 
@@ -88,7 +89,10 @@ impl BlockLog {
         if recovery != LogRecovery::Missing {
             return Err(ReplicaError::AlreadyInitialized);
         }
-        log.append(&[&codec::encode(&Record::Safety(Owner::new(config), Box::new(SafetyRecord::create_initial())))]);
+        log.append(&[&codec::encode(&Record::Safety(
+            Owner::new(config.registry.cluster, config.id),
+            Box::new(SafetyRecord::create_initial()),
+        ))]);
         let job = log.take_write_job(true).expect("a record is buffered");
         Ok(log.handle_job_result(job.run())?)
     }
@@ -96,19 +100,19 @@ impl BlockLog {
     /// Opens the log of a replica whose state is at the header `checkpoint`.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
-        config: &ReplicaConfig,
+        cluster: ClusterId,
+        replica: ReplicaId,
+        settings: LogSettings,
         checkpoint: &Header,
-        seed: [u8; 32],
     ) -> Result<(Self, RecoveredLog), ReplicaError> {
-        let owner = Owner::new(config);
+        let owner = Owner::new(cluster, replica);
         let mut scan = Scan { owner, index: BTreeMap::new(), safety: None, highest_certificate: None };
         let mut scan_result = Ok(());
-        let (log, recovery) =
-            Log::open(file_system, LogSettings { seed, ..config.settings.log }, |position, bytes| {
-                if scan_result.is_ok() {
-                    scan_result = scan.add_record(position, &bytes);
-                }
-            })?;
+        let (log, recovery) = Log::open(file_system, settings, |position, bytes| {
+            if scan_result.is_ok() {
+                scan_result = scan.add_record(position, &bytes);
+            }
+        })?;
         scan_result?;
         if recovery == LogRecovery::Damaged {
             tracing::warn!("the log is damaged; the replica repairs it from its peers before it votes");
@@ -248,6 +252,16 @@ impl BlockLog {
             Record::Batches(_, batches) => Ok(Some(batches)),
             _ => unreachable!("the index of the batches of block {key:?} points to another record"),
         }
+    }
+
+    /// Returns the batches of a block, or none if they are not in the log.
+    pub fn decode_batches(&self, key: BlockKey) -> Result<Vec<Arc<Batch>>, ReplicaError> {
+        let (cluster, group) = (self.owner.cluster, self.owner.replica.group);
+        let batches = self.read_batches(key)?.into_iter().flatten();
+        batches
+            .map(|encoded| Batch::decode(Batch::compute_digest(&encoded), encoded, cluster, group).map(Arc::new))
+            .collect::<Result<_, _>>()
+            .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))
     }
 
     pub fn read_certificate(&self, key: BlockKey) -> Result<Option<Certificate>, ReplicaError> {

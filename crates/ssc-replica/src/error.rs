@@ -22,6 +22,9 @@ pub enum ReplicaError {
     /// The key file lacks a handover that the log reflects.
     #[error("the key file is from epoch {0}, but the data directory is from epoch {1}; restore the newest key file")]
     StaleKeyFile(ssc_types::Epoch, ssc_types::Epoch),
+    /// A replay has no state to start from.
+    #[error("the checkpoint is damaged: {0}")]
+    DamagedCheckpoint(String),
     /// `initialize` found a log.
     #[error("the data directory is already initialized")]
     AlreadyInitialized,

@@ -1,13 +1,13 @@
 //! The executor and the blocks that it has executed ahead of their certificates.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, Payload};
-use ssc_store::StateTree;
-use ssc_types::{Digest, Header, Height};
+use ssc_store::{LogPosition, StateTree};
+use ssc_types::{Digest, GroupId, Header, Height, Registry};
 
 use crate::block_window::WindowBlock;
-use crate::config::ReplicaConfig;
 
 pub(crate) struct Pipeline {
     pub executor: Executor,
@@ -17,16 +17,19 @@ pub(crate) struct Pipeline {
     pub applied_key_generation: Option<std::sync::Arc<ssc_execution::KeyGenerationAttempt>>,
     /// Its executed descendants. Nothing that depends on them leaves the replica, except signature shares.
     executed_blocks: VecDeque<ExecutedBlock>,
+    /// The end of the log when the oldest of them was found to differ from its certificate.
+    pub divergence_log_end: Option<LogPosition>,
 }
 
 impl Pipeline {
-    pub fn open(tree: StateTree, config: &ReplicaConfig) -> Result<Self, ExecutionError> {
-        let executor = Executor::open(config.registry.clone(), config.id.group, tree)?;
+    pub fn open(tree: StateTree, registry: Arc<Registry>, group: GroupId) -> Result<Self, ExecutionError> {
+        let executor = Executor::open(registry, group, tree)?;
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),
             executor,
             executed_blocks: VecDeque::new(),
+            divergence_log_end: None,
         })
     }
 

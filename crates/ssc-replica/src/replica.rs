@@ -3,6 +3,7 @@
 mod admin;
 mod batching;
 mod epochs;
+mod drain;
 mod fetching;
 mod key_generation;
 mod ordering;
@@ -87,6 +88,8 @@ pub struct Replica {
     waiters: Waiters,
     exchange: StreamExchange,
     is_serving: bool,
+    /// Set during a drain: when the admitted requests are given back to their clients.
+    drain_deadline: Option<MonotonicTime>,
     /// When a block was last applied, or there was last no work.
     last_progress_time: MonotonicTime,
 
@@ -143,7 +146,8 @@ impl Replica {
         let history = config.keys.restore_history(registry.clone(), *id).ok_or(ReplicaError::NotAMember(*id))?;
         let mut random = ChaCha20Rng::from_rng(&mut random_source);
         let (state, checkpoint) = State::open(&file_system, &config, now)?;
-        let (log, recovered) = BlockLog::open(file_system.clone(), &config, &checkpoint, random.random())?;
+        let log_settings = ssc_store::LogSettings { seed: random.random(), ..settings.log };
+        let (log, recovered) = BlockLog::open(file_system.clone(), registry.cluster, *id, log_settings, &checkpoint)?;
         let group = config.get_group();
         let consensus_config = epochs::build_consensus_config(&config, &history);
         if let Some(safety) = recovered.safety.as_ref().filter(|safety| safety.epoch > consensus_config.scope.epoch) {
@@ -181,6 +185,7 @@ impl Replica {
             waiters: Waiters::default(),
             exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),
             is_serving: false,
+            drain_deadline: None,
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
             pool: BatchPool::new(id.member, group.members.len()),
@@ -336,6 +341,7 @@ impl Replica {
         self.follow_epoch(now)?;
         self.apply_blocks(now)?;
         self.update_availability(now);
+        self.advance_drain(now);
         self.run_exchange(now)?;
         self.submit_registry_records(now);
         self.run_key_generation(now);

@@ -14,7 +14,9 @@ mod table;
 mod tree;
 
 pub use error::StoreError;
-pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem};
+pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
-pub use tree::{BlockInfo, BlockSummary, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics};
+pub use tree::{
+    BlockInfo, BlockSummary, RecordedWrite, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics,
+};

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, Registry, ReplicaDetails, ReplicaId, ServiceName};
+use crate::{MemberIndex, PublicKey, Registry, ReplicaDetails, ReplicaId, ServiceName};
 
 /// What a key may do. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
@@ -26,6 +26,13 @@ pub enum AdminRole {
 pub enum AdminCommand {
     /// Asks for [`AdminReply::Details`].
     GetDetails,
+    /// Starts or cancels a drain. [`AdminReply::Progress`] says whether the replica is ready to stop.
+    SetDraining(bool),
+    /// Ends the recovery of a replica in a group without a quorum. [`AdminReply::Progress`] says whether it has ended.
+    ForceRejoin {
+        /// The members whose locks the replica adopts first. With at most f, certified blocks can be lost.
+        survivors: Vec<MemberIndex>,
+    },
 }
 
 impl AdminCommand {
@@ -33,6 +40,7 @@ impl AdminCommand {
     pub fn get_required_role(&self) -> AdminRole {
         match self {
             Self::GetDetails => AdminRole::Developer,
+            Self::SetDraining(_) | Self::ForceRejoin { .. } => AdminRole::Operator,
         }
     }
 }
@@ -42,6 +50,11 @@ impl AdminCommand {
 pub enum AdminReply {
     /// The load, the queues and the streams of the replica.
     Details(Box<ReplicaDetails>),
+    /// The state of a command that takes time. Repeat the command to poll it.
+    Progress {
+        /// Whether the command has had its full effect.
+        is_finished: bool,
+    },
 }
 
 /// Why a replica did not run an [`AdminCommand`].

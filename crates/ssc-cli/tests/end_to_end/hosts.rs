@@ -35,7 +35,14 @@ impl Hosts {
     }
 
     pub fn create() -> Self {
+        Self::create_with_limits("")
+    }
+
+    /// `limits` is the content of the table `[limits]`.
+    pub fn create_with_limits(limits: &str) -> Self {
         let hosts = Self::prepare();
+        let path = hosts.cluster.get_path("inventory.toml");
+        fs::write(&path, format!("limits = {{ {limits} }}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
         let arguments = ["cluster", "deal", "inventory.toml", "--output-dir", ".ssc", "--json"];
         let report = hosts.cluster.run(&arguments).parse_json(0);
         assert_eq!(report["hosts"][1], json!({ "name": "h1", "failure_domain": "h1", "replicas": ["0.1", "1.1"] }));
@@ -57,6 +64,13 @@ impl Hosts {
         let expected_results = json!({ format!("0.{host}"): expected_result, format!("1.{host}"): expected_result });
         assert_eq!(report["replicas"], expected_results);
         self.start_host(host)
+    }
+
+    pub fn start_all_hosts(&self) -> [Option<Process>; 4] {
+        (0..4).for_each(|host| drop(self.run_on_host(host, &["node", "init"]).parse_json(0)));
+        let processes = [0, 1, 2, 3].map(|host| Some(self.start_host(host)));
+        self.wait_until_serving(&[0, 1, 2, 3]);
+        processes
     }
 
     /// Returns the process IDs that the log of `host` names for `replica`.
@@ -141,7 +155,7 @@ fn wrong_steps_are_refused_with_their_remedy() {
     assert!(placement.contains("h3 (failure domain h3): 0.3 1.3"));
     let inventory = fs::read_to_string(cluster.get_path("inventory.toml")).unwrap();
     for (addition, expected_text) in
-        [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:23")]
+        [("failure_domain = 'h0'", "\"h0\" is at that limit"), ("rack = 1", "inventory.toml:24")]
     {
         fs::write(cluster.get_path("inventory.toml"), format!("{inventory}{addition}")).unwrap();
         create_cluster(&[]).assert_error(1, expected_text);

@@ -32,6 +32,9 @@ impl Consensus {
         if !self.is_leader() || !self.is_participating() || self.view_state.proposal.is_some() || self.must_resign() {
             return None;
         }
+        if self.is_draining {
+            return None;
+        }
         let parent = self.resolve_lock(&self.safety.lock);
         let chain = self.tree.find_chain(parent).ok()?;
         let is_first = parent.rank.view < self.safety.view;

@@ -5,7 +5,7 @@
 
 use rand_chacha::rand_core::RngCore;
 use ssc_crypto::RandomSource;
-use ssc_types::{Height, MemberIndex};
+use ssc_types::{Height, MemberIndex, Now, View};
 
 use super::{Connection, Consensus, Phase};
 use crate::{
@@ -27,6 +27,8 @@ pub(super) struct Recovery {
     /// Drawn once the replica is recovering and caught up. It is never persisted.
     rejoin_nonce: Option<[u8; 16]>,
     has_sent_rejoin: bool,
+    /// The members whose answers to the probe end the recovery, if an operator has forced that.
+    survivors: Option<Vec<MemberIndex>>,
     /// The highest vote in the safety record at the start, or after the last rejoin.
     restored_vote: Rank,
     /// The first vote after `restored_vote`. This replica has signed none between the two unless it was rolled back.
@@ -43,6 +45,7 @@ impl Recovery {
             probe_nonce,
             rejoin_nonce: None,
             has_sent_rejoin: false,
+            survivors: None,
             restored_vote,
             first_vote: None,
         }
@@ -100,9 +103,46 @@ impl Consensus {
         if matches!(self.recovery.stage, Stage::CatchingUp { target_height } if self.applied_height >= target_height) {
             self.recovery.stage = Stage::CaughtUp;
         }
+        let has_answered = |member: &MemberIndex| self.peers[usize::from(*member)].has_answered_probe;
+        if self.recovery.survivors.as_ref().is_some_and(|survivors| survivors.iter().all(has_answered)) {
+            self.finish_recovery(self.safety.view);
+        }
         if !self.recovery.has_sent_rejoin {
             self.send_rejoin(Recipient::AllPeers);
         }
+    }
+
+    /// Ends the recovery without a certified rejoin, once all `survivors` have answered a new probe (R5). It does
+    /// nothing in another phase.
+    ///
+    /// The answers raise the own lock and view to those of the survivors. If those are f + 1 honest members that kept
+    /// their records, they include a signer of every certificate and of every timeout certificate.
+    pub fn force_rejoin(&mut self, now: Now, survivors: &[MemberIndex]) -> Result<(), MessageError> {
+        survivors.iter().try_for_each(|member| self.verifier.check_member(*member))?;
+        let survivors =
+            Vec::from_iter((0..self.peers.len() as MemberIndex).filter(|member| survivors.contains(member)));
+        if self.get_phase() == Phase::Recovering {
+            if self.recovery.survivors.as_ref() != Some(&survivors) {
+                self.recovery.probe_nonce = draw_nonce(&mut self.recovery.generator);
+                self.peers.iter_mut().for_each(|peer| peer.has_answered_probe = false);
+            }
+            survivors.iter().for_each(|member| self.send_probe(*member));
+            self.recovery.survivors = Some(survivors);
+            self.handle_timeout(now);
+        }
+        Ok(())
+    }
+
+    /// The replica votes again after `view`.
+    fn finish_recovery(&mut self, view: View) {
+        self.safety.finish_recovery(view);
+        self.recovery.rejoin_nonce = None;
+        self.recovery.has_sent_rejoin = false;
+        self.recovery.survivors = None;
+        self.recovery.restored_vote = self.safety.highest_vote;
+        self.recovery.first_vote = None;
+        self.is_safety_dirty = true;
+        self.persist_safety_record();
     }
 
     /// Probes `member` if it is connected and has not answered. A late answer may still prove a rollback (R4).
@@ -205,13 +245,9 @@ impl Consensus {
                 self.now.monotonic + self.settings.rejoin_interval,
             );
             if rejoin.member == self.member && self.recovery.rejoin_nonce == Some(rejoin.nonce) {
-                self.safety.finish_recovery(block.get_rank());
-                self.recovery.rejoin_nonce = None;
-                self.recovery.has_sent_rejoin = false;
-                self.recovery.restored_vote = self.safety.highest_vote;
-                self.recovery.first_vote = None;
-                self.is_safety_dirty = true;
-                self.persist_safety_record();
+                let (lock, rank) = (self.safety.lock.get_rank(), block.get_rank());
+                assert!(lock >= rank, "lock {lock:?} is below the rejoin at {rank:?}");
+                self.finish_recovery(block.view);
             }
         }
         if self.safety.is_open_view(block.view) {

@@ -186,7 +186,7 @@ impl Consensus {
             || self.view_state.suspicions.iter().any(|&(peer, expiry)| peer == member && expiry > self.now.monotonic)
     }
 
-    /// Returns whether this replica cannot lead the current view: it lags, recovers, or led it before a restart.
+    /// Returns whether this replica cannot lead the current view: it lags, recovers, drains, or led it before a restart.
     pub(super) fn must_resign(&self) -> bool {
         let lock = self.safety.lock.get_rank();
         let highest = lock.max(self.safety.highest_vote);
@@ -198,7 +198,12 @@ impl Consensus {
             Phase::Observing | Phase::Starting => false,
             Phase::CatchingUp | Phase::Recovering => true,
             Phase::Active => {
+                let has_open_block = self.view_state.proposal.is_some()
+                    || (lock.view == view
+                        && self.view_state.proposal_rank.is_some()
+                        && lock.height > self.get_certified_height());
                 has_led_before
+                    || (self.is_draining && !has_open_block)
                     || (lock.view < view && self.safety.timeout_certificate.is_none())
                     || (self.peers.len() > 1
                         && self.get_certified_height() > self.applied_height + MAX_LEADER_LAG_BLOCKS)

@@ -1,7 +1,7 @@
 //! The public status of a replica, and the commands that need authentication.
 
 use ssc_types::{
-    AdminCommand, AdminError, AdminIdentity, AdminReply, Now, PublicKey, ReplicaDetails, ReplicaStatus,
+    AdminCommand, AdminError, AdminIdentity, AdminReply, Now, PublicKey, ReplicaDetails, ReplicaPhase, ReplicaStatus,
     SUPPORTED_PROTOCOL_VERSIONS, ServiceName,
 };
 
@@ -27,6 +27,14 @@ impl Replica {
                     ReplicaDetails { hot_services: hot_services.unwrap_or_default(), ..self.get_details(now) };
                 Ok(AdminReply::Details(Box::new(details)))
             }
+            AdminCommand::SetDraining(is_draining) => {
+                self.set_draining(now, is_draining);
+                Ok(AdminReply::Progress { is_finished: self.is_ready_to_stop() })
+            }
+            AdminCommand::ForceRejoin { survivors } => {
+                self.consensus.force_rejoin(now, &survivors).map_err(|error| AdminError::Failed(error.to_string()))?;
+                Ok(AdminReply::Progress { is_finished: !self.consensus.get_safety_record().is_recovering })
+            }
         }
     }
 
@@ -38,7 +46,10 @@ impl Replica {
         let applied = pipeline.map(Pipeline::get_applied_header);
         ReplicaStatus {
             replica: self.config.id,
-            phase: self.get_phase(now),
+            phase: match self.get_phase(now) {
+                ReplicaPhase::Serving if self.drain_deadline.is_some() => ReplicaPhase::Draining,
+                phase => phase,
+            },
             epoch: self.get_history().get_registry().get_scope(self.config.id.group).epoch,
             awaited_members: self.list_awaited_members(),
             view: consensus.view,

@@ -59,7 +59,8 @@ impl Replica {
     /// Applies the checks that cost less than the signature.
     fn admit_request(&self, request: &Request) -> Result<(), DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
-        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else {
+        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving && self.drain_deadline.is_none())
+        else {
             return Err(DeclineReason::Unavailable);
         };
         // A quorum does not wait for its slowest members, and their replies would be late by their lag.

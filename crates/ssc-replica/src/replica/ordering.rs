@@ -8,8 +8,8 @@ use ssc_consensus::{Action, Block, Message, Recipient};
 use ssc_types::{Certificate, Digest, Height, MemberIndex, Now, codec};
 
 use super::{HeldMessage, Replica};
-use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
-use crate::block_log::{BlockKey, get_block_key};
+use crate::batch::{BatchList, MAX_BLOCK_COST_US};
+use crate::block_log::get_block_key;
 use crate::block_window::WindowBlock;
 use crate::error::ReplicaError;
 use crate::message::PeerMessage;
@@ -113,19 +113,10 @@ impl Replica {
         entry.is_certified = is_certified;
         entry.fill(|digest| self.pool.get(digest));
         if !entry.is_complete() {
-            let batches = self.read_logged_batches(key)?;
+            let batches = self.log.decode_batches(key)?;
             entry.fill(|digest| batches.iter().find(|batch| batch.digest == *digest));
         }
         Ok(Some(self.window.insert(entry)))
-    }
-
-    fn read_logged_batches(&self, key: BlockKey) -> Result<Vec<Arc<Batch>>, ReplicaError> {
-        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        let batches = self.log.read_batches(key)?.into_iter().flatten();
-        batches
-            .map(|encoded| Batch::decode(Batch::compute_digest(&encoded), encoded, cluster, group).map(Arc::new))
-            .collect::<Result<_, _>>()
-            .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))
     }
 
     /// Adds the next certified blocks to the window, for a replay or a catch-up.

@@ -59,7 +59,8 @@ impl Replica {
     }
 
     pub(super) fn has_block_to_apply(&self) -> bool {
-        let header = self.state.get_pipeline().and_then(Pipeline::peek_executed);
+        let pipeline = self.state.get_pipeline().filter(|pipeline| pipeline.divergence_log_end.is_none());
+        let header = pipeline.and_then(Pipeline::peek_executed);
         header.is_some_and(|header| header.height <= self.log.get_certified_height())
     }
 
@@ -78,6 +79,11 @@ impl Replica {
                 && certified != header
             {
                 let (computed, certified) = (Box::new(header.clone()), Box::new(certified.clone()));
+                // A replay needs the block and its certificate, so they become durable first.
+                if self.log.log.get_synced_end() < *pipeline.divergence_log_end.get_or_insert(self.log.log.get_end()) {
+                    self.log_write_deadline = Some(now.monotonic);
+                    return Ok(());
+                }
                 return Err(ReplicaError::Diverged { computed, certified });
             }
             if header.checkpoint != pipeline.get_applied_header().checkpoint {

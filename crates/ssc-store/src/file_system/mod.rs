@@ -6,6 +6,7 @@
 mod directory;
 mod memory;
 mod os;
+mod scratch;
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub(crate) use directory::{Directory, NamedFile};
 pub use memory::{MemoryFileSystem, MemorySnapshot};
 pub use os::OsFileSystem;
+pub use scratch::ScratchFileSystem;
 
 /// A background writer syncs after this many bytes, so that a sync of the log never queues behind a large one.
 pub(crate) const SYNC_INTERVAL_BYTES: u64 = 1 << 20;

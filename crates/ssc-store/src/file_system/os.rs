@@ -23,14 +23,17 @@ impl OsFileSystem {
             io::Error::new(error.kind(), format!("cannot open data directory {}: {error}", path.display()))
         };
         create_directory_durably(&path).map_err(add_path)?;
-        let directory = fs::File::open(&path).map_err(add_path)?;
-        match directory.try_lock() {
-            Ok(()) => Ok(Self { path, directory }),
-            Err(TryLockError::WouldBlock) => {
-                Err(add_path(io::Error::new(ErrorKind::WouldBlock, "another process has locked it")))
-            }
-            Err(TryLockError::Error(error)) => Err(add_path(error)),
-        }
+        let directory = lock_directory(&path).map_err(add_path)?;
+        Ok(Self { path, directory })
+    }
+}
+
+pub(super) fn lock_directory(path: &Path) -> io::Result<fs::File> {
+    let directory = fs::File::open(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(io::Error::new(ErrorKind::WouldBlock, "another process has locked it")),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }
 

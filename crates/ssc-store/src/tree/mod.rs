@@ -42,6 +42,7 @@ use retention::Retention;
 use schedule::Schedule;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
 use write_buffer::WriteBuffer;
+pub use write_digest::RecordedWrite;
 use write_digest::WriteHasher;
 
 use crate::blob::{BLOB_PREFIX, TEMPORARY_PREFIX, parse_digest};
@@ -255,6 +256,16 @@ impl StateTree {
     pub fn add_replay_fuel(&mut self, fuel: u64) {
         assert!(self.open_block.is_some(), "{fuel} fuel is added outside a block");
         self.schedule.replay_fuel = self.schedule.replay_fuel.saturating_add(fuel);
+    }
+
+    /// Keeps a copy of every later write, for [`Self::take_recorded_writes`].
+    pub fn record_writes(&mut self) {
+        self.write_hasher.recorded_writes = Some(Vec::new());
+    }
+
+    /// Returns the writes that the state digest has covered since the last call, in order.
+    pub fn take_recorded_writes(&mut self) -> Vec<RecordedWrite> {
+        self.write_hasher.recorded_writes.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// Finishes the block that has begun.

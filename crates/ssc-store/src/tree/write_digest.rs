@@ -1,22 +1,40 @@
 //! The running digest of all write sets.
 
-use bytes::BufMut;
-use ssc_types::Digest;
+use bytes::{BufMut, Bytes};
+use ssc_types::{Digest, Timestamp};
 
 use crate::table::{Entry, NO_EXPIRY};
 
 /// BLAKE3 is several times faster on inputs of this size than on single entries.
 const BUFFER_BYTES: usize = 32 << 10;
 
+/// One write, with all that the state digest covers of it.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RecordedWrite {
+    /// The key.
+    pub key: Bytes,
+    /// `None` for a deletion.
+    pub value: Option<Bytes>,
+    /// The block time at which the value disappears.
+    pub expiry: Timestamp,
+    /// Whether the writer stated that the key had no value.
+    pub is_new: bool,
+}
+
 /// Hashes the writes of one block in order.
 #[derive(Default)]
 pub(super) struct WriteHasher {
     hasher: blake3::Hasher,
     buffer: Vec<u8>,
+    pub recorded_writes: Option<Vec<RecordedWrite>>,
 }
 
 impl WriteHasher {
     pub fn add_write(&mut self, key: &[u8], entry: Entry, is_new: bool) {
+        if let Some(writes) = &mut self.recorded_writes {
+            let (key, value) = (Bytes::copy_from_slice(key), entry.value.map(Bytes::copy_from_slice));
+            writes.push(RecordedWrite { key, value, expiry: entry.expiry, is_new });
+        }
         let (value, is_expiring) = (entry.value.unwrap_or_default(), entry.expiry != NO_EXPIRY);
         self.buffer.put_u8(u8::from(entry.value.is_some()) | u8::from(is_expiring) << 1 | u8::from(is_new) << 2);
         self.buffer.put_u32_le(key.len() as u32);

@@ -1,0 +1,157 @@
+//! `ssc node drain`: prepares the replicas of a host to stop, unless a group would lose its quorum.
+//!
+//! A draining member does not count for the quorum of another drain. The check is repeated after the replicas drain,
+//! so of two concurrent commands at least one sees the other.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use serde_json::json;
+use ssc_client::{Client, ClientSettings};
+use ssc_node::{HostDirectory, parse_replica_id};
+use ssc_types::{AdminCommand, AdminReply, GroupId, Registry, ReplicaId, ReplicaPhase};
+
+use crate::group_status::fetch_group_statuses;
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The delay between two checks of the quorums is random, so that concurrent commands do not keep colliding.
+const RETRY_DELAY_MS: std::ops::Range<u64> = 50..250;
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// The cluster file in the directory of this host
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
+    /// The replica to drain [default: all that have a key in keys/ beside the cluster file]
+    #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
+    replica: Option<ReplicaId>,
+    /// How long to wait until each group has a quorum without these replicas
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout_s: u32,
+    /// Let the replicas lead and admit requests again. A restart does the same
+    #[arg(long)]
+    cancel: bool,
+}
+
+/// The replicas to drain, each with a client that proves its identity key.
+struct Targets<'a> {
+    registry: &'a Registry,
+    clients: BTreeMap<ReplicaId, Client>,
+}
+
+pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<ExitStatus> {
+    let directory = HostDirectory::open(&arguments.cluster, None)?;
+    let mut targets = Targets { registry: directory.get_registry(), clients: BTreeMap::new() };
+    for &id in arguments.replica.as_ref().map_or(directory.get_replicas(), std::slice::from_ref) {
+        let admin_key = Some(directory.load_identity(id)?);
+        let settings = ClientSettings { max_thread_count: 1, admin_key, ..Default::default() };
+        targets.clients.insert(id, Client::new(directory.get_registry().clone(), settings)?);
+    }
+    let mut results = BTreeMap::new();
+    let mut running_replicas = Vec::new();
+    for (id, client) in &targets.clients {
+        match client.get_status(*id).await {
+            Ok(_) => running_replicas.push(*id),
+            Err(error) => {
+                print_diagnostic(error);
+                results.insert(id.to_string(), "unreachable");
+            }
+        }
+    }
+    if arguments.cancel {
+        targets.set_draining(&running_replicas, false).await?;
+    } else {
+        targets.start_drain(&running_replicas, Duration::from_secs(arguments.timeout_s.into())).await?;
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        while !targets.set_draining(&running_replicas, true).await? {
+            ensure!(
+                Instant::now() < deadline,
+                "a replica still leads after {HANDOVER_TIMEOUT:?}; repeat the command, or pass --cancel"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    let result = if arguments.cancel { "resumed" } else { "drained" };
+    results.extend(running_replicas.iter().map(|id| (id.to_string(), result)));
+    results.iter().for_each(|(id, result)| printer.print_text(format_args!("replica {id}: {result}")));
+    printer.print_json(&json!({ "replicas": results }));
+    Ok(ExitStatus::Success)
+}
+
+impl Targets<'_> {
+    async fn start_drain(&self, replicas: &[ReplicaId], timeout: Duration) -> Result<()> {
+        let (deadline, mut last_cause) = (Instant::now() + timeout, String::new());
+        loop {
+            let mut cause = self.find_quorum_loss().await;
+            if cause.is_none() {
+                self.set_draining(replicas, true).await?;
+                cause = self.find_quorum_loss().await;
+                if cause.is_some() {
+                    self.set_draining(replicas, false).await?;
+                }
+            }
+            match cause {
+                None => return Ok(()),
+                Some(cause) if Instant::now() >= deadline => bail!("refused to drain: {cause}"),
+                Some(cause) if cause != last_cause => {
+                    print_diagnostic(format_args!("waiting: {cause}"));
+                    last_cause = cause;
+                }
+                Some(_) => {}
+            }
+            tokio::time::sleep(Duration::from_millis(rand::random_range(RETRY_DELAY_MS))).await;
+        }
+    }
+
+    /// Returns whether all `replicas` are ready to stop.
+    async fn set_draining(&self, replicas: &[ReplicaId], is_draining: bool) -> Result<bool> {
+        let mut are_ready = true;
+        for id in replicas {
+            let reply = self.clients[id].run_admin_command(*id, AdminCommand::SetDraining(is_draining)).await;
+            are_ready &= reply.with_context(|| format!("cannot change the drain state of replica {id}"))?
+                == AdminReply::Progress { is_finished: true };
+        }
+        Ok(are_ready)
+    }
+
+    async fn find_quorum_loss(&self) -> Option<String> {
+        let clients_by_group = BTreeMap::from_iter(self.clients.iter().map(|(id, client)| (id.group, client)));
+        for (group, client) in clients_by_group {
+            if let Some(cause) = self.find_group_quorum_loss(group, client).await {
+                return Some(cause);
+            }
+        }
+        None
+    }
+
+    async fn find_group_quorum_loss(&self, group: GroupId, client: &Client) -> Option<String> {
+        let quorum_size = self.registry.groups[group.to_index()].get_quorum_size();
+        let mut statuses = fetch_group_statuses(client, self.registry, group).await;
+        statuses.retain(|id, _| !self.clients.contains_key(id));
+        let is_serving = |member| {
+            let status = statuses.get(&ReplicaId { group, member }).and_then(Option::as_ref);
+            status.is_some_and(|status| status.phase == ReplicaPhase::Serving)
+        };
+        let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| {
+            match status {
+                None => Some(format!("; {id} is unreachable")),
+                Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", json!(status.phase))),
+                Some(status) => (status.connected_peers.iter().filter(|member| is_serving(**member)).count() + 1
+                    < quorum_size)
+                    .then(|| format!("; {id} has too few serving peers")),
+            }
+        }));
+        let remaining_count = statuses.len() - defects.len();
+        (remaining_count < quorum_size).then(|| {
+            format!(
+                "group {group} needs {quorum_size} serving members and would keep {remaining_count}{}",
+                defects.concat()
+            )
+        })
+    }
+}

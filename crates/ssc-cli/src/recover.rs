@@ -1,0 +1,275 @@
+//! `ssc cluster recover`: restarts a group that has halted because it lost more than f disks.
+//!
+//! 2f + 1 members durably lock a block before it is certified. So f + 1 *survivors*, members that kept their disks,
+//! include one that has locked the newest certified block, and nothing is lost if the others adopt their locks. With
+//! fewer survivors, the group can only continue from what they hold.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use serde::Serialize;
+use ssc_client::{Client, ClientSettings, load_signing_key};
+use ssc_types::{AdminCommand, AdminReply, GroupId, Height, Registry, ReplicaId, ReplicaPhase, StreamStatus};
+use tokio::task::JoinSet;
+
+use crate::cluster::ClusterArguments;
+use crate::group_status::fetch_group_statuses;
+use crate::output::{ExitStatus, Printer};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct RecoverArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The group that has halted
+    #[arg(long, value_name = "GROUP")]
+    group: u16,
+    /// The key file of an operator
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Restart the group. Without it, the command only says what a restart can lose
+    #[arg(long)]
+    confirm: bool,
+    /// Accept that all blocks above this height are lost
+    #[arg(long, value_name = "HEIGHT", requires = "confirm")]
+    accept_loss_after_height: Option<Height>,
+    /// Accept that the streams which the command names stay broken
+    #[arg(long, requires = "accept_loss_after_height")]
+    accept_broken_streams: bool,
+    /// How long to wait for the members to catch up, and then for the group to commit
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout_s: u32,
+}
+
+#[derive(Default, Serialize)]
+struct Assessment {
+    #[serde(serialize_with = "serialize_replicas")]
+    survivors: Vec<ReplicaId>,
+    #[serde(serialize_with = "serialize_replicas")]
+    recovering: Vec<ReplicaId>,
+    #[serde(serialize_with = "serialize_replicas")]
+    unavailable: Vec<ReplicaId>,
+    /// The newest certified block that a member holds.
+    height: Height,
+    can_lose_updates: bool,
+    broken_streams: Vec<String>,
+    is_restarted: bool,
+}
+
+fn serialize_replicas<S: serde::Serializer>(replicas: &[ReplicaId], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(replicas.iter().map(ReplicaId::to_string))
+}
+
+fn format_replicas(replicas: &[ReplicaId]) -> String {
+    if replicas.is_empty() {
+        "none".into()
+    } else {
+        Vec::from_iter(replicas.iter().map(ReplicaId::to_string)).join(" ")
+    }
+}
+
+struct Recovery<'a> {
+    client: Client,
+    registry: &'a Registry,
+    group: GroupId,
+    quorum_size: usize,
+    timeout: Duration,
+}
+
+pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Result<ExitStatus> {
+    let (registry, group) = (arguments.cluster.load_registry()?, GroupId(arguments.group));
+    let quorum_size =
+        registry.get_group(group).with_context(|| format!("the cluster has no group {group}"))?.get_quorum_size();
+    let settings = ClientSettings { admin_key: Some(load_signing_key(&arguments.key)?), ..Default::default() };
+    let (client, timeout) =
+        (arguments.cluster.create_client(settings)?, Duration::from_secs(arguments.timeout_s.into()));
+    let recovery = Recovery { client, registry: &registry, group, quorum_size, timeout };
+
+    let mut assessment = recovery.assess_group().await?;
+    if assessment.survivors.len() >= quorum_size {
+        let text = format!("group {group} has a quorum of members with a disk, so the others rejoin by themselves");
+        printer.print_result(&assessment, text);
+        return Ok(ExitStatus::Success);
+    }
+    assessment.can_lose_updates = assessment.survivors.len() <= quorum_size / 2;
+    if assessment.can_lose_updates {
+        assessment.broken_streams = recovery.list_broken_streams(&assessment).await?;
+    }
+    let Assessment { height, can_lose_updates, .. } = assessment;
+    let mut options = "--confirm".to_owned();
+    options.extend(can_lose_updates.then(|| format!(" --accept-loss-after-height {height}")));
+    options.extend((!assessment.broken_streams.is_empty()).then_some(" --accept-broken-streams"));
+    describe_assessment(&assessment, quorum_size).iter().for_each(|line| printer.print_text(line));
+    if !arguments.confirm {
+        printer.print_result(&assessment, format_args!("Nothing was changed. To restart the group, add {options}"));
+        return Ok(ExitStatus::Success);
+    }
+    let is_accepted = (!can_lose_updates || arguments.accept_loss_after_height == Some(height))
+        && (assessment.broken_streams.is_empty() || arguments.accept_broken_streams);
+    ensure!(is_accepted, "refused to restart group {group}: it can lose acknowledged updates, so it needs {options}");
+
+    recovery.restart_group(&assessment).await?;
+    assessment.is_restarted = true;
+    printer.print_result(&assessment, format_args!("Group {group} certifies blocks again."));
+    Ok(ExitStatus::Success)
+}
+
+fn describe_assessment(assessment: &Assessment, quorum_size: usize) -> Vec<String> {
+    let Assessment { survivors, recovering, unavailable, height, .. } = assessment;
+    let (survivor_count, lossless_count) = (survivors.len(), quorum_size / 2 + 1);
+    let mut lines = vec![
+        format!("Members with their disk: {}", format_replicas(survivors)),
+        format!("Members that lost it: {}", format_replicas(recovering)),
+    ];
+    if !unavailable.is_empty() {
+        let replicas = format_replicas(unavailable);
+        lines.push(format!(
+            "Unavailable members, which count as lost: {replicas}. Start any whose disk is intact first."
+        ));
+    }
+    if !assessment.can_lose_updates {
+        lines.push(format!(
+            "Nothing is lost, and all streams continue: any {lossless_count} disks hold every certified block, and \
+             {survivor_count} remain. This assumes that none of those is a restored backup or was tampered with."
+        ));
+        return lines;
+    }
+    lines.push(format!(
+        "ACKNOWLEDGED UPDATES CAN BE LOST: {survivor_count} disks remain, and only {lossless_count} are sure to hold \
+         every certified block. The newest block that remains has height {height}. The writes, deployments and \
+         replies of later blocks can be lost. A client that sends one of those requests again can get another outcome."
+    ));
+    if !unavailable.is_empty() {
+        lines.push("After the restart, delete the data of the unavailable members before they start.".into());
+    }
+    if assessment.broken_streams.is_empty() {
+        lines.push(
+            "No other group has seen a lost block, so all streams continue, and each call runs exactly once.".into(),
+        );
+    } else {
+        lines.extend(assessment.broken_streams.iter().map(|text| format!("BROKEN STREAM: {text}.")));
+        lines.push(
+            "The other groups keep the effects of those messages. Calls between the two groups of a broken stream can \
+             wait forever, be refused, or get the response to a lost call. No command repairs such a stream."
+                .into(),
+        );
+    }
+    lines
+}
+
+impl Recovery<'_> {
+    /// Waits until each member that runs holds all that its peers have.
+    async fn assess_group(&self) -> Result<Assessment> {
+        let (deadline, group) = (Instant::now() + self.timeout, self.group);
+        loop {
+            let statuses = fetch_group_statuses(&self.client, self.registry, group).await;
+            let height = statuses.values().flatten().map(|status| status.height).max().unwrap_or(0);
+            let (mut assessment, mut lagging) = (Assessment { height, ..Default::default() }, Vec::new());
+            for (id, status) in statuses {
+                let replicas = match status.map(|status| (status.phase, status.height)) {
+                    None | Some((ReplicaPhase::Diverged, _)) => &mut assessment.unavailable,
+                    Some((ReplicaPhase::Serving | ReplicaPhase::Draining | ReplicaPhase::NoQuorum, _)) => {
+                        &mut assessment.survivors
+                    }
+                    Some((ReplicaPhase::Recovering, own_height)) if own_height == height => &mut assessment.recovering,
+                    Some(_) => &mut lagging,
+                };
+                replicas.push(id);
+            }
+            let running_count = assessment.survivors.len() + assessment.recovering.len() + lagging.len();
+            ensure!(
+                running_count >= self.quorum_size,
+                "group {group} needs {} running members, and {} are unavailable; start them with their keys and, if \
+                 their disk is lost, with an empty data directory",
+                self.quorum_size,
+                format_replicas(&assessment.unavailable)
+            );
+            if lagging.is_empty() || assessment.survivors.len() >= self.quorum_size {
+                return Ok(assessment);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "{} still catch up with height {height}; repeat the command",
+                format_replicas(&lagging)
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Compares both ends of each stream. Another group that is ahead has seen a lost block.
+    async fn list_broken_streams(&self, assessment: &Assessment) -> Result<Vec<String>> {
+        let group = self.group;
+        // The streams of a member that is not recovering may include uncertified blocks.
+        let own_streams = self.client.get_details(assessment.recovering[0]).await?.streams;
+        let mut requests = JoinSet::new();
+        for (id, _) in self.registry.iter_replicas().filter(|(id, _)| id.group != group) {
+            let client = self.client.clone();
+            requests.spawn(async move { (id.group, client.get_details(id).await) });
+        }
+        // By group: the number of members that answered, and the highest counts that they reported.
+        let mut reports = BTreeMap::<GroupId, (usize, u64, u64)>::new();
+        for (peer, details) in requests.join_all().await {
+            let (report_count, inducted_count, acknowledged_count) = reports.entry(peer).or_default();
+            let Some(details) = details.ok().filter(|details| details.status.phase == ReplicaPhase::Serving) else {
+                continue;
+            };
+            let stream = find_stream(&details.streams, group);
+            *report_count += 1;
+            *inducted_count = stream.map_or(0, |stream| stream.inducted_count).max(*inducted_count);
+            *acknowledged_count = stream.map_or(0, |stream| stream.acknowledged_count).max(*acknowledged_count);
+        }
+        let mut texts = Vec::new();
+        for (peer, (report_count, inducted_count, acknowledged_count)) in reports {
+            if report_count < self.registry.groups[peer.to_index()].get_quorum_size() {
+                texts.push(format!("group {peer} has no serving quorum, so its streams may be broken"));
+                continue;
+            }
+            let own = find_stream(&own_streams, peer);
+            if let count @ 1.. = inducted_count.saturating_sub(own.map_or(0, |own| own.sent_count)) {
+                texts.push(format!("group {peer} has received {count} messages from lost blocks of group {group}"));
+            }
+            if let count @ 1.. = acknowledged_count.saturating_sub(own.map_or(0, |own| own.inducted_count)) {
+                texts.push(format!(
+                    "group {peer} has deleted {count} messages that only lost blocks of group {group} received"
+                ));
+            }
+        }
+        Ok(texts)
+    }
+
+    /// Makes just enough members vote for a quorum. The others rejoin through it.
+    async fn restart_group(&self, assessment: &Assessment) -> Result<()> {
+        let deadline = Instant::now() + self.timeout;
+        let survivors = Vec::from_iter(assessment.survivors.iter().map(|id| id.member));
+        let mut pending = assessment.recovering[..self.quorum_size - survivors.len()].to_vec();
+        loop {
+            for id in std::mem::take(&mut pending) {
+                let reply = self
+                    .client
+                    .run_admin_command(id, AdminCommand::ForceRejoin { survivors: survivors.clone() })
+                    .await?;
+                pending.extend((reply != AdminReply::Progress { is_finished: true }).then_some(id));
+            }
+            let statuses = fetch_group_statuses(&self.client, self.registry, self.group).await;
+            if pending.is_empty() && statuses.values().flatten().any(|status| status.height > assessment.height) {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                bail!(
+                    "group {} has certified no block after {:?}; see `ssc status`, and repeat the command",
+                    self.group,
+                    self.timeout
+                );
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn find_stream(streams: &[StreamStatus], peer: GroupId) -> Option<&StreamStatus> {
+    streams.iter().find(|stream| stream.peer == peer)
+}

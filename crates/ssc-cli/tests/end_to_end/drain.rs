@@ -1,0 +1,102 @@
+//! `ssc node drain` and SIGTERM.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{COUNTER_MODULE, Process, wait_until};
+use crate::hosts::Hosts;
+
+/// At 2 groups: 400 operations/s for 6 s.
+const WORKLOAD: &str = r#"
+seed = 7
+population = { users = 6000, profiles = 180, feeds = 180, rooms = 120, payments = 1, preload_bytes_per_service = 1024 }
+
+[[phase]]
+duration_s = 6
+rate = 12000
+operation = [
+    { kind = "set_profile", weight = 10 },
+    { kind = "chat", weight = 10 },
+    { kind = "transfer", weight = 10 },
+    { kind = "read_profile", weight = 10 },
+]
+"#;
+
+#[test]
+fn a_rolling_restart_of_all_replicas_under_load_fails_no_request() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    fs::write(hosts.cluster.get_path("workload.toml"), WORKLOAD).unwrap();
+    let log_path = hosts.cluster.get_path("bench.log");
+    let mut command = hosts.cluster.build_command();
+    command.args(["bench", "workload.toml", "--cluster", ".ssc/cluster.toml", "--json"]);
+    let mut bench = Process::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
+    let stdout = bench.take_stdout();
+    let report = std::thread::spawn(|| serde_json::from_reader::<_, Value>(stdout).unwrap());
+    wait_until("the load starts", || fs::read_to_string(&log_path).unwrap().lines().any(|line| line == "running"));
+
+    // The first round uses the command, and the second only SIGTERM.
+    let mut restart_count = 0;
+    while restart_count < 8 || !report.is_finished() {
+        let host = restart_count % 4;
+        if restart_count / 4 % 2 == 0 {
+            let result = hosts.run_on_host(host, &["node", "drain"]).parse_json(0);
+            assert_eq!(result["replicas"], json!({ format!("0.{host}"): "drained", format!("1.{host}"): "drained" }));
+        } else {
+            hosts.wait_until_serving(&[0, 1, 2, 3]);
+        }
+        assert_eq!(processes[host].take().unwrap().stop(Signal::TERM).exit_code, Some(0));
+        processes[host] = Some(hosts.start_host(host));
+        restart_count += 1;
+    }
+
+    let report = report.join().unwrap();
+    assert_eq!(bench.wait_for_exit().exit_code, Some(0), "{report}");
+    for field in ["violation_count", "unanswered_count", "unknown_update_count"] {
+        assert_eq!(report[field], 0, "{field}: {report}");
+    }
+    let phase = &report["phases"][0];
+    assert!(phase["view_change_count"].as_u64() > Some(0), "{phase}");
+    for class in phase["operations"].as_array().unwrap() {
+        assert!(class["offered"].as_u64() > Some(0) && class["completed"] == class["offered"], "{class}");
+    }
+    println!("{restart_count} restarts: {phase}");
+}
+
+#[test]
+fn a_drain_hands_over_leadership_and_never_costs_the_quorum() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    let (cluster, get_status) = (&hosts.cluster, |member: usize| hosts.cluster.fetch_statuses(0).swap_remove(member));
+    let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+    let leader = get_status(0)["leader"].as_u64().unwrap() as usize;
+    let (second, third) = ((leader + 1) % 4, (leader + 2) % 4);
+    for _ in 0..2 {
+        hosts.run_on_host(leader, &["node", "drain"]).parse_json(0);
+    }
+    let status = get_status(leader);
+    assert!(status["phase"] == "draining" && status["leader"] != leader, "{status}");
+    assert_eq!(counter.call("add", json!([1])), 1);
+
+    let drain_at_once = |host| hosts.run_on_host(host, &["node", "drain", "--timeout-s=0"]);
+    drain_at_once(second).assert_error(1, &format!("0.{leader} has phase \"draining\""));
+    assert_eq!(get_status(second)["phase"], "serving");
+    // A drained replica still votes.
+    processes[third].take().unwrap().stop(Signal::KILL);
+    assert_eq!(counter.call("add", json!([1])), 2);
+    hosts.run_on_host(leader, &["node", "drain", "--cancel"]).parse_json(0);
+    hosts.wait_until_serving(&[leader, second]);
+    drain_at_once(leader).assert_error(1, &format!("0.{third} is unreachable"));
+
+    processes[third] = Some(hosts.start_host(third));
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+    let outputs = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|host| scope.spawn(move || drain_at_once(host))).map(|thread| thread.join().unwrap())
+    });
+    let drained_count = outputs.iter().filter(|output| output.exit_code == Some(0)).count();
+    let statuses = cluster.fetch_statuses(0);
+    assert!(drained_count <= 1, "{outputs:?}");
+    assert_eq!(statuses.iter().filter(|status| status["phase"] == "draining").count(), drained_count);
+}

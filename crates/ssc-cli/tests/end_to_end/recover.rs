@@ -1,0 +1,135 @@
+//! `ssc cluster recover`, on a group of four that loses more than one disk.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{COUNTER_MODULE, Output, Process, wait_until};
+use crate::hosts::Hosts;
+
+fn run_recover(hosts: &Hosts, options: &[&str]) -> Output {
+    hosts.cluster.run(&[&["cluster", "recover", "--group", "0", "--key", ".ssc/operator.key"], options].concat())
+}
+
+fn build_data_path(hosts: &Hosts, host: usize) -> std::path::PathBuf {
+    hosts.cluster.get_path(&format!(".ssc/hosts/h{host}/data/0.{host}"))
+}
+
+/// Kills every host, lets `edit_disks` run, deletes the data of group 0 on `lost_hosts`, and starts `started_hosts`.
+fn lose_disks(
+    hosts: &Hosts,
+    processes: &mut [Option<Process>],
+    lost_hosts: &[usize],
+    started_hosts: &[usize],
+    edit_disks: impl FnOnce(),
+) {
+    processes.iter_mut().filter_map(Option::take).for_each(|process| drop(process.stop(Signal::KILL)));
+    wait_until("all replicas end", || {
+        (0..2).flat_map(|group| hosts.cluster.fetch_statuses(group)).all(|status| status.is_null())
+    });
+    edit_disks();
+    lost_hosts.iter().for_each(|host| fs::remove_dir_all(build_data_path(hosts, *host)).unwrap());
+    started_hosts.iter().for_each(|host| processes[*host] = Some(hosts.start_host(*host)));
+    wait_until("the replicas answer", || {
+        let [first, second] = [0, 1].map(|group| hosts.cluster.fetch_statuses(group));
+        started_hosts.iter().all(|host| !first[*host].is_null() && second[*host]["phase"] == "serving")
+    });
+}
+
+fn get_fields<const COUNT: usize>(report: &Value, names: [&str; COUNT]) -> Value {
+    names.iter().map(|name| report[name].clone()).collect()
+}
+
+#[test]
+fn a_group_that_keeps_f_plus_one_disks_restarts_without_a_loss() {
+    let hosts = Hosts::create_with_limits("flush_log_bytes = 65536");
+    let mut processes = hosts.start_all_hosts();
+    let [local, remote] = [0, 1].map(|group| hosts.cluster.deploy("counter", group, COUNTER_MODULE));
+    assert_eq!(run_recover(&hosts, &["--confirm", "--json"]).parse_json(0)["is_restarted"], false);
+    local.call("add", json!([100]));
+    wait_until("a checkpoint is durable", || {
+        local.run("query", "get_count", json!(["x".repeat(20_000)]));
+        hosts.cluster.fetch_statuses(0)[0]["checkpoint_height"].as_u64() > Some(0)
+    });
+    // Of the two survivors, only member 1 takes part in the last updates.
+    processes[0].take().unwrap().stop(Signal::KILL);
+    assert_eq!(local.call("move_to", json!([remote.name, 10])), json!({ "Ok": 10 }));
+    assert_eq!(local.call("add", json!([1])), 91);
+    lose_disks(&hosts, &mut processes, &[2, 3], &[0, 1, 2, 3], || ());
+
+    let report = run_recover(&hosts, &["--json"]).parse_json(0);
+    let fields = get_fields(&report, ["survivors", "recovering", "can_lose_updates", "is_restarted"]);
+    assert_eq!(fields, json!([["0.0", "0.1"], ["0.2", "0.3"], false, false]));
+    assert!(run_recover(&hosts, &[]).stdout.contains("Nothing is lost"));
+    let arguments = ["cluster", "recover", "--group", "0", "--key", ".ssc/developer.key", "--confirm"];
+    hosts.cluster.run(&arguments).assert_error(1, "permission denied");
+    assert_eq!(hosts.cluster.fetch_statuses(0)[2]["phase"], "recovering");
+
+    std::thread::scope(|scope| {
+        let waiting_call = scope.spawn(|| remote.call("move_to", json!([local.name, 3])));
+        wait_until("the call waits in its stream", || remote.query("get_count", json!([])) == 7);
+        assert_eq!(run_recover(&hosts, &["--confirm", "--json"]).parse_json(0)["is_restarted"], true);
+        assert_eq!(waiting_call.join().unwrap(), json!({ "Ok": 94 }));
+    });
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+    processes[1] = None;
+    assert_eq!(local.call("move_to", json!([remote.name, 4])), json!({ "Ok": 11 }));
+}
+
+#[test]
+fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    let [local, remote] = [0, 1].map(|group| hosts.cluster.deploy("counter", group, COUNTER_MODULE));
+    local.call("add", json!([100]));
+    local.call("move_to", json!([remote.name, 10]));
+    let (data_path, backup_path) = (build_data_path(&hosts, 0), hosts.cluster.get_path("backup"));
+    let copy_directory = |from: &std::path::Path, to: &std::path::Path| {
+        let _ = fs::remove_dir_all(to);
+        fs::create_dir(to).unwrap();
+        for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    };
+    let height = local.run("query", "get_count", json!([])).parse_json(0)["height"].as_u64();
+    wait_until("member 0 has logged a later block", || {
+        local.query("get_count", json!([]));
+        hosts.cluster.fetch_statuses(0)[0]["height"].as_u64() > height.map(|height| height + 3)
+    });
+    processes[0].take().unwrap().stop(Signal::TERM);
+    copy_directory(&data_path, &backup_path);
+
+    for breaks_streams in [false, true] {
+        assert_eq!(local.call("add", json!([5])), 95);
+        if breaks_streams {
+            assert_eq!(local.call("move_to", json!([remote.name, 1])), json!({ "Ok": 12 }));
+        }
+        lose_disks(&hosts, &mut processes, &[1, 2, 3], &[0, 1, 2, 3], || copy_directory(&backup_path, &data_path));
+        let report = run_recover(&hosts, &["--json"]).parse_json(0);
+        assert_eq!(get_fields(&report, ["survivors", "can_lose_updates"]), json!([["0.0"], true]));
+        assert_eq!(report["broken_streams"] != json!([]), breaks_streams, "{report}");
+        let height = report["height"].to_string();
+        let mut options = vec!["--confirm", "--accept-loss-after-height", "1000000"];
+        run_recover(&hosts, &options[..1]).assert_error(1, &format!("--accept-loss-after-height {height}"));
+        run_recover(&hosts, &options).assert_error(1, "refused to restart");
+        options[2] = &height;
+        if breaks_streams {
+            let output = run_recover(&hosts, &options);
+            output.assert_error(1, "--accept-broken-streams");
+            assert!(output.stdout.contains("group 1 has received 2 messages from lost blocks"), "{output:?}");
+            options.push("--accept-broken-streams");
+        }
+        let output = run_recover(&hosts, &options);
+        assert_eq!(output.exit_code, Some(0), "{output:?}");
+        println!("{}", output.stdout);
+        hosts.wait_until_serving(&[0, 1, 2, 3]);
+        assert_eq!(local.query("get_count", json!([])), 90);
+        if !breaks_streams {
+            assert_eq!(local.call("move_to", json!([remote.name, 1])), json!({ "Ok": 11 }));
+            local.call("add", json!([1]));
+        }
+    }
+    assert_eq!(remote.call("add", json!([1])), 13);
+    assert_eq!(local.call("add", json!([1])), 91);
+}

@@ -1,0 +1,56 @@
+//! `ssc cluster units`.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{COUNTER_MODULE, Output, Process, SSC, build_command};
+use crate::hosts::Hosts;
+
+#[test]
+fn units_are_valid_and_their_commands_run_the_cluster() {
+    let hosts = Hosts::create();
+    let cluster = &hosts.cluster;
+    let mut processes = Vec::new();
+    for host in 0..3 {
+        let get_path = |path: String| cluster.get_path(&path).to_str().unwrap().to_owned();
+        let cluster_path = get_path(format!(".ssc/hosts/h{host}/cluster.toml"));
+        let data_path = get_path(format!("100% data {host}"));
+        let paths = ["--cluster", &cluster_path, "--data-dir", &data_path, "--json"];
+        cluster.run(&[&["node", "init"], &paths[..]].concat()).parse_json(0);
+        let arguments = [
+            &["cluster", "units", "inventory.toml", "--executable", SSC],
+            &paths[..],
+            &["--", "--cache-bytes=9000000"],
+        ];
+        assert_eq!(cluster.run(&arguments.concat()).parse_json(0)["units"].as_array().unwrap().len(), 12);
+
+        let read_values = |name: &str, key: &str| {
+            let text = fs::read_to_string(cluster.get_path(&format!("units/h{host}/{name}"))).unwrap();
+            Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix(key)).map(String::from))
+        };
+        let names = read_values("ssc.target", "Wants=");
+        assert_eq!(names, [0, 1].map(|group| format!("ssc-{group}.{host}.service")));
+        for name in &names {
+            let command = read_values(name, "ExecStart=").remove(0);
+            assert!(command.contains("100%% data") && command.ends_with(" --cache-bytes=9000000"), "{command}");
+            let script = format!("exec {} 2>/dev/null", command.replace("%%", "%"));
+            processes.push(Process::spawn(build_command("sh", &cluster.get_path("")).args(["-c", &script])));
+        }
+    }
+    assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([1])), 1);
+
+    let mut verifier = build_command("systemd-analyze", &cluster.get_path("units/h2"));
+    match verifier.args(["verify", "./ssc.target", "./ssc-0.2.service", "./ssc-1.2.service"]).output().map(Output::from)
+    {
+        Ok(output) => assert!(output.exit_code == Some(0) && !output.stderr.contains("ssc"), "{output:?}"),
+        Err(error) => eprintln!("the units are not verified, because systemd-analyze does not start: {error}"),
+    }
+
+    let write_units = |options: &[&str]| cluster.run(&[&["cluster", "units", "inventory.toml"], options].concat());
+    write_units(&["--data-dir", "data"]).assert_error(2, "expected an absolute path");
+    write_units(&["--", "a\nUser=root"]).assert_error(2, "cannot hold the character");
+    write_units(&["--metrics-port", "65535"]).assert_error(1, "metrics port of replica 1.0");
+    write_units(&["--metrics-port", "9100", "--json"]).parse_json(0);
+    assert!(fs::read_to_string(cluster.get_path("units/h3/ssc-1.3.service")).unwrap().contains("--metrics-port=9101"));
+}

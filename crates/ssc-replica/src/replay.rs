@@ -1,0 +1,99 @@
+//! Executes the certified blocks of a data directory again, without keys, peers or clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ssc_execution::{ExecutionError, KeyOwner, find_key_owner};
+use ssc_store::{FileSystem, LogSettings, RecordedWrite, StateTree, TreeSettings};
+use ssc_types::{Header, Height, Registry, ReplicaId};
+
+use crate::batch::BatchList;
+use crate::block_log::BlockLog;
+use crate::block_window::WindowBlock;
+use crate::error::ReplicaError;
+use crate::pipeline::Pipeline;
+
+/// The result of one block of a [`LogReplay`].
+pub struct ReplayedBlock {
+    /// The header that this build computes.
+    pub header: Header,
+    /// The header that the group certified, unless only the certificate of a descendant covers the block.
+    pub certified_header: Option<Header>,
+    /// The writes, in order.
+    pub writes: Vec<RecordedWrite>,
+}
+
+/// The execution of a log from its checkpoint.
+pub struct LogReplay {
+    registry: Arc<Registry>,
+    log: BlockLog,
+    pipeline: Pipeline,
+    highest_certified_height: Height,
+}
+
+impl LogReplay {
+    /// Opens the data directory of `replica`. It writes to `file_system`, which should therefore be a copy.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        registry: Arc<Registry>,
+        replica: ReplicaId,
+    ) -> Result<Self, ReplicaError> {
+        let mut tree = StateTree::open(file_system.clone(), TreeSettings::default(), &registry.limits)?;
+        if let Some(error) = tree.get_open_error() {
+            return Err(ReplicaError::DamagedCheckpoint(error.to_string()));
+        }
+        tree.record_writes();
+        let pipeline = Pipeline::open(tree, registry.clone(), replica.group)?;
+        let (log, recovered) = BlockLog::open(
+            file_system,
+            registry.cluster,
+            replica,
+            LogSettings::default(),
+            pipeline.get_applied_header(),
+        )?;
+        let highest_certified_height = recovered.highest_certificate.map_or(0, |certificate| certificate.header.height);
+        Ok(Self { registry, log, pipeline, highest_certified_height })
+    }
+
+    /// Returns the height of the last executed block, or of the checkpoint.
+    pub fn get_height(&self) -> Height {
+        self.pipeline.get_applied_header().height
+    }
+
+    /// Returns the height of the newest certificate in the log. The log can lack blocks below it.
+    pub fn get_highest_certified_height(&self) -> Height {
+        self.highest_certified_height
+    }
+
+    /// Executes the next block, or returns `None` if it is not certified or the log lacks a part of it.
+    pub fn execute_next_block(&mut self) -> Result<Option<ReplayedBlock>, ReplicaError> {
+        let Some(key) = self.log.find_certified_key(self.get_height() + 1) else { return Ok(None) };
+        let block = self.log.read_block(key)?;
+        let list = BatchList::decode(&block.payload, &self.registry.limits)
+            .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))?;
+        let (mut entry, batches) = (WindowBlock::new(block, list, Duration::ZERO), self.log.decode_batches(key)?);
+        entry.fill(|digest| batches.iter().find(|batch| batch.digest == *digest));
+        if !entry.is_complete() {
+            return Ok(None);
+        }
+        let executor = &mut self.pipeline.executor;
+        while !executor.is_ready_for_block() {
+            let job = executor.get_tree_mut().poll_job().expect("a committed checkpoint is sealed by jobs alone");
+            executor.get_tree_mut().handle_job_result(job.run())?;
+        }
+        while let Some(job) = executor.poll_compile_job() {
+            executor.handle_compile_result(job.run());
+        }
+        self.pipeline.execute_block(&entry, None)?;
+        Ok(Some(ReplayedBlock {
+            header: self.pipeline.apply_block().header,
+            certified_header: self.log.read_certificate(key)?.map(|certificate| certificate.header),
+            writes: self.pipeline.executor.get_tree_mut().take_recorded_writes(),
+        }))
+    }
+
+    /// Returns the owner of `key` after the last executed block.
+    pub fn find_key_owner(&self, key: &[u8]) -> Result<KeyOwner, ReplicaError> {
+        Ok(find_key_owner(self.pipeline.executor.get_tree(), key).map_err(ExecutionError::from)?)
+    }
+}
