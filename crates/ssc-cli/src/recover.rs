@@ -1,8 +1,8 @@
 //! `ssc cluster recover`: restarts a group that has halted because it lost more than f disks.
 //!
-//! 2f + 1 members durably lock a block before it is certified. So f + 1 *survivors*, members that kept their disks,
-//! include one that has locked the newest certified block, and nothing is lost if the others adopt their locks. With
-//! fewer survivors, the group can only continue from what they hold.
+//! *Survivors* are the members that kept their disks. The command forces as many others to vote as a quorum needs.
+//! With f + 1 survivors those are at most f, which consensus tolerates whatever they have forgotten, so nothing is
+//! lost. With fewer survivors, the group can only continue from what they hold.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -2,8 +2,8 @@
 
 mod admin;
 mod batching;
-mod epochs;
 mod drain;
+mod epochs;
 mod fetching;
 mod key_generation;
 mod ordering;

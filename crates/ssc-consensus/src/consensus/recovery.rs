@@ -115,8 +115,8 @@ impl Consensus {
     /// Ends the recovery without a certified rejoin, once all `survivors` have answered a new probe (R5). It does
     /// nothing in another phase.
     ///
-    /// The answers raise the own lock and view to those of the survivors. If those are f + 1 honest members that kept
-    /// their records, they include a signer of every certificate and of every timeout certificate.
+    /// The replica may then contradict a forgotten signature, so it counts as one of the f faults. If more than f are
+    /// forced, the answers still make the group continue from the highest lock that survives.
     pub fn force_rejoin(&mut self, now: Now, survivors: &[MemberIndex]) -> Result<(), MessageError> {
         survivors.iter().try_for_each(|member| self.verifier.check_member(*member))?;
         let survivors =

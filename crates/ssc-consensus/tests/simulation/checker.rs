@@ -23,6 +23,15 @@ impl Checker {
         self.rejoin_nonces.insert(member, Vec::new());
     }
 
+    /// The member may now contradict what it signed before its wipe, so it counts as one of the f faults.
+    pub fn record_forced_rejoin(&mut self, member: MemberIndex) {
+        self.rejoin_nonces.remove(&member);
+        self.votes.retain(|(voter, _), _| *voter != member);
+        self.highest_votes.remove(&member);
+        self.timed_out_views.remove(&member);
+        self.highest_shares.remove(&member);
+    }
+
     pub fn record_sign_request(&mut self, message: &Message) {
         if let Message::Prepared { request: Some(request), .. } | Message::SignRequest(request) = message {
             let rank = request.block.rank;

@@ -8,6 +8,7 @@ mod checker;
 mod cluster;
 mod network;
 mod node;
+mod operations;
 mod randomized;
 mod scenarios;
 mod vote_collection;
