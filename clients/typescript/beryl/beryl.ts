@@ -2,12 +2,14 @@
 
 import * as ssc from "ssc-client";
 
-import { ProfileCalls, type Error as ServiceError } from "./bindings/profile.js";
-import { RoomCalls } from "./bindings/room.js";
+import { type Delivery, ProfileCalls, type Error as ServiceError } from "./bindings/profile.js";
+import { type Entry, EntryCodec, RoomCalls } from "./bindings/room.js";
 import type { PendingTransfer, Storage } from "./storage.js";
 
 const NAME_PAGE = 0;
 const PUBLIC_READ = { isAnonymous: true };
+/** The cluster keeps an idempotency key for 24 hours. An older transfer could run twice. */
+const MAX_TRANSFER_AGE_MS = 23 * 3_600_000;
 /** How many earlier messages a page loads and keeps. */
 export const MAX_MESSAGE_COUNT = 100;
 
@@ -75,15 +77,39 @@ export class Beryl {
     return this.client.query(this.findProfile(this.user).getBalance(this.user), PUBLIC_READ);
   }
 
-  /** Returns the latest messages with a sequence number above `lastSequence`, oldest first. */
-  async readMessages(lastSequence: bigint): Promise<Message[]> {
+  /** Yields the latest messages and then each new one, oldest first. It ends only with an error. */
+  async *receiveMessages(lastSequence: bigint): AsyncGenerator<Message> {
+    // The subscription starts first, so that each message is an event, or in the timeline, or both.
+    const subscription = await this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, PUBLIC_READ);
+    try {
+      for await (const entry of this.joinEntries(await this.readEntries(lastSequence), subscription)) {
+        if (entry.sequence <= lastSequence) continue;
+        lastSequence = entry.sequence;
+        yield { ...entry, text: textDecoder.decode(entry.text.subarray(0, 4000)) };
+      }
+    } finally {
+      subscription.close();
+    }
+  }
+
+  private async *joinEntries(history: Entry[], subscription: ssc.Subscription<Entry>): AsyncGenerator<Entry> {
+    yield* history;
+    for await (const { value: entry } of subscription) {
+      // An event holds only the start of a long text.
+      yield entry.text.length < entry.text_bytes ? ((await this.readEntry(entry.sequence)) ?? entry) : entry;
+    }
+  }
+
+  private readEntry(sequence: bigint): Promise<Entry | null> {
+    return this.client.query(this.room.getEntry(sequence), PUBLIC_READ);
+  }
+
+  /** Returns the latest entries with a sequence number above `lastSequence`, oldest first. */
+  private async readEntries(lastSequence: bigint): Promise<Entry[]> {
     const { sequence } = await this.client.query(this.room.getHead(), PUBLIC_READ);
     const length = Math.min(Number(sequence - lastSequence), MAX_MESSAGE_COUNT);
-    const calls = Array.from({ length }, (_, index) => this.room.getEntry(sequence - BigInt(length - 1 - index)));
-    const entries = await Promise.all(calls.map((call) => this.client.query(call, PUBLIC_READ)));
-    return entries.flatMap((entry) =>
-      entry ? { ...entry, text: textDecoder.decode(entry.text.subarray(0, 4000)) } : [],
-    );
+    const entries = Array.from({ length }, (_, index) => this.readEntry(sequence - BigInt(length - 1 - index)));
+    return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
   }
 
   async sendMessage(text: string): Promise<void> {
@@ -92,14 +118,9 @@ export class Beryl {
     if (typeof room === "string") throw new Error(`The room did not confirm the message: ${room}.`);
   }
 
-  private buildTransfer(recipient: Uint8Array, amount: bigint) {
-    const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
-    return this.findProfile(this.user).transfer(generateId(), payments, profile, recipient, amount, new Uint8Array());
-  }
-
-  /** Stores the signed transfer before it is sent, so that a reload repeats the request and not the payment. */
-  async sendTransfer(recipient: Uint8Array, amount: bigint, reportDelay: () => void): Promise<string> {
-    const transfer = { request: await this.client.prepareUpdate(this.buildTransfer(recipient, amount)), amount };
+  /** Stores the transfer before it is sent. Its ID is the idempotency key, so a reload does not repeat the payment. */
+  sendTransfer(recipient: Uint8Array, amount: bigint, reportDelay: () => void): Promise<string> {
+    const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
     return this.lockTransfers(async () => {
       if (await this.storage.readValue("pendingTransfer")) {
         throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
@@ -122,19 +143,28 @@ export class Beryl {
     return await navigator.locks.request("beryl-transfer", run);
   }
 
-  private async finishTransfer({ request, amount }: PendingTransfer, reportDelay: () => void): Promise<string> {
-    let outcome: ssc.CertifiedOutcome | undefined;
-    while (!(outcome = await this.client.submit(request).catch(() => undefined))) {
-      reportDelay();
-      await new Promise((resolve) => setTimeout(resolve, 1000));
+  private async finishTransfer(transfer: PendingTransfer, reportDelay: () => void): Promise<string> {
+    const { id, recipient, amount, timeMs } = transfer;
+    const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
+    const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
+    try {
+      while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_TRANSFER_AGE_MS) {
+        const result = await this.client.update(call, { idempotencyKey: `transfer ${id}` }).catch((error: unknown) => {
+          if (!(error instanceof ssc.UnknownOutcomeError || error instanceof ssc.ExpiredError)) throw error;
+        });
+        if (result) return describeTransfer(amount, unwrapResult(result).recipient);
+        reportDelay();
+        await new Promise((resolve) => setTimeout(resolve, 1000));
+      }
+      throw new Error(`The outcome of the transfer of ${amount} is unknown. Check your balance.`);
+    } finally {
+      await this.storage.deleteValue("pendingTransfer");
     }
-    await this.storage.deleteValue("pendingTransfer");
-    if (outcome.kind === "unknown") {
-      throw new Error(`The outcome of the transfer of ${amount} is unknown (${outcome.reason}). Check your balance.`);
-    }
-    const { recipient } = unwrapResult(ssc.decodeReply(request, outcome, this.buildTransfer(this.user, amount).reply));
-    if (recipient === "Unknown") throw new Error(`${amount} is debited, but the credit is not settled.`);
-    if (typeof recipient === "string") throw new Error(`The transfer was refunded: ${recipient}.`);
-    return `Transferred ${amount}, certified in block ${outcome.height} of group ${outcome.group}.`;
   }
+}
+
+function describeTransfer(amount: bigint, delivery: Delivery): string {
+  if (delivery === "Unknown") throw new Error(`${amount} is debited, but the credit is not settled.`);
+  if (typeof delivery === "string") throw new Error(`The transfer was refunded: ${delivery}.`);
+  return `Transferred ${amount}, as the cluster has certified.`;
 }

@@ -5,7 +5,8 @@ import * as ssc from "ssc-client";
 import { Beryl, type Configuration, MAX_MESSAGE_COUNT, type Message } from "./beryl.js";
 import { Storage } from "./storage.js";
 
-const POLL_INTERVAL_MS = 700;
+/** Messages arrive as events. The balance and the names are polled. */
+const POLL_INTERVAL_MS = 1000;
 /** Names change rarely, so only every tenth poll reads them again. */
 const NAME_POLL_PERIOD = 10;
 
@@ -33,7 +34,7 @@ function showWarning(text: string): void {
 function handleAttemptError(error: Error): void {
   showConnection(false, "Retrying…");
   if (error instanceof ssc.VerificationError) {
-    showWarning("The gateway sent a reply that the cluster did not certify. It was discarded.");
+    showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
 }
 
@@ -53,7 +54,6 @@ async function runFormAction(form: string, action: () => Promise<string>): Promi
 }
 
 class View {
-  private lastSequence = 0n;
   private pollCount = 0;
   private endPollDelay = () => {};
   private isPollRequested = false;
@@ -79,7 +79,7 @@ class View {
       this.isPollRequested = false;
       try {
         await this.refreshPage();
-        showConnection(true, "Every reply is verified in this browser");
+        showConnection(true, "Every reply and event is verified in this browser");
       } catch (error) {
         showConnection(
           false,
@@ -93,18 +93,32 @@ class View {
     }
   }
 
-  private async refreshPage(): Promise<void> {
-    const [balance, messages] = await Promise.all([
-      this.beryl.readBalance(),
-      this.beryl.readMessages(this.lastSequence),
-    ]);
-    findElement("#balance").textContent = balance.toLocaleString("en");
+  /** Starts again after an error, such as a gap after a day offline, and then reads what it has missed. */
+  async showMessagesForever(): Promise<never> {
+    for (let lastSequence = 0n; ;) {
+      try {
+        for await (const message of this.beryl.receiveMessages(lastSequence)) {
+          lastSequence = message.sequence;
+          this.showMessage(message);
+        }
+      } catch (error) {
+        showConnection(false, `The chat is not up to date: ${describeError(error)}`);
+      }
+      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    }
+  }
+
+  private showMessage(message: Message): void {
     const list = findElement("#messages");
     const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
-    list.append(...messages.map((message) => this.createItem(message)));
+    list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    this.lastSequence = messages.at(-1)?.sequence ?? this.lastSequence;
+    if (list.querySelector("bdi:empty")) this.requestPoll();
+  }
+
+  private async refreshPage(): Promise<void> {
+    findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
     await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
   }
 
@@ -123,6 +137,7 @@ class View {
     const authorHex = ssc.encodeHex(author);
     const name = document.createElement("bdi");
     name.dataset.author = authorHex;
+    name.textContent = document.querySelector(`bdi[data-author="${authorHex}"]`)?.textContent ?? "";
     // Names are not unique, so the start of the key stands beside each.
     const keyPrefix = Object.assign(document.createElement("small"), { textContent: authorHex.slice(0, 8) });
     const button = Object.assign(document.createElement("button"), { title: "Transfer to this user" });
@@ -164,7 +179,8 @@ async function startApp(): Promise<void> {
 
   const view = new View(beryl);
   const reportDelay = () => {
-    findElement("#transfer-form output").textContent = "Not confirmed yet. The same request is being sent again…";
+    findElement("#transfer-form output").textContent =
+      "Not confirmed yet. It is being sent again, and will run at most once…";
   };
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   view.bindForm("#chat-form", async () => {
@@ -177,7 +193,7 @@ async function startApp(): Promise<void> {
     return beryl.sendTransfer(recipient, amount, reportDelay);
   });
   void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
-  await view.pollForever();
+  await Promise.all([view.pollForever(), view.showMessagesForever()]);
 }
 
 startApp().catch((error: unknown) => showWarning(`Beryl cannot start: ${describeError(error)}`));

@@ -1,12 +1,13 @@
 /** What survives a reload: the user's key, and a transfer whose outcome is not known yet. */
 
-import type { PreparedRequest } from "ssc-client";
-
 const STORE_NAME = "values";
 
 export interface PendingTransfer {
-  request: PreparedRequest;
+  id: bigint;
+  recipient: Uint8Array;
   amount: bigint;
+  /** When the user submitted it. */
+  timeMs: number;
 }
 
 interface Values {

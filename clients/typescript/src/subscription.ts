@@ -187,10 +187,11 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     }
   }
 
-  /** Returns `undefined` at the end of the response. */
+  /** Returns `undefined` if further events need a new grant. */
   private async receiveBatch({ exchange, group, backlog }: Lease): Promise<EventBatch | undefined> {
     const frame = await exchange.readFrame();
-    if (!frame) return undefined;
+    // After a handover, the request for the next grant follows the group to its new key.
+    if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return undefined;
     const batch = await verifyEvents(this.keys, group, this.service, frame);
     if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
       throw new VerificationError("the events belong to another generation than the grant");

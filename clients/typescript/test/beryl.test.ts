@@ -5,7 +5,7 @@ import { type TestContext, after, test } from "node:test";
 
 import { type Page, chromium } from "playwright-core";
 
-import { Cluster } from "./harness.js";
+import { Cluster, startEventProxy, waitUntil } from "./harness.js";
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM!,
@@ -20,7 +20,7 @@ const waitForText = (page: Page, selector: string, text: string | RegExp) =>
 const readKey = (page: Page) => page.locator("#public-key").innerText();
 
 /** Opens the app as a new user. An uncaught error or a violation of the content security policy fails the test. */
-async function openApp(context: TestContext): Promise<Page> {
+async function openApp(context: TestContext, eventProxy?: string): Promise<Page> {
   const page = await browser.newPage({ viewport: { width: 1120, height: 720 } });
   const errors: string[] = [];
   page.on("pageerror", (error) => errors.push(error.message));
@@ -31,6 +31,7 @@ async function openApp(context: TestContext): Promise<Page> {
     assert.deepEqual(errors, []);
   });
   page.setDefaultTimeout(120_000);
+  if (eventProxy) await page.route("**/v1/subscriptions", (route) => route.continue({ url: eventProxy }));
   await page.goto(cluster.ready.app);
   await waitForText(page, "#balance", "1,000");
   return page;
@@ -96,25 +97,56 @@ test("the text of users stays text", async (context) => {
 
 test("a reply that the gateway alters is never shown", async (context) => {
   const page = await openApp(context);
-  const [trueText, falseText] = ["Pay 100 to Alice", "Pay 900 to Alice"];
+  const [trueName, falseName] = ["Name 100", "Name 900"];
+  await submitField(page, "Display name", trueName);
+  await waitForText(page, "#profile-form output", "Saved.");
   let alteredCount = 0;
   const alteredThreeTimes = new Promise<void>((resolve) => {
-    void page.route(`${cluster.ready.gateway}/**`, async (route) => {
+    void page.route(`${cluster.ready.gateway}/v1/requests*`, async (route) => {
       const response = await route.fetch();
       const body = await response.body();
-      const offset = body.indexOf(trueText);
-      if (offset >= 0) body.write(falseText, offset);
+      const offset = body.indexOf(trueName);
+      if (offset >= 0) body.write(falseName, offset);
       await route.fulfill({ response, body });
       if (offset >= 0 && ++alteredCount === 3) resolve();
     });
   });
-  await submitField(page, "Message", trueText);
+  await sendMessage(page, "Who wrote this?");
   await alteredThreeTimes;
   await waitForText(page, "#warning", /did not certify/);
-  assert.equal(await page.getByText(/Pay \d+ to Alice/).count(), 0);
+  assert.equal(await page.getByText(/Name \d+/).count(), 0);
   await page.unrouteAll({ behavior: "wait" });
-  await waitForText(page, "#messages", trueText);
-  assert.equal(await page.getByText(falseText).count(), 0);
+  await waitForText(page, "#messages", trueName);
+  assert.equal(await page.getByText(falseName).count(), 0);
+});
+
+test("the chat is live, and an event that the gateway alters is never shown", async (context) => {
+  const [trueText, falseText] = ["Pay 100 to Alice", "Pay 900 to Alice"];
+  const alteredIndices: number[] = [];
+  let resumeProxy = () => {};
+  const proxy = await startEventProxy(context, cluster.ready.gateway, async (frame, index) => {
+    const offset = frame.indexOf(trueText);
+    if (offset < 0) return [frame];
+    // After the event and two grants, the proxy waits for the test and then relays the truth.
+    if (alteredIndices.length < 3 && alteredIndices.push(index)) frame.write(falseText, offset);
+    else await new Promise<void>((resolve) => (resumeProxy = resolve));
+    return [frame];
+  });
+  const [alice, bob] = [await openApp(context), await openApp(context, proxy)];
+  await sendMessage(bob, "Subscribed.");
+  let roomQueryCount = 0;
+  bob.on("request", (request) => (roomQueryCount += Number(!!request.postDataBuffer()?.includes("get_entry"))));
+  await sendMessage(alice, "This arrives as an event.");
+  await waitForText(bob, "#messages", "This arrives as an event.");
+  await sendMessage(alice, trueText);
+  await waitForText(bob, "#warning", /did not certify/);
+  await waitUntil(() => alteredIndices.length === 3);
+  assert.equal(await bob.getByText(/Pay \d+ to Alice/).count(), 0);
+  const timer = setInterval(() => resumeProxy(), 50);
+  context.after(() => clearInterval(timer));
+  await waitForText(bob, "#messages", trueText);
+  assert.deepEqual([await bob.getByText(/Pay \d+ to Alice/).count(), roomQueryCount], [1, 0]);
+  assert.ok(alteredIndices[0]! > 0, "the first altered frame is a live event");
 });
 
 test("a transfer whose reply is lost runs once, also after a reload", async (context) => {
@@ -153,9 +185,12 @@ test("transfers and chat continue while the leaders are killed", async (context)
     await submitTransfer(alice, bob, 10 ** group);
     await waitForTransfer(alice, 10 ** group);
     assert.ok(!runningPids.has(leaderPid));
+    await sendMessage(alice, `Leader ${group} is dead.`);
   }
   await sendMessage(bob, "Still here.");
   await waitForText(alice, "#messages", "Still here.");
+  const lastMessages = (await bob.locator("#messages p").allInnerTexts()).slice(-4);
+  assert.deepEqual(lastMessages, [...[0, 1, 2].map((group) => `Leader ${group} is dead.`), "Still here."]);
   await waitForText(alice, "#balance", "889");
   await waitForText(bob, "#balance", "1,111");
 });

@@ -4,16 +4,19 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { createServer } from "node:http";
+import { type RequestListener, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
+import { setTimeout as delay } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { type ClusterKeys, SigningKey, decodeHex } from "ssc-client";
+
+import { Exchange } from "../src/transport.js";
 
 export const ROOT = resolve(import.meta.dirname, "../../../..");
 export const SSC = resolve(process.env.SSC ?? join(ROOT, "target/debug/ssc"));
@@ -94,8 +97,8 @@ export class Cluster {
 export type ProxyHandler = (relayRequest: () => Promise<Uint8Array>, body: Buffer) => Promise<Response | undefined>;
 
 /** Returns the URL of a proxy in front of `gateway`. */
-export async function startProxy(context: TestContext, gateway: string, handleRequest: ProxyHandler): Promise<string> {
-  const server = createServer((request, response) => {
+export function startProxy(context: TestContext, gateway: string, handleRequest: ProxyHandler): Promise<string> {
+  return startHttpServer(context, (request, response) => {
     const respond = async () => {
       const body = await buffer(request);
       const relayRequest = async (): Promise<Uint8Array> => {
@@ -110,7 +113,40 @@ export async function startProxy(context: TestContext, gateway: string, handleRe
     };
     respond().catch(() => response.destroy());
   });
+}
+
+/** Returns the frames to send in the stead of `frame`, which is a grant if `index` is 0, or `undefined` to close. */
+export type FrameHandler = (frame: Buffer, index: number) => Buffer[] | undefined | Promise<Buffer[] | undefined>;
+
+/** Returns the URL of a proxy for the subscriptions of `gateway`. */
+export function startEventProxy(context: TestContext, gateway: string, handleFrame: FrameHandler): Promise<string> {
+  return startHttpServer(context, (request, response) => {
+    const exchange = new Exchange(undefined);
+    response.on("close", () => exchange.close());
+    const relayFrames = async () => {
+      await exchange.postRequest(gateway, "/v1/subscriptions", await buffer(request));
+      response.writeHead(200, { "Access-Control-Allow-Origin": "*", "Content-Type": "application/octet-stream" });
+      for (let index = 0, frame; (frame = await exchange.readFrame()); index++) {
+        const frames = await handleFrame(Buffer.from(frame), index);
+        if (!frames) break;
+        for (const bytes of frames)
+          response.write(Buffer.concat([Buffer.from(Uint32Array.of(bytes.length).buffer), bytes]));
+      }
+      response.end();
+    };
+    relayFrames().catch(() => response.destroy());
+  });
+}
+
+async function startHttpServer(context: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener);
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export async function waitUntil(isDone: () => boolean): Promise<void> {
+  for (const deadlineMs = performance.now() + 120_000; !isDone(); await delay(20)) {
+    assert.ok(performance.now() < deadlineMs, `timeout while waiting until ${String(isDone)}`);
+  }
 }

@@ -8,7 +8,8 @@ import * as ssc from "ssc-client";
 
 import { joinBytes } from "../src/bytes.js";
 import { applyHandovers } from "../src/handover.js";
-import { ActionKind, encodeCall, prepareRequest } from "../src/request.js";
+import { ActionKind, type Authentication, encodeCall, encodeSubscription, prepareRequest } from "../src/request.js";
+import { decodeGrant, verifyEvents } from "../src/subscription.js";
 import { ROOT } from "./harness.js";
 
 interface Vector {
@@ -41,8 +42,20 @@ const prepareAction = (sender: ssc.Signer | undefined, action: Uint8Array) =>
 const update = await prepareAction(signer, encodeAdd(ActionKind.Update));
 
 test("requests have the bytes of the Rust client", async () => {
+  const device = await ssc.SigningKey.fromSeed(fillBytes(32, 0x55));
+  const terms = { device: device.publicKey, scope: "dev", expiryMs: EXPIRY_MS - 1, isReadOnly: true };
+  const [delegation, idempotencyKey] = [await ssc.signDelegation(keys, signer, terms), "order é"];
+  assert.deepEqual(delegation, JSON.parse(findVector("delegation").body));
+  const prepareWith = (authentication: Authentication) =>
+    prepareRequest(keys, group, authentication, encodeAdd(ActionKind.Update), EXPIRY_MS, fillBytes(16, 0x44));
+  const encodeSubscribe = (startIndex?: number) => encodeSubscription("dev/counter", ssc.encodeCbor([]), startIndex);
   for (const [vector, { group, id, body }] of Object.entries({
     update,
+    keyed_update: await prepareWith({ signer, idempotencyKey }),
+    delegated_update: await prepareWith({ signer: device, delegation }),
+    delegated_keyed_update: await prepareWith({ signer: device, delegation, idempotencyKey }),
+    public_subscription: await prepareAction(undefined, encodeSubscribe()),
+    subscription: await prepareAction(signer, encodeSubscribe(300)),
     public_query: await prepareAction(undefined, encodeAdd(ActionKind.Query)),
     lookup: await prepareAction(signer, joinBytes([[ActionKind.Lookup], update.reference])),
   })) {
@@ -52,7 +65,7 @@ test("requests have the bytes of the Rust client", async () => {
 
 test("every outcome verifies, at every leaf of trees with 1 to 6 leaves", async () => {
   const responses = vectors.filter(({ vector }) => vector === "response");
-  assert.equal(responses.length, 21);
+  assert.ok(responses.length >= 22);
   for (const { body, outcome } of responses) {
     const certified = await ssc.verifyResponse(keys, update, ssc.decodeHex(body));
     const actual = certified.kind === "replied" ? { ...certified, value: ssc.encodeHex(certified.value) } : certified;
@@ -95,6 +108,23 @@ test("a chain of handovers leads to the current key, and no change of it to anot
     const result = await followChain(chain.with(index, byte ^ 1)).catch((error: unknown) => error);
     // A certificate that names an earlier epoch is skipped.
     if (!(result instanceof ssc.VerificationError)) assert.ok((result as ssc.ClusterKeys).groups[group]!.epoch < epoch);
+  }
+});
+
+test("grants and events have the bytes of the Rust client, and no change of a batch verifies", async () => {
+  const events = [5, 6].map((value) => ({ timeMs: EXPIRY_MS, value: Uint8Array.of(value) }));
+  const batch = { serviceId: 7, revocationCount: 8, firstIndex: 300, events };
+  assert.deepEqual(decodeGrant(ssc.decodeHex(findVector("grant").body)), { leaseEndMs: EXPIRY_MS, backlog: batch });
+  const frame = ssc.decodeHex(findVector("events").body);
+  assert.deepEqual(await verifyEvents(keys, group, "dev/counter", frame), batch);
+  await assert.rejects(verifyEvents(keys, group, "dev/other", frame), ssc.VerificationError);
+  await assert.rejects(verifyEvents(keys, 0, "dev/counter", frame), ssc.VerificationError);
+  for (const [index, byte] of frame.entries()) {
+    // The leaf count is not signed, and does not change the batch.
+    await verifyEvents(keys, group, "dev/counter", frame.with(index, byte ^ 1)).then(
+      (actual) => assert.deepEqual(actual, batch),
+      (error) => assert.ok(error instanceof ssc.VerificationError),
+    );
   }
 });
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use ssc_client::{Client, ClientSettings, SigningKey, load_registry, load_signing_key};
+use ssc_client::{Client, ClientSettings, SigningKey, load_delegation, load_registry, load_signing_key};
 use ssc_types::Registry;
 
 #[derive(Args)]
@@ -56,6 +56,9 @@ pub struct RequestArguments {
     /// The key that signs the request [default: developer.key beside the cluster file]
     #[arg(long, env = "SSC_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Act as the account of this delegation, for which --key is the device key
+    #[arg(long, env = "SSC_DELEGATION", value_name = "FILE")]
+    delegation: Option<PathBuf>,
     /// How long to wait for a certified outcome. The request expires after half of it
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     timeout_s: u32,
@@ -66,7 +69,9 @@ impl RequestArguments {
         let timeout = Duration::from_secs(self.timeout_s.into());
         let connect_timeout = timeout.min(Duration::from_secs(5));
         let settings = ClientSettings { timeout, request_lifetime: timeout / 2, connect_timeout, ..Default::default() };
-        self.cluster.create_client(settings)
+        let client = self.cluster.create_client(settings)?;
+        let Some(path) = &self.delegation else { return Ok(client) };
+        Ok(client.with_delegation(load_delegation(path, client.get_registry().cluster)?))
     }
 
     /// Returns `None` if no key is named and the default key file does not exist.

@@ -45,7 +45,7 @@ pub struct GatewayArguments {
     /// The size limit of a request body
     #[arg(long, value_name = "N", default_value_t = GatewaySettings::default().max_body_bytes)]
     max_body_bytes: usize,
-    /// The limit of all connections
+    /// The limit of all connections. Subscribers may use three quarters of them
     #[arg(long, value_name = "N", default_value_t = GatewaySettings::default().max_connection_count,
           value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 24))]
     max_connections: usize,
@@ -53,7 +53,7 @@ pub struct GatewayArguments {
     #[arg(long, value_name = "N", default_value_t = GatewaySettings::default().max_client_connection_count,
           value_parser = clap::value_parser!(u32).range(1..))]
     max_client_connections: u32,
-    /// How long to wait for a request's headers, for its body, and for its certified outcome, each
+    /// How long to wait for a request's headers, its body, its certified outcome and a blocked write, each
     #[arg(long, value_name = "SECONDS", default_value_t = GatewaySettings::default().timeout.as_secs(),
           value_parser = clap::value_parser!(u64).range(1..=3600))]
     timeout_s: u64,

@@ -7,6 +7,7 @@ use clap::Subcommand;
 use serde_json::json;
 use ssc_client::{SigningKey, load_signing_key, save_signing_key};
 
+use crate::delegate::{DelegateArguments, run_delegate};
 use crate::output::{ExitStatus, Printer};
 
 #[derive(Subcommand)]
@@ -21,6 +22,8 @@ pub enum KeyCommand {
         /// The key file
         file: PathBuf,
     },
+    /// Let a device key act for an account, within a scope and until an expiry
+    Delegate(DelegateArguments),
 }
 
 pub fn run_key_command(command: KeyCommand, printer: Printer) -> Result<ExitStatus> {
@@ -30,6 +33,7 @@ pub fn run_key_command(command: KeyCommand, printer: Printer) -> Result<ExitStat
             save_signing_key(file, &key)?;
             key
         }
+        KeyCommand::Delegate(arguments) => return run_delegate(arguments, printer),
         KeyCommand::Show { file } => load_signing_key(file)?,
     };
     let public_key = key.get_public_key();

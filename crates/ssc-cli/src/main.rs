@@ -2,6 +2,7 @@
 
 mod cluster;
 mod dashboard;
+mod delegate;
 mod demo;
 mod demo_app;
 mod dev;
@@ -23,6 +24,7 @@ mod report;
 mod request;
 mod signal;
 mod status;
+mod subscribe;
 mod trace;
 mod typescript;
 mod vendor;
@@ -64,9 +66,11 @@ enum Command {
     /// Create a service, or replace its module and keep its state
     Deploy(management::deploy::DeployArguments),
     /// Run an update method exactly once and print its certified reply
-    Call(request::CallArguments),
+    Call(request::UpdateArguments),
     /// Run a query method and print its certified reply
     Query(request::QueryArguments),
+    /// Print the certified events of a service as they are emitted
+    Subscribe(subscribe::SubscribeArguments),
     /// Sign an update and write it to a file, for a gateway
     Sign(request::SignArguments),
     /// Delete a service and its state
@@ -176,6 +180,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Deploy(arguments) => block_on(management::deploy::run_deploy(arguments, printer)),
         Command::Call(arguments) => block_on(request::run_call(arguments, printer)),
         Command::Query(arguments) => block_on(request::run_query(arguments, printer)),
+        Command::Subscribe(arguments) => block_on(subscribe::run_subscribe(arguments, printer)),
         Command::Sign(arguments) => request::run_sign(arguments, printer),
         Command::Delete(arguments) => block_on(management::service::run_delete(arguments, printer)),
         Command::Service(command) => block_on(management::service::run_service_command(command, printer)),

@@ -30,22 +30,30 @@ pub struct Printer {
 impl Printer {
     /// Prints `value` with `--json`, and `text` without.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) {
-        self.print_json(value);
-        self.print_text(text);
+        let _ = self.write_result(value, text);
+    }
+
+    /// Like [`Self::print_result`], for a command that must stop when its output is closed.
+    pub fn write_result(self, value: &impl Serialize, text: impl Display) -> std::io::Result<()> {
+        let text = if self.is_json {
+            serde_json::to_string(value).expect("output types have string keys")
+        } else {
+            text.to_string()
+        };
+        writeln!(std::io::stdout(), "{}", escape_controls(&text))
     }
 
     /// Prints one line, unless `--json` is set.
     pub fn print_text(self, text: impl Display) {
         if !self.is_json {
-            let _ = writeln!(std::io::stdout(), "{}", escape_controls(&text.to_string()));
+            self.print_result(&(), text);
         }
     }
 
     /// Prints one line if `--json` is set.
     pub fn print_json(self, value: &impl Serialize) {
         if self.is_json {
-            let text = serde_json::to_string(value).expect("output types have string keys");
-            let _ = writeln!(std::io::stdout(), "{}", escape_controls(&text));
+            self.print_result(value, "");
         }
     }
 }

@@ -46,7 +46,7 @@ impl Report {
             ClientError::Unknown { group, reference, cause } => {
                 Ok(Self::create_unknown(Reference { group, request: reference }, cause))
             }
-            ClientError::Unavailable { group, reference, .. } => {
+            ClientError::Unavailable { group, reference, .. } | ClientError::ClockSkew { group, reference, .. } => {
                 Ok(Self::create_unknown(Reference { group, request: reference }, error.to_string()))
             }
             _ => Err(error.into()),

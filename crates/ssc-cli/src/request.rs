@@ -1,5 +1,6 @@
 //! The commands that send one request: `call`, `query` and `lookup`; and `sign`, which stores one.
 
+use std::cell::Cell;
 use std::io::{self, IsTerminal, Read};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,8 +9,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::json::convert_to_cbor;
-use ssc_client::{Client, PreparedRequest};
-use ssc_types::{Action, Bytes, MAX_PAYLOAD_BYTES, MethodCall, MethodName, ServiceName, codec};
+use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
+use ssc_types::{
+    Action, Bytes, IdempotencyKey, MAX_PAYLOAD_BYTES, MethodCall, MethodName, RequestId, ServiceName, codec,
+};
 
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -36,6 +39,15 @@ pub struct CallArguments {
 }
 
 #[derive(Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    call: CallArguments,
+    /// For 24 hours, another update of the account to the service with this key gets the outcome of this one
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<IdempotencyKey>,
+}
+
+#[derive(Args)]
 pub struct QueryArguments {
     #[command(flatten)]
     call: CallArguments,
@@ -47,7 +59,7 @@ pub struct QueryArguments {
 #[derive(Args)]
 pub struct SignArguments {
     #[command(flatten)]
-    call: CallArguments,
+    update: UpdateArguments,
     /// The file for the encoded request
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -86,33 +98,50 @@ impl CallArguments {
 
 /// Submits a request that changes state. An interruption still reports its reference, because it may run.
 async fn submit_request(client: &Client, request: PreparedRequest) -> Result<Report> {
-    let (reference, id) = (Reference::from(&request), request.get_id());
+    report_operation(&Cell::new(Some(identify_request(&request))), client.submit(request)).await
+}
+
+fn identify_request(request: &PreparedRequest) -> (Reference, RequestId) {
+    (request.into(), request.get_id())
+}
+
+/// `newest_request` names the newest request of `operation`, once there is one.
+async fn report_operation(
+    newest_request: &Cell<Option<(Reference, RequestId)>>,
+    operation: impl Future<Output = Result<CertifiedOutcome, ClientError>>,
+) -> Result<Report> {
+    let get_request = || newest_request.get().expect("the first poll of the operation signs a request or fails");
     let mut signals = StopSignals::install()?;
     let wait_for_signal = async {
         if tokio::time::timeout(SLOW_REQUEST_DURATION, signals.wait_for_signal()).await.is_err() {
             if io::stderr().is_terminal() {
-                print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {id}"));
+                print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {}", get_request().1));
             }
             signals.wait_for_signal().await;
         }
     };
     let report = tokio::select! {
-        result = client.submit(request) => Report::from_result(result)?.with_reference(Some(reference)),
-        () = wait_for_signal => Report::create_unknown(reference, "interrupted by a signal".into()),
+        biased;
+        result = operation => Report::from_result(result)?.with_reference(Some(get_request().0)),
+        () = wait_for_signal => Report::create_unknown(get_request().0, "interrupted by a signal".into()),
     };
-    Ok(report.with_request_id(id))
+    Ok(report.with_request_id(get_request().1))
 }
 
-pub async fn run_call(arguments: CallArguments, printer: Printer) -> Result<ExitStatus> {
-    let call = arguments.build_call()?;
-    let client = arguments.request.create_client()?;
-    let request = client.prepare_update(&arguments.request.load_key()?, call);
-    Ok(submit_request(&client, request).await?.print(printer, None))
+pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<ExitStatus> {
+    let UpdateArguments { call: arguments, idempotency_key } = arguments;
+    let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
+    let (key, reference) = (arguments.request.load_key()?, Cell::new(None));
+    let operation =
+        client.run_update(&key, call, idempotency_key, |request| reference.set(Some(identify_request(request))));
+    Ok(report_operation(&reference, operation).await?.print(printer, None))
 }
 
-pub fn run_sign(SignArguments { call: arguments, output }: SignArguments, printer: Printer) -> Result<ExitStatus> {
-    let call = arguments.build_call()?;
-    let request = arguments.request.create_client()?.prepare_update(&arguments.request.load_key()?, call);
+pub fn run_sign(SignArguments { update, output }: SignArguments, printer: Printer) -> Result<ExitStatus> {
+    let UpdateArguments { call: arguments, idempotency_key } = update;
+    let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
+    let (key, group) = (arguments.request.load_key()?, client.get_registry().route_service(&call.service));
+    let request = client.prepare_keyed_request(Some(&key), group, Action::Update(call), idempotency_key);
     std::fs::write(&output, codec::encode(request.get_request()))
         .with_context(|| format!("cannot write {}", output.display()))?;
     let reference = Reference::from(&request).to_string();

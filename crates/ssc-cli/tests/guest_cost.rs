@@ -78,6 +78,16 @@ impl Host for TestHost {
     fn drop_handle(&mut self, _: Handle) -> Result<(), HostError> {
         Ok(())
     }
+    fn emit_event(&mut self, _: &[u8]) -> u64 {
+        0
+    }
+
+    fn has_been_subscribed(&self) -> bool {
+        false
+    }
+
+    fn revoke_subscriptions(&mut self) {}
+
     fn write_log(&mut self, _: &str) {}
 }
 

@@ -1,17 +1,20 @@
 //! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
 
+pub(crate) mod signing;
+pub(crate) mod subscription;
+
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::AtomicI64;
 
 use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
-    Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Digest, Domain, GroupId,
-    MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Nonce, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
-    RequestOutcome, RequestReference, ServerMessage, ServiceName, Timestamp,
+    Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, GroupId,
+    MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
+    RequestOutcome, RequestReference, ServerMessage, ServiceName, UnknownReason,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
-use crate::session::{OperationResult, StatusRequest, Submission};
+use crate::session::{OperationResult, Responders, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 use crate::worker::{Command, WorkerHandle};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
@@ -23,7 +26,7 @@ const PERMIT_BYTES: usize = 1024;
 ///
 /// Dropping the future of an operation stops its retries. A request that was sent may still run.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, Option<Arc<Delegation>>);
 
 struct Shared {
     registry: Arc<Registry>,
@@ -32,6 +35,7 @@ struct Shared {
     workers: Vec<WorkerHandle>,
     capacity: Semaphore,
     permit_count: usize,
+    clock_offset_ms: AtomicI64,
 }
 
 impl Client {
@@ -45,7 +49,11 @@ impl Client {
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
         let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
         let capacity = Semaphore::new(permit_count);
-        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count })))
+        let clock_offset_ms = settings.clock_offset_ms.into();
+        Ok(Self(
+            Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock_offset_ms }),
+            None,
+        ))
     }
 
     /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
@@ -66,13 +74,13 @@ impl Client {
 
     /// Runs an update method at most once.
     pub async fn update(&self, key: &SigningKey, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
-        self.submit(self.prepare_update(key, call)).await
+        self.run_update(key, call, None, |_| {}).await
     }
 
     /// Runs a query method as a certified read. Without `key`, its caller is anonymous.
     pub async fn query(&self, key: Option<&SigningKey>, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
         let group = self.0.registry.route_service(&call.service);
-        self.complete_request(self.prepare_request(key, group, Action::Query(call)), key).await
+        self.run_read(key, group, Action::Query(call)).await
     }
 
     /// Stores the module `wasm` in `group`, under the digest that [`Self::compute_module_digest`] returns.
@@ -128,7 +136,19 @@ impl Client {
         group: GroupId,
         reference: RequestReference,
     ) -> Result<CertifiedOutcome<RequestOutcome>, ClientError> {
-        self.run_operation(self.prepare_request(Some(key), group, Action::Lookup(reference)), Some(key), None).await
+        let run_lookup = || {
+            let request = self.prepare_request(Some(key), group, Action::Lookup(reference));
+            self.run_operation(request, Some(key), Responders::default())
+        };
+        let status = run_lookup().await?;
+        if !matches!(
+            status.outcome,
+            RequestOutcome::Unknown(UnknownReason::ExpiryTooLate | UnknownReason::LookupExpired)
+        ) {
+            return Ok(status);
+        }
+        self.correct_clock(status.time);
+        run_lookup().await
     }
 
     /// Returns what `replica` reports about itself. This is not certified.
@@ -175,29 +195,41 @@ impl Client {
 
     /// Gives `action` a random nonce and an expiry, and signs it with `key`, for [`Self::submit`].
     pub fn prepare_request(&self, key: Option<&SigningKey>, group: GroupId, action: Action) -> PreparedRequest {
-        prepare_request(&self.0.registry, &self.0.settings, key, group, action)
+        self.prepare_keyed_request(key, group, action, None)
     }
 
     /// Sends `request` until its outcome is certified. Submitting an update again returns its recorded outcome.
     pub async fn submit(&self, request: PreparedRequest) -> Result<CertifiedOutcome, ClientError> {
-        self.complete_request(request, None).await
+        self.complete_request(request, None, Responders::default()).await
     }
 
     /// Sends `request` for a third party, and returns its verified outcome as the only reply, with tag 0, of a message
     /// that [`crate::verify_replies`] accepts. Any certified outcome is a result, `Expired` and `Unknown` included.
     pub async fn relay(&self, request: PreparedRequest) -> Result<CertifiedReplies, ClientError> {
         let (proof_responder, proof) = oneshot::channel();
-        self.run_operation(request, None, Some(proof_responder)).await?;
+        self.run_operation(request, None, Responders { proof: Some(proof_responder), lease: None }).await?;
         proof.await.map_err(build_worker_error)
     }
 
-    pub(crate) async fn complete_request(
+    pub(crate) async fn run_read(
+        &self,
+        key: Option<&SigningKey>,
+        group: GroupId,
+        action: Action,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        Ok(self.run_signed(key, group, action, None, |_| {}).await?.0)
+    }
+
+    async fn complete_request(
         &self,
         request: PreparedRequest,
         signer: Option<&SigningKey>,
+        responders: Responders,
     ) -> Result<CertifiedOutcome, ClientError> {
         let reference = request.get_reference();
-        let CertifiedOutcome { outcome, group, height, time } = self.run_operation(request, signer, None).await?;
+        let certified = self.run_operation(request, signer, responders).await?;
+        self.check_clock(reference, &certified)?;
+        let CertifiedOutcome { outcome, group, height, time } = certified;
         let cause = match outcome {
             RequestOutcome::Completed(outcome) => return Ok(CertifiedOutcome { outcome, group, height, time }),
             RequestOutcome::Expired => return Err(ClientError::Expired { group }),
@@ -212,7 +244,7 @@ impl Client {
         &self,
         request: PreparedRequest,
         signer: Option<&SigningKey>,
-        proof_responder: Option<oneshot::Sender<CertifiedReplies>>,
+        responders: Responders,
     ) -> OperationResult {
         validate_request(&self.0.registry, &request).map_err(ClientError::Invalid)?;
         let (group, reference) = (request.get_group(), request.get_reference());
@@ -222,7 +254,7 @@ impl Client {
         })?;
         let (responder, response) = oneshot::channel();
         let signer = signer.cloned().map(Box::new);
-        self.send_command(group, Command::Submit(Submission { request, signer, responder, proof_responder }));
+        self.send_command(group, Command::Submit(Submission { request, signer, responder, responders }));
         let result = response.await.map_err(build_worker_error)?;
         drop(permit);
         result
@@ -241,18 +273,6 @@ impl Client {
     fn send_command(&self, group: GroupId, command: Command) {
         self.0.workers[group.to_index() % self.0.workers.len()].send_command(command);
     }
-}
-
-pub(crate) fn prepare_request(
-    registry: &Registry,
-    settings: &ClientSettings,
-    key: Option<&SigningKey>,
-    group: GroupId,
-    action: Action,
-) -> PreparedRequest {
-    let lifetime_ms = settings.request_lifetime.as_millis().min((registry.limits.max_request_lifetime_ms / 2).into());
-    let expiry = Timestamp::from(SystemTime::now()).add_ms(lifetime_ms as u64);
-    PreparedRequest::new(registry.cluster, group, key, action, Nonce(rand::random::<u128>().to_le_bytes()), expiry)
 }
 
 fn validate_request(registry: &Registry, request: &PreparedRequest) -> Result<(), String> {

@@ -28,8 +28,7 @@ impl Client {
         group: GroupId,
         query: DiagnosticQuery,
     ) -> Result<CertifiedOutcome<T>, DiagnosticError> {
-        let request = self.prepare_request(Some(key), group, Action::Diagnose(query));
-        let reply = self.complete_request(request, Some(key)).await?;
+        let reply = self.run_read(Some(key), group, Action::Diagnose(query)).await?;
         Ok(CertifiedOutcome {
             outcome: codec::decode(reply.get_reply()?)?,
             group,

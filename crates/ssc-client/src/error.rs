@@ -1,6 +1,6 @@
 //! The errors of operations, by what they prove.
 
-use ssc_types::{AdminError, Failure, GroupId, Rejection, ReplicaId, RequestReference};
+use ssc_types::{AdminError, Failure, GroupId, Rejection, ReplicaId, RequestReference, Timestamp};
 
 use crate::CborError;
 
@@ -12,6 +12,20 @@ pub enum ClientError {
     Expired {
         /// The group of the request.
         group: GroupId,
+    },
+    /// The group certified that the clock of the client is wrong. The client has corrected it for later requests.
+    #[error("the local clock shows {} ms, but the time of group {group} is {} ms; check the clock", .local_time.0, .group_time.0)]
+    ClockSkew {
+        /// The group of the request.
+        group: GroupId,
+        /// What [`crate::Client::lookup`] needs.
+        reference: RequestReference,
+        /// The time of the certified block.
+        group_time: Timestamp,
+        /// The uncorrected time of the client.
+        local_time: Timestamp,
+        /// Whether this proves as much as [`Self::Expired`]. Otherwise it proves no more than [`Self::Unknown`].
+        has_expired: bool,
     },
     /// The request may have run, or may still run. Submit the same request again, or look it up.
     #[error("the outcome of the request to group {group} is unknown: {cause}")]

@@ -19,6 +19,7 @@ pub mod json;
 
 mod cbor;
 mod client;
+mod delegation_file;
 mod diagnostics;
 mod error;
 mod export;
@@ -36,6 +37,9 @@ mod worker;
 
 pub use cbor::{CborError, build_call, decode_cbor, encode_cbor};
 pub use client::Client;
+pub use client::signing::sign_delegation;
+pub use client::subscription::*;
+pub use delegation_file::{DelegationFile, load_delegation};
 pub use diagnostics::DiagnosticError;
 pub use error::{ClientError, ReplyError};
 pub use export::ImportOptions;
@@ -45,6 +49,7 @@ pub use history_file::*;
 pub use management::ManagementError;
 pub use request::{CertifiedOutcome, PreparedRequest};
 pub use rollout::{Rollout, RolloutDirection, RolloutReport};
+pub use session::events::{EventLease, VerifiedEvents};
 pub use settings::ClientSettings;
 pub use ssc_crypto::{RegistryHistory, SigningKey};
-pub use verification::{VerificationError, compute_certified_statement, verify_replies};
+pub use verification::{VerificationError, compute_certified_statement, verify_events, verify_replies};

@@ -83,8 +83,7 @@ impl Client {
         group: GroupId,
         inspection: Inspection,
     ) -> Result<T, ManagementError> {
-        let request = self.prepare_request(Some(key), group, Action::Inspect(inspection));
-        Ok(self.complete_request(request, Some(key)).await?.decode_reply()?)
+        Ok(self.run_read(Some(key), group, Action::Inspect(inspection)).await?.decode_reply()?)
     }
 
     /// Returns the state of `service`.

@@ -3,8 +3,8 @@
 use serde::Deserialize;
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, Domain, GroupId, Height, Nonce, Request, RequestId,
-    RequestReference, Timestamp,
+    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, GroupId, Height, Nonce, Request, RequestId,
+    RequestOptions, RequestReference, Signature, Timestamp,
 };
 
 use crate::{ReplyError, decode_cbor};
@@ -28,13 +28,35 @@ impl PreparedRequest {
         nonce: Nonce,
         expiry: Timestamp,
     ) -> Self {
-        let action_digest = Digest::hash_value(Domain::Action, &action);
-        let sender = key.map(SigningKey::get_public_key);
-        let id = RequestReference { nonce, expiry, action_digest }.compute_id(cluster, group, sender.as_ref());
-        let authentication = key
-            .zip(sender)
-            .map(|(key, sender)| Authentication::new(sender, key.sign(&id.build_statement(cluster, group))));
-        Self { group, request: Request { nonce, expiry, action, authentication }, id, action_digest }
+        Self::with_options(cluster, group, key.map(|key| (key, RequestOptions::default())), action, nonce, expiry)
+    }
+
+    /// Like [`Self::new`], with options for a signed request. It expires with its delegation at the latest.
+    pub fn with_options(
+        cluster: ClusterId,
+        group: GroupId,
+        signer: Option<(&SigningKey, RequestOptions)>,
+        action: Action,
+        nonce: Nonce,
+        expiry: Timestamp,
+    ) -> Self {
+        let (key, options) = signer.unzip();
+        let options = options.filter(|options| *options != RequestOptions::default()).map(Box::new);
+        let authentication =
+            key.map(|key| Authentication { signer: key.get_public_key(), signature: Signature::default(), options });
+        let mut request = Request { nonce, expiry, action, authentication };
+        request.expiry = request.get_delegation().map_or(expiry, |delegation| expiry.min(delegation.terms.expiry));
+        let mut prepared = Self::from_request(cluster, group, request);
+        if let Some((key, authentication)) = key.zip(prepared.request.authentication.as_mut()) {
+            authentication.signature = key.sign(&prepared.id.build_statement(cluster, group));
+        }
+        prepared
+    }
+
+    /// Returns this read with a new nonce and `expiry`.
+    pub(crate) fn renew(&self, cluster: ClusterId, key: &SigningKey, expiry: Timestamp) -> Self {
+        let signer = Some((key, self.request.get_options().cloned().unwrap_or_default()));
+        Self::with_options(cluster, self.group, signer, self.request.action.clone(), generate_nonce(), expiry)
     }
 
     /// Wraps a request that was signed elsewhere or stored earlier.
@@ -82,6 +104,10 @@ impl PreparedRequest {
             | Action::PinModule { .. } => 0,
         }
     }
+}
+
+pub(crate) fn generate_nonce() -> Nonce {
+    Nonce(rand::random::<u128>().to_le_bytes())
 }
 
 /// An outcome whose certificate and proof the client has verified.

@@ -3,6 +3,7 @@
 //! An operation ends with a certified outcome from any of its attempts. Everything else that a replica says, and its
 //! silence, only decides where and when the request is sent again (see [`retry`]).
 
+pub(crate) mod events;
 mod member;
 mod pacing;
 mod receive;
@@ -17,10 +18,12 @@ use foldhash::HashMap;
 use ssc_crypto::SigningKey;
 use ssc_transport::Endpoint;
 use ssc_types::{
-    CertifiedReplies, ClientMessage, GroupId, Registry, ReplicaId, RequestOutcome, RequestTag, ServerMessage, Statement,
+    CertifiedReplies, ClientMessage, GroupId, Registry, ReplicaId, RequestOutcome, RequestTag, ServerMessage,
+    Statement, Timestamp,
 };
 use tokio::sync::oneshot;
 
+use self::events::{EventLease, EventStreams};
 use self::member::Member;
 use self::pacing::{LatencyEstimate, RetryBudget};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
@@ -52,8 +55,16 @@ pub(crate) struct Submission {
     /// The key of a signed read, which gets a new nonce and signature for each attempt.
     pub(crate) signer: Option<Box<SigningKey>>,
     pub(crate) responder: oneshot::Sender<OperationResult>,
-    /// Gets the reply with a proof of its own, before `responder` gets the outcome.
-    pub(crate) proof_responder: Option<oneshot::Sender<CertifiedReplies>>,
+    pub(crate) responders: Responders,
+}
+
+/// Who gets further results of an operation, before its outcome is delivered.
+#[derive(Default)]
+pub(crate) struct Responders {
+    /// Gets the reply with a proof of its own.
+    pub(crate) proof: Option<oneshot::Sender<CertifiedReplies>>,
+    /// Gets the lease of a subscription, if it is granted one.
+    pub(crate) lease: Option<oneshot::Sender<EventLease>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +80,8 @@ enum Phase {
 struct Operation {
     submission: Submission,
     start_time: Instant,
+    /// The expiry of the request at `start_time`.
+    first_expiry: Timestamp,
     phase: Phase,
     /// The time of the one entry in `Session::timers` that is not stale.
     timer: Instant,
@@ -106,6 +119,7 @@ pub(crate) struct Session {
     unsent_queue: VecDeque<OperationId>,
     /// Operations that wait for a member and a retry token.
     retry_queue: VecDeque<OperationId>,
+    events: EventStreams,
     latency: LatencyEstimate,
     budget: RetryBudget,
     /// Statements whose signature was verified, indexed by height modulo the length.
@@ -128,6 +142,7 @@ impl Session {
             timers: BinaryHeap::new(),
             unsent_queue: VecDeque::new(),
             retry_queue: VecDeque::new(),
+            events: EventStreams::default(),
             latency: LatencyEstimate::default(),
             budget: RetryBudget::new(now),
             verified_statements: vec![None; CERTIFICATE_CACHE_SIZE],
@@ -163,6 +178,7 @@ impl Session {
         let id = self.next_operation;
         self.next_operation += 1;
         let operation = Operation {
+            first_expiry: submission.request.get_request().expiry,
             submission,
             start_time: now,
             phase: Phase::Queued,
@@ -219,7 +235,13 @@ impl Session {
 
         let has_queue = !(self.unsent_queue.is_empty() && self.retry_queue.is_empty());
         let queue_deadline = has_queue.then(|| now + QUEUE_POLL_INTERVAL);
-        self.timers.peek().map(|Reverse((time, _))| *time).into_iter().chain(queue_deadline).min()
+        self.timers
+            .peek()
+            .map(|Reverse((time, _))| *time)
+            .into_iter()
+            .chain(queue_deadline)
+            .chain(self.events.advance(now))
+            .min()
     }
 
     fn dial_members(&mut self, now: Instant, endpoint: &mut Endpoint) {

@@ -10,6 +10,8 @@ pub struct ClientSettings {
     /// How long after its creation a request may be accepted. It is capped at half the cluster's maximum, which leaves
     /// the other half for clock skew.
     pub request_lifetime: Duration,
+    /// Added to the system clock, until a group shows that the sum is wrong.
+    pub clock_offset_ms: i64,
     /// How long an operation waits for a certified outcome. Above `request_lifetime`, a request that was never accepted
     /// can end as [`crate::ClientError::Expired`] instead of `Unknown`.
     pub timeout: Duration,
@@ -36,6 +38,7 @@ impl Default for ClientSettings {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             request_lifetime: Duration::from_secs(30),
+            clock_offset_ms: 0,
             timeout: Duration::from_secs(60),
             connect_timeout: Duration::from_secs(10),
             min_attempt_timeout: Duration::from_millis(250),

@@ -1,7 +1,10 @@
-//! The verification of certified replies, as pure functions.
+//! The verification of certified replies and events, as pure functions.
 
 use ssc_crypto::{ProofError, compute_root_from_proof, verify_signature};
-use ssc_types::{CertifiedReplies, Epoch, GroupId, Nonce, Purpose, Registry, RequestId, RequestTag, SignedStatement};
+use ssc_types::{
+    CertifiedEvents, CertifiedReplies, Digest, Epoch, GroupId, HeaderSummary, Nonce, Purpose, Registry, RequestId,
+    RequestTag, Signature, SignedStatement,
+};
 
 /// Why certified replies prove nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,7 +27,7 @@ pub enum VerificationError {
     #[error("invalid reply proof: {0}")]
     Proof(#[from] ProofError),
     /// The group did not sign the header that the replies and their proof determine.
-    #[error("the signature of the group does not cover these replies")]
+    #[error("the signature of the group does not cover the message")]
     Signature,
 }
 
@@ -48,17 +51,44 @@ pub fn compute_certified_statement(
     replies: &CertifiedReplies,
     mut find_request: impl FnMut(RequestTag) -> Option<(RequestId, Nonce)>,
 ) -> Result<SignedStatement, VerificationError> {
-    let entry = registry.get_group(group).ok_or(VerificationError::UnknownGroup(group))?;
-    if replies.header.epoch != entry.epoch {
-        return Err(VerificationError::EpochMismatch { expected: entry.epoch, actual: replies.header.epoch });
-    }
     let mut leaves = Vec::with_capacity(replies.replies.len());
     for reply in &replies.replies {
         let (id, nonce) = find_request(reply.tag).ok_or(VerificationError::UnknownTag(reply.tag))?;
         leaves.push((reply.leaf_index, reply.outcome.compute_leaf(&id, &nonce)));
     }
     let reply_root = compute_root_from_proof(replies.leaf_count, &leaves, &replies.proof)?;
-    let header_digest = replies.header.compute_header_digest(&reply_root);
-    let statement = registry.get_scope(group).build_statement(Purpose::Header, &header_digest);
-    Ok(SignedStatement { key: entry.key, statement, signature: replies.signature })
+    build_header_statement(registry, group, &replies.header, &reply_root, replies.signature)
+}
+
+/// Checks that `group` certified the batch in `events` for its service.
+pub fn verify_events(registry: &Registry, group: GroupId, events: &CertifiedEvents) -> Result<(), VerificationError> {
+    let statement = compute_event_statement(registry, group, events)?;
+    if verify_signature(&statement) { Ok(()) } else { Err(VerificationError::Signature) }
+}
+
+/// Does all of [`verify_events`] but the signature check.
+pub(crate) fn compute_event_statement(
+    registry: &Registry,
+    group: GroupId,
+    events: &CertifiedEvents,
+) -> Result<SignedStatement, VerificationError> {
+    let leaf = (events.leaf_index, events.batch.compute_leaf(&events.service));
+    let reply_root = compute_root_from_proof(events.leaf_count, &[leaf], &events.proof)?;
+    build_header_statement(registry, group, &events.header, &reply_root, events.signature)
+}
+
+fn build_header_statement(
+    registry: &Registry,
+    group: GroupId,
+    header: &HeaderSummary,
+    reply_root: &Digest,
+    signature: Signature,
+) -> Result<SignedStatement, VerificationError> {
+    let entry = registry.get_group(group).ok_or(VerificationError::UnknownGroup(group))?;
+    if header.epoch != entry.epoch {
+        return Err(VerificationError::EpochMismatch { expected: entry.epoch, actual: header.epoch });
+    }
+    let statement =
+        registry.get_scope(group).build_statement(Purpose::Header, &header.compute_header_digest(reply_root));
+    Ok(SignedStatement { key: entry.key, statement, signature })
 }

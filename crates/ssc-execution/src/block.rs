@@ -85,7 +85,11 @@ pub struct ExecutedBlock {
     pub header: Header,
     /// The outcomes in leaf order. A request ID occurs at most once.
     pub replies: Vec<(RequestId, RequestOutcome)>,
-    /// The tree over `replies`.
+    /// The events of services that have had a subscriber, in leaf order.
+    pub events: Vec<crate::EventLeaf>,
+    /// The leases that `replies` grant.
+    pub leases: Vec<crate::Lease>,
+    /// The tree over `replies` and `events`.
     pub reply_tree: MerkleTree,
     /// The stream heads.
     pub streams: Arc<StreamSnapshot>,

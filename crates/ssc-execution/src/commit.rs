@@ -32,6 +32,7 @@ impl BlockContext<'_> {
             let record = Invocation { service: name.clone(), suspension: None, slots: effects.one_way_slots };
             self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
         }
+        self.commit_events(name, &mut service, effects.events);
         for (timer_key, timer) in effects.timers {
             self.tree.put_new(&timer_key.build_method_key(service.id), codec::encode(&timer));
             self.insert_timer(timer_key, &Timer::Method(name.clone(), service.id));

@@ -27,6 +27,7 @@ pub struct BlockContext<'a> {
 #[derive(Default)]
 pub struct BlockOutput {
     pub replies: Replies,
+    pub events: crate::events::BlockEvents,
     pub statistics: BlockStatistics,
     pub logs: Vec<LogLine>,
     pub load_sample: LoadSample,

@@ -180,9 +180,10 @@ impl Executor {
                 state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
         }
         let summary = self.tree.finish_block();
-        let BlockOutput { replies, statistics, logs, load_sample } = output;
+        let BlockOutput { replies, mut events, statistics, logs, load_sample } = output;
         self.load_table.add_sample(time, load_sample);
-        let (replies, leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
+        let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
+        let event_leaves = if reply_root.is_none() { events.append_leaves(&mut leaves) } else { Vec::new() };
         let reply_tree = MerkleTree::new(leaves);
         self.header = Header {
             epoch: input.epoch,
@@ -200,6 +201,8 @@ impl Executor {
         Ok(ExecutedBlock {
             header: self.header.clone(),
             replies,
+            events: event_leaves,
+            leases: events.leases,
             reply_tree,
             streams: self.streams.clone(),
             history: self.history.clone(),

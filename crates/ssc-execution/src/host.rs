@@ -15,6 +15,7 @@ use ssc_types::{
 };
 
 use crate::context::BlockOutput;
+use crate::events::EventEffects;
 use crate::group_state::GroupState;
 use crate::invocation::{Slot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
@@ -51,6 +52,7 @@ pub struct Effects {
     pub one_way_slots: Slots,
     pub timers: Vec<(TimerKey, MethodTimer)>,
     pub timer_bytes: u64,
+    pub events: EventEffects,
     /// The callees of its waits for credit, with the number of waits for each.
     pub wait_counts: BTreeMap<Callee, usize>,
     wait_count: usize,
@@ -67,6 +69,7 @@ impl Effects {
             one_way_slots: Slots::default(),
             timers: Vec::new(),
             timer_bytes: 0,
+            events: EventEffects::default(),
             wait_counts: BTreeMap::new(),
             wait_count: 0,
             sleep_count: 0,
@@ -331,6 +334,21 @@ impl Host for TransactionHost<'_, '_> {
             self.transaction.slots.live_count -= 1;
         }
         Ok(())
+    }
+
+    fn emit_event(&mut self, value: &[u8]) -> u64 {
+        let TransactionState { service, effects, .. } = &mut *self.transaction;
+        effects.events.values.push(Bytes::copy_from_slice(value));
+        service.events.next_index + effects.events.values.len() as u64 - 1
+    }
+
+    fn has_been_subscribed(&self) -> bool {
+        self.transaction.effects.depends_on_block.set(true);
+        self.transaction.service.events.has_been_subscribed
+    }
+
+    fn revoke_subscriptions(&mut self) {
+        self.transaction.effects.events.revokes_subscriptions = true;
     }
 
     fn write_log(&mut self, message: &str) {

@@ -25,6 +25,7 @@ mod cost;
 mod delegation;
 mod diagnostics;
 mod error;
+mod events;
 mod executor;
 mod group_state;
 mod host;
@@ -59,6 +60,7 @@ mod wire;
 pub use block::*;
 pub use delegation::DelegationError;
 pub use error::*;
+pub use events::{EventLeaf, Lease};
 pub use executor::{Executor, compute_genesis_header};
 #[cfg(feature = "injection")]
 pub use injection::{Injection, Injections};

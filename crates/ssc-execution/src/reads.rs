@@ -1,4 +1,4 @@
-//! Queries, lookups and duplicates. They run after the block's tasks, and are answered in this block or not at all.
+//! Queries, subscriptions, lookups and duplicates. They run after the block's tasks, and are answered in this block or not at all.
 //!
 //! Reads have their own fuel budget and share the block's reply bytes. So that no service can use up either, the first
 //! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs the deferred
@@ -45,6 +45,8 @@ struct QueryUsage {
 struct QueryPass<'a> {
     is_first: bool,
     has_run_deferred_query: bool,
+    /// The size of the replies to subscriptions.
+    grant_bytes: u64,
     usages: HashMap<&'a ServiceName, QueryUsage>,
     /// The outcomes of public queries, which identical queries share.
     outcomes: HashMap<&'a MethodCall, (CallOutcome, Digest)>,
@@ -52,15 +54,17 @@ struct QueryPass<'a> {
 
 impl BlockContext<'_> {
     /// Marks the resident modules of the queries as used, and returns whether answering `reads` can change the state:
-    /// a signed read is recorded, and a load makes its module resident.
+    /// a signed read and the first subscription to a service are recorded, and a load makes its module resident.
     pub fn prepare_reads(&mut self, reads: &[(RequestOrigin, &Request)]) -> Result<bool, StateError> {
         let (mut can_change_state, mut service_ids) = (false, Vec::with_capacity(reads.len()));
         for (_, request) in reads {
             can_change_state |= request.authentication.is_some();
-            if let Action::Query(call) = &request.action
+            if let Some(call) = request.action.get_query()
                 && let Some(service) = self.state.services.find_service(self.tree, &call.service)?
             {
                 service_ids.push(service.id);
+                can_change_state |=
+                    matches!(request.action, Action::Subscribe(_)) && !service.events.has_been_subscribed;
                 can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
             }
         }
@@ -127,6 +131,19 @@ impl BlockContext<'_> {
             Action::Query(call) => {
                 let Some((outcome, digest)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
                 self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
+            }
+            // A backlog is large, so queries go first.
+            Action::Subscribe(_)
+                if pass.is_first && pass.grant_bytes > self.limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR =>
+            {
+                return Ok(false);
+            }
+            Action::Subscribe(subscription) => {
+                let call = &subscription.authorization;
+                let Some((authorization, _)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
+                let outcome = self.decide_subscription(origin.id, request, subscription, authorization)?;
+                pass.grant_bytes += measure_outcome(&outcome);
+                self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
             }
             _ if pass.is_first => return Ok(false),
             Action::Inspect(_) if self.output.statistics.query_fuel_used >= self.limits.max_block_fuel => {

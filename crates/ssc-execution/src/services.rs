@@ -20,6 +20,7 @@ pub struct Service {
     pub timer_count: u64,
     /// Its one-way and dropped calls that were rejected or have failed.
     pub one_way_failure_count: u64,
+    pub events: crate::events::EventHead,
     /// The snapshot for which its writes save preimages, or 0.
     pub snapshot_id: u64,
 }

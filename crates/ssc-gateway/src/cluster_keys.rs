@@ -8,6 +8,7 @@ use ssc_types::{ClusterId, Epoch, PublicKey, Registry, Slot};
 pub struct ClusterKeys {
     cluster: ClusterId,
     max_request_lifetime_ms: u64,
+    idempotency_retention_ms: u64,
     groups: Vec<GroupKey>,
 }
 
@@ -24,6 +25,7 @@ impl From<&Registry> for ClusterKeys {
         Self {
             cluster: registry.cluster,
             max_request_lifetime_ms: registry.limits.max_request_lifetime_ms,
+            idempotency_retention_ms: registry.limits.idempotency_retention_ms,
             groups: groups
                 .map(|group| GroupKey { first_slot: group.first_slot, epoch: group.epoch, key: group.key })
                 .collect(),

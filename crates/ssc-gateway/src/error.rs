@@ -33,6 +33,8 @@ pub enum GatewayError {
 pub(crate) enum HttpError {
     #[error("{0}")]
     InvalidRequest(String),
+    #[error("{0}")]
+    Forbidden(String),
     #[error("no such route; see /v1/openapi.json")]
     NotFound,
     #[error("the route does not support this HTTP method; see /v1/openapi.json")]
@@ -60,7 +62,7 @@ impl From<ClientError> for HttpError {
             }
             _ => {
                 tracing::debug!(%error, "responding with 504");
-                Self::OutcomeUnknown("the group certified no outcome; send the same request again, and check that its expiry is within the maximum lifetime".into())
+                Self::OutcomeUnknown("the group certified no outcome; send the same request again".into())
             }
         }
     }
@@ -70,6 +72,7 @@ impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let (status, code, retry_after_s) = match self {
             Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", None),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden", None),
             Self::NotFound => (StatusCode::NOT_FOUND, "not_found", None),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", None),
             Self::BodyTimeout(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", None),

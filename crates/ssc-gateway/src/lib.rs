@@ -1,7 +1,8 @@
 //! The HTTP gateway. It relays requests to the group of their service, and returns each outcome with its certificate
 //! and proof.
 //!
-//! The gateway holds no key of a user and keeps nothing between requests but rate counters. A client that verifies
+//! The gateway holds no key of a user and keeps nothing between requests but rate counters and the last
+//! seconds of events. A client that verifies
 //! the proofs need not trust it: it can delay or drop a request, but not forge, alter or repeat one. `docs/gateway.md`
 //! describes the routes.
 
@@ -13,6 +14,7 @@ mod handovers;
 mod routes;
 mod server;
 mod settings;
+mod subscriptions;
 
 pub use cluster_keys::ClusterKeys;
 pub use error::GatewayError;

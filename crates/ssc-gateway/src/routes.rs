@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -15,7 +15,9 @@ use axum::{Extension, Router};
 use serde::{Deserialize, Serialize};
 use ssc_client::json::{Outcome, convert_to_cbor};
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, codec};
+use ssc_types::{
+    Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, SubscriptionRequest, codec,
+};
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
@@ -23,10 +25,11 @@ use crate::admission::{ClientTable, find_client_address};
 use crate::body::{BODY_BUDGET_BYTES, read_body};
 use crate::error::{HttpError, build_json_response};
 use crate::handovers::{HandoverParameters, encode_handovers};
+use crate::subscriptions::{relay_subscription, stream_public_events};
 use crate::{ClusterKeys, GatewaySettings};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
-const BINARY_TYPE: &str = "application/octet-stream";
+pub(crate) const BINARY_TYPE: &str = "application/octet-stream";
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
 /// Converting more bytes between JSON and CBOR would delay the other connections of the thread.
 const MAX_INLINE_CONVERSION_BYTES: usize = 16 << 10;
@@ -39,14 +42,17 @@ pub(crate) struct Context {
     pub(crate) settings: GatewaySettings,
     pub(crate) clients: Arc<ClientTable>,
     pub(crate) client: Client,
-    body_budget: Arc<Semaphore>,
+    pub(crate) body_budget: Arc<Semaphore>,
+    /// Subscribers leave a quarter of the connections to requests.
+    pub(crate) subscriber_capacity: Arc<Semaphore>,
     start_time: Instant,
 }
 
 impl Context {
     pub(crate) fn new(client: Client, settings: GatewaySettings) -> Self {
         let (clients, body_budget) = (Arc::new(ClientTable::new()), Arc::new(Semaphore::new(BODY_BUDGET_BYTES)));
-        Self { settings, clients, client, body_budget, start_time: Instant::now() }
+        let subscriber_capacity = Arc::new(Semaphore::new((3 * settings.max_connection_count).div_ceil(4)));
+        Self { settings, clients, client, body_budget, subscriber_capacity, start_time: Instant::now() }
     }
 }
 
@@ -56,13 +62,15 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| is_allowed(origin)))
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([header::CONTENT_TYPE])
+        .allow_headers([header::CONTENT_TYPE, HeaderName::from_static("last-event-id")])
         .expose_headers([header::RETRY_AFTER])
         .max_age(PREFLIGHT_MAX_AGE);
     Router::new()
         .route("/v1/query/{*path}", get(run_query).post(run_query))
         .route("/v1/requests", post(relay_request))
         .route("/v1/handovers", get(get_handovers).post(get_handovers))
+        .route("/v1/subscriptions", post(relay_subscription))
+        .route("/v1/events/{*service}", get(stream_public_events))
         .route("/v1/cluster", get(get_cluster_keys))
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .fallback(async || HttpError::NotFound)
@@ -105,7 +113,7 @@ async fn get_handovers(
     Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], encode_handovers(&context.client, parameters)?).into_response())
 }
 
-fn build_invalid_error(cause: impl ToString) -> HttpError {
+pub(crate) fn build_invalid_error(cause: impl ToString) -> HttpError {
     HttpError::InvalidRequest(cause.to_string())
 }
 
@@ -168,12 +176,17 @@ async fn relay_request(
 }
 
 /// Checks the signature here, because f + 1 replicas would each have to find it invalid.
-fn decode_request(registry: &Registry, group: Option<GroupId>, bytes: &[u8]) -> Result<PreparedRequest, HttpError> {
+pub(crate) fn decode_request(
+    registry: &Registry,
+    group: Option<GroupId>,
+    bytes: &[u8],
+) -> Result<PreparedRequest, HttpError> {
     let request: ssc_types::Request =
         codec::decode(bytes).map_err(|error| build_invalid_error(format!("the body is not a request: {error}")))?;
     let group = match &request.action {
         Action::Update(MethodCall { service, .. })
         | Action::Query(MethodCall { service, .. })
+        | Action::Subscribe(SubscriptionRequest { authorization: MethodCall { service, .. }, .. })
         | Action::Deploy { service, .. }
         | Action::Manage { service, .. }
         | Action::Delete(service) => group.unwrap_or_else(|| registry.route_service(service)),

@@ -17,21 +17,25 @@ use rustls::{ServerConfig, crypto};
 use ssc_client::{Client, ClientSettings};
 use ssc_types::Registry;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tower_http::add_extension::AddExtension;
 
 use crate::routes::{Context, PeerAddress, build_router};
 use crate::{GatewayError, GatewaySettings, TlsFiles};
 
-/// A connection is closed after its next response once it is this old, which also ends one that never reads.
+/// A connection is closed after its next response once it is this old.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 /// It bounds the request line and headers.
 const MAX_READ_BUFFER_BYTES: usize = 32 << 10;
 /// The delay after `accept` has failed, usually for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Subscribers reconnect together after a restart. The kernel may lower this.
+const LISTEN_BACKLOG: u32 = 4096;
 
 /// A gateway that is listening.
 pub struct Gateway {
@@ -49,7 +53,7 @@ impl Gateway {
         }
         let tls_acceptor = settings.tls.as_ref().map(load_tls_acceptor).transpose()?;
         let build_listen_error = |error| GatewayError::Listen(settings.address, error);
-        let listener = TcpListener::bind(settings.address).await.map_err(build_listen_error)?;
+        let listener = open_listener(settings.address).map_err(build_listen_error)?;
         let address = listener.local_addr().map_err(build_listen_error)?;
         // With fail_fast the backlog of an unavailable group waits in the clients, which get 503.
         let client_settings = ClientSettings { timeout: settings.timeout, fail_fast: true, ..Default::default() };
@@ -105,6 +109,9 @@ struct Connection {
 impl Connection {
     async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
         let _ = stream.set_nodelay(true);
+        // A client that stops reading is closed, so its response holds no memory.
+        let mut stream = Box::pin(TimeoutWriter::new(stream));
+        stream.as_mut().set_timeout_pinned(Some(self.timeout));
         let Some(tls_acceptor) = tls_acceptor else { return self.serve_http(stream).await };
         if let Ok(Ok(stream)) = timeout(self.timeout, tls_acceptor.accept(stream)).await {
             self.serve_http(stream).await;
@@ -122,6 +129,13 @@ impl Connection {
             let _ = timeout(3 * self.timeout, connection).await;
         }
     }
+}
+
+fn open_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {

@@ -23,11 +23,11 @@ pub struct GatewaySettings {
     pub trusted_proxies: Vec<IpAddr>,
     /// The size limit of a request body.
     pub max_body_bytes: usize,
-    /// Further connections wait in the listen backlog.
+    /// Further connections wait in the listen backlog. Subscribers may use three quarters of them.
     pub max_connection_count: usize,
     /// Further connections of one client address are closed. It does not apply to a trusted proxy.
     pub max_client_connection_count: u32,
-    /// How long the gateway waits for a request's headers, for its body, and for its certified outcome, each.
+    /// How long the gateway waits for a request's headers, its body, its certified outcome and a blocked write, each.
     pub timeout: Duration,
 }
 
@@ -40,7 +40,7 @@ impl Default for GatewaySettings {
             rate_limit: NonZeroU32::new(200),
             trusted_proxies: Vec::new(),
             max_body_bytes: MAX_REQUEST_BYTES,
-            max_connection_count: 4096,
+            max_connection_count: 16_384,
             max_client_connection_count: 256,
             timeout: Duration::from_secs(10),
         }

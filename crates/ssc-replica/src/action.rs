@@ -172,6 +172,11 @@ impl Outbox {
         self.actions.push_back(Action::SendClient { client, message: codec::encode(message) });
     }
 
+    pub fn send_clients(&mut self, clients: impl Iterator<Item = ClientId>, message: &ServerMessage) {
+        let message = codec::encode(message);
+        self.actions.extend(clients.map(|client| Action::SendClient { client, message: message.clone() }));
+    }
+
     pub fn run_job(&mut self, work: Work) {
         self.actions.push_back(Action::RunJob(Job(Box::new(work))));
     }

@@ -27,6 +27,7 @@ mod replay;
 mod replica;
 mod request_queue;
 mod serve_budget;
+mod subscribers;
 mod waiters;
 
 pub use action::{Action, ClientId, Job, JobResult, Lane, Priority};

@@ -44,6 +44,7 @@ use crate::pacer::Pacer;
 use crate::pipeline::Pipeline;
 use crate::request_queue::RequestQueue;
 use crate::serve_budget::ServeBudget;
+use crate::subscribers::Subscribers;
 use crate::waiters::Waiters;
 use syncing::State;
 
@@ -86,6 +87,7 @@ pub struct Replica {
     admission: Admission,
     request_queue: RequestQueue,
     waiters: Waiters,
+    subscribers: Subscribers,
     exchange: StreamExchange,
     is_serving: bool,
     /// Set during a drain: when the admitted requests are given back to their clients.
@@ -183,6 +185,7 @@ impl Replica {
             admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
             waiters: Waiters::default(),
+            subscribers: Subscribers::default(),
             exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),
             is_serving: false,
             drain_deadline: None,

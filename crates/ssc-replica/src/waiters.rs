@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use ssc_execution::ExecutedBlock;
+use ssc_execution::{ExecutedBlock, Lease};
 use ssc_types::{
     CallOutcome, CertifiedReplies, DurationHistogram, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply,
     RequestId, RequestOutcome, RequestTag, ServerMessage, Signature,
@@ -64,6 +64,16 @@ impl Waiters {
         waiters.sort_unstable();
         self.entries.shrink_to(4 * self.entries.len() + 1024);
         waiters
+    }
+
+    /// Pairs each of `leases` with the clients that wait for its request.
+    pub fn assign_leases(&self, leases: Vec<Lease>) -> Vec<(ClientId, Lease)> {
+        let mut assignments = Vec::new();
+        for lease in leases {
+            let waiters = self.entries.get(&lease.request_id).into_iter().flat_map(|entry| &entry.waiters);
+            assignments.extend(waiters.map(|waiter| (waiter.client, lease.clone())));
+        }
+        assignments
     }
 
     /// Removes the waiters that `block` answers, and returns their replies by client in leaf order.

@@ -20,6 +20,7 @@ pub const INTERFACE_SECTION: &str = "ssc_interface";
 pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("get_argument", &[I32; 2], &[I32]),
     ("get_caller", &[I32; 2], &[I32]),
+    ("get_device", &[I32; 2], &[I32]),
     ("get_service_name", &[I32; 2], &[I32]),
     ("get_time_ms", &[], &[I64]),
     ("copy_result", &[I32], &[]),
@@ -33,6 +34,9 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("wait_for_credit", &[I32, I32, I32, I64], &[I32]),
     ("sleep", &[I64], &[I32]),
     ("set_timer", &[I32, I32, I32, I32, I64], &[I32]),
+    ("emit_event", &[I32; 2], &[I64]),
+    ("has_been_subscribed", &[], &[I32]),
+    ("revoke_subscriptions", &[], &[]),
     ("take_result", &[I32; 3], &[I32]),
     ("drop_handle", &[I32], &[]),
     ("suspend", &[I32; 3], &[]),

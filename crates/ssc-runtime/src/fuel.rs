@@ -30,7 +30,7 @@ pub const STORAGE_WRITE: u64 = 1000;
 pub const SCAN: u64 = 3000;
 /// Each entry that a scan returns.
 pub const SCANNED_ENTRY: u64 = 100;
-/// Each `call`, `wait_for_credit`, `sleep` or `set_timer`.
+/// Each `call`, `wait_for_credit`, `sleep`, `set_timer`, `emit_event` or `revoke_subscriptions`.
 pub const MESSAGE: u64 = 1500;
 /// Each `get_credit` or `log`.
 pub const LOOKUP: u64 = 300;
@@ -38,6 +38,8 @@ pub const LOOKUP: u64 = 300;
 pub const WAIT_HANDLE: u64 = 20;
 /// Each byte that is stored or sent: keys, values, arguments, replies, log lines and continuations.
 pub const STORED_BYTE: u64 = 2;
+/// Each byte of an event, which is stored, hashed and sent to subscribers.
+pub const EVENT_BYTE: u64 = 16;
 /// Each load of a module, besides the four costs below.
 pub const MODULE_LOAD: u64 = 1_000_000;
 /// Each unit of the compile cost of a loaded module.

@@ -109,6 +109,15 @@ pub trait Host {
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError>;
 
+    /// Emits an event of at most [`ssc_types::MAX_EVENT_BYTES`] if the transaction commits, and returns its index.
+    fn emit_event(&mut self, value: &[u8]) -> u64;
+
+    /// Returns whether the service has ever admitted a subscriber.
+    fn has_been_subscribed(&self) -> bool;
+
+    /// Ends the subscriptions to the service if the transaction commits.
+    fn revoke_subscriptions(&mut self);
+
     /// Returns the result of `handle` and releases the handle, or returns `None` if it is not ready.
     fn take_result(&mut self, handle: Handle) -> Result<Option<HandleResult>, HostError>;
 

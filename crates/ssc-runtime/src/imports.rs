@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::str::FromStr;
 
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Direction, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Refusal, ServiceName, Timestamp,
+    Bytes, CallOutcome, Caller, Direction, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Refusal,
+    ServiceName, Timestamp,
 };
 use wasmtime::{Engine, Linker};
 
@@ -43,6 +44,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
     define_imports! {
         get_argument([destination, capacity];);
         get_caller([destination, capacity];);
+        get_device([destination, capacity];);
         get_service_name([destination, capacity];);
         get_time_ms(;);
         copy_result(; destination: u32);
@@ -56,6 +58,9 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         wait_for_credit([service, service_length]; argument_bytes: u32, timeout_ms: u64);
         sleep(; duration_ms: u64);
         set_timer([method, method_length], [argument, argument_length]; delay_ms: u64);
+        emit_event([value, value_length];);
+        has_been_subscribed(;);
+        revoke_subscriptions(;);
         take_result(; handle: u32; [destination, capacity]);
         drop_handle(; handle: u32);
         suspend(; handles: u32, handle_count: u32, mode: u32);
@@ -98,6 +103,12 @@ fn get_caller(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
         Caller::Service(name) => (2, name.as_str().as_bytes()),
     };
     set_buffer(&mut guest.instance.buffer, &[tag], identity);
+    guest.return_buffer(destination)
+}
+
+fn get_device(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
+    let Caller::Device { device, .. } = guest.host.get_caller() else { return Ok(NO_VALUE) };
+    set_buffer(&mut guest.instance.buffer, &[], &device.0);
     guest.return_buffer(destination)
 }
 
@@ -260,6 +271,23 @@ fn set_timer(guest: &mut Guest, method: Span, argument: Span, delay_ms: u64) -> 
         }
         None => Err(Refusal::InvalidName),
     }))
+}
+
+fn emit_event(guest: &mut Guest, value: Span) -> ImportResult<u64> {
+    guest.require_update("emit_event")?;
+    check_limit("the event size in bytes", value.length as usize, MAX_EVENT_BYTES)?;
+    guest.fuel.charge_cost(fuel::MESSAGE + u64::from(value.length) * fuel::EVENT_BYTE)?;
+    Ok(guest.host.emit_event(value.read_from(&guest.instance.memory)?))
+}
+
+fn has_been_subscribed(guest: &mut Guest) -> ImportResult<u32> {
+    Ok(guest.host.has_been_subscribed().into())
+}
+
+fn revoke_subscriptions(guest: &mut Guest) -> ImportResult<()> {
+    charge_message(guest, "revoke_subscriptions", 0)?;
+    guest.host.revoke_subscriptions();
+    Ok(())
 }
 
 fn take_result(guest: &mut Guest, handle: Handle, destination: Span) -> ImportResult<i32> {

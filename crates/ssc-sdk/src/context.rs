@@ -2,7 +2,7 @@
 
 use crate::{Caller, PublicKey, ServiceName, host};
 
-/// Returns who started this invocation. For a timer, that is the service itself.
+/// Returns who started this invocation. For a timer, that is the service itself; for a device, its account.
 pub fn get_caller() -> Caller {
     let mut encoded = host::get_caller();
     match encoded.as_slice() {
@@ -13,6 +13,13 @@ pub fn get_caller() -> Caller {
         }
         _ => Caller::Anonymous,
     }
+}
+
+/// Returns the device key that has signed the request for the calling user, or `None` if there is no delegation.
+///
+/// Use it to reserve a method for the account key, or to refuse a device that its user has reported as lost.
+pub fn get_device() -> Option<PublicKey> {
+    host::get_device().map(|key| PublicKey(key.try_into().expect("the host passes a key of 32 bytes")))
 }
 
 /// Returns the name of this service.

@@ -33,6 +33,7 @@ type Destination = *mut u8;
 declare_imports! {
     fn get_argument(destination: Destination, capacity: usize) -> i32;
     fn get_caller(destination: Destination, capacity: usize) -> i32;
+    fn get_device(destination: Destination, capacity: usize) -> i32;
     fn get_service_name(destination: Destination, capacity: usize) -> i32;
     fn get_time_ms() -> i64;
     fn get_one_way_failure_count() -> i64;
@@ -52,6 +53,9 @@ declare_imports! {
     fn wait_for_credit(service: Source, service_length: usize, argument_bytes: usize, timeout_ms: i64) -> i32;
     fn sleep(duration_ms: i64) -> i32;
     fn set_timer(method: Source, method_length: usize, argument: Source, argument_length: usize, delay_ms: i64) -> i32;
+    fn emit_event(value: Source, length: usize) -> i64;
+    fn has_been_subscribed() -> u32;
+    fn revoke_subscriptions();
     fn take_result(handle: u32, destination: Destination, capacity: usize) -> i32;
     fn drop_handle(handle: u32);
     fn suspend(handles: *const u32, count: usize, mode: u32);
@@ -101,6 +105,26 @@ pub fn get_argument() -> Vec<u8> {
 pub fn get_caller() -> Vec<u8> {
     // SAFETY: the import follows the protocol of `read_value`.
     unsafe { read_value(64, |buffer, capacity| import::get_caller(buffer, capacity)) }.unwrap_or_default()
+}
+
+pub fn get_device() -> Option<Vec<u8>> {
+    // SAFETY: the import follows the protocol of `read_value`.
+    unsafe { read_value(32, |buffer, capacity| import::get_device(buffer, capacity)) }
+}
+
+pub fn emit_event(value: &[u8]) -> u64 {
+    // SAFETY: the import only reads `value`.
+    unsafe { import::emit_event(value.as_ptr(), value.len()) as u64 }
+}
+
+pub fn has_been_subscribed() -> bool {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::has_been_subscribed() != 0 }
+}
+
+pub fn revoke_subscriptions() {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::revoke_subscriptions() }
 }
 
 pub fn get_service_name() -> Vec<u8> {

@@ -49,6 +49,7 @@ mod call;
 mod client;
 mod context;
 mod error;
+mod event;
 mod executor;
 mod export;
 mod handle;
@@ -59,8 +60,9 @@ mod types;
 
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
 pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
-pub use context::{get_caller, get_service_name, get_time_ms, write_log};
+pub use context::{get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
+pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
 pub use lifecycle::{ModuleDigest, create_service, delete_service, upgrade_service};
 pub use ssc_sdk_macros::{Key, describe, interface, service};
 pub use storage::{Cell, Key, Log, Map};

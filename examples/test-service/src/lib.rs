@@ -75,6 +75,7 @@ pub struct TestService {
     #[storage(name = "count")]
     renamed_count: Cell<u64>,
     blob: Cell<Bytes>,
+    denied_subscribers: Cell<Vec<Caller>>,
 }
 
 /// Returns `records` as a newer version of the service would declare it.
@@ -135,6 +136,39 @@ impl TestService {
     #[update]
     fn record_caller(&mut self) {
         self.append(format!("{:?}", ssc_sdk::get_caller()));
+    }
+
+    #[query]
+    fn get_device(&self) -> Option<ssc_sdk::PublicKey> {
+        ssc_sdk::get_device()
+    }
+
+    /// Emits `text`, repeated `repeat_count` times, as each of `event_count` events. Returns the last index.
+    #[update]
+    fn emit_events(&mut self, text: String, repeat_count: u32, event_count: u32) -> Option<u64> {
+        let event = text.repeat(repeat_count as usize);
+        (0..event_count).fold(None, |_, _| Some(ssc_sdk::emit_event(&event)))
+    }
+
+    #[update]
+    fn emit_and_fail(&mut self, should_panic: bool) -> TextResult<()> {
+        ssc_sdk::emit_event("discarded");
+        ssc_sdk::revoke_subscriptions();
+        assert!(!should_panic, "planned panic");
+        Err("planned error".into())
+    }
+
+    /// Emits `secret`, which none of `callers` may receive.
+    #[update]
+    fn deny_subscribers(&mut self, callers: Vec<Caller>, secret: String) {
+        ssc_sdk::emit_event(&secret);
+        self.denied_subscribers.set(&callers);
+        ssc_sdk::revoke_subscriptions();
+    }
+
+    #[query]
+    fn authorize_subscription(&self) -> bool {
+        !self.denied_subscribers.get().unwrap_or_default().contains(&ssc_sdk::get_caller())
     }
 
     #[query]

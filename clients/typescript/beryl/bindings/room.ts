@@ -54,6 +54,16 @@ export class RoomCalls {
     };
   }
 
+  authorizeSubscription(): ssc.Call<"query", boolean> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "authorize_subscription",
+      argument: [],
+      reply: ssc.codec.bool,
+    };
+  }
+
   getLatest(): ssc.Call<"query", [bigint, Array<Entry>]> {
     return {
       kind: "query",

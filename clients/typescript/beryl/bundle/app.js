@@ -863,10 +863,10 @@ var Subscription = class {
       this.close();
     }
   }
-  /** Returns `undefined` at the end of the response. */
+  /** Returns `undefined` if further events need a new grant. */
   async receiveBatch({ exchange, group, backlog }) {
     const frame = await exchange.readFrame();
-    if (!frame) return void 0;
+    if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return void 0;
     const batch = await verifyEvents(this.keys, group, this.service, frame);
     if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
       throw new VerificationError("the events belong to another generation than the grant");
@@ -1383,6 +1383,15 @@ var RoomCalls = class {
       reply: codec_exports.defineResult(codec_exports.unit, ErrorCodec2)
     };
   }
+  authorizeSubscription() {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "authorize_subscription",
+      argument: [],
+      reply: codec_exports.bool
+    };
+  }
   getLatest() {
     return {
       kind: "query",
@@ -1415,6 +1424,7 @@ var RoomCalls = class {
 // beryl/beryl.ts
 var NAME_PAGE = 0;
 var PUBLIC_READ = { isAnonymous: true };
+var MAX_TRANSFER_AGE_MS = 23 * 36e5;
 var MAX_MESSAGE_COUNT = 100;
 var textDecoder2 = new TextDecoder();
 function generateId() {
@@ -1457,28 +1467,43 @@ var Beryl = class {
   readBalance() {
     return this.client.query(this.findProfile(this.user).getBalance(this.user), PUBLIC_READ);
   }
-  /** Returns the latest messages with a sequence number above `lastSequence`, oldest first. */
-  async readMessages(lastSequence) {
+  /** Yields the latest messages and then each new one, oldest first. It ends only with an error. */
+  async *receiveMessages(lastSequence) {
+    const subscription = await this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, PUBLIC_READ);
+    try {
+      for await (const entry of this.joinEntries(await this.readEntries(lastSequence), subscription)) {
+        if (entry.sequence <= lastSequence) continue;
+        lastSequence = entry.sequence;
+        yield { ...entry, text: textDecoder2.decode(entry.text.subarray(0, 4e3)) };
+      }
+    } finally {
+      subscription.close();
+    }
+  }
+  async *joinEntries(history, subscription) {
+    yield* history;
+    for await (const { value: entry } of subscription) {
+      yield entry.text.length < entry.text_bytes ? await this.readEntry(entry.sequence) ?? entry : entry;
+    }
+  }
+  readEntry(sequence) {
+    return this.client.query(this.room.getEntry(sequence), PUBLIC_READ);
+  }
+  /** Returns the latest entries with a sequence number above `lastSequence`, oldest first. */
+  async readEntries(lastSequence) {
     const { sequence } = await this.client.query(this.room.getHead(), PUBLIC_READ);
     const length = Math.min(Number(sequence - lastSequence), MAX_MESSAGE_COUNT);
-    const calls = Array.from({ length }, (_, index) => this.room.getEntry(sequence - BigInt(length - 1 - index)));
-    const entries = await Promise.all(calls.map((call) => this.client.query(call, PUBLIC_READ)));
-    return entries.flatMap(
-      (entry) => entry ? { ...entry, text: textDecoder2.decode(entry.text.subarray(0, 4e3)) } : []
-    );
+    const entries = Array.from({ length }, (_, index) => this.readEntry(sequence - BigInt(length - 1 - index)));
+    return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
   }
   async sendMessage(text2) {
     const call = this.findProfile(this.user).sendChat(generateId(), this.configuration.room, encodeText(text2));
     const { room } = unwrapResult(await this.client.update(call));
     if (typeof room === "string") throw new Error(`The room did not confirm the message: ${room}.`);
   }
-  buildTransfer(recipient, amount) {
-    const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
-    return this.findProfile(this.user).transfer(generateId(), payments, profile, recipient, amount, new Uint8Array());
-  }
-  /** Stores the signed transfer before it is sent, so that a reload repeats the request and not the payment. */
-  async sendTransfer(recipient, amount, reportDelay) {
-    const transfer = { request: await this.client.prepareUpdate(this.buildTransfer(recipient, amount)), amount };
+  /** Stores the transfer before it is sent. Its ID is the idempotency key, so a reload does not repeat the payment. */
+  sendTransfer(recipient, amount, reportDelay) {
+    const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
     return this.lockTransfers(async () => {
       if (await this.storage.readValue("pendingTransfer")) {
         throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
@@ -1498,22 +1523,30 @@ var Beryl = class {
   async lockTransfers(run) {
     return await navigator.locks.request("beryl-transfer", run);
   }
-  async finishTransfer({ request, amount }, reportDelay) {
-    let outcome;
-    while (!(outcome = await this.client.submit(request).catch(() => void 0))) {
-      reportDelay();
-      await new Promise((resolve) => setTimeout(resolve, 1e3));
+  async finishTransfer(transfer, reportDelay) {
+    const { id, recipient, amount, timeMs } = transfer;
+    const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
+    const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
+    try {
+      while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_TRANSFER_AGE_MS) {
+        const result = await this.client.update(call, { idempotencyKey: `transfer ${id}` }).catch((error) => {
+          if (!(error instanceof UnknownOutcomeError || error instanceof ExpiredError)) throw error;
+        });
+        if (result) return describeTransfer(amount, unwrapResult(result).recipient);
+        reportDelay();
+        await new Promise((resolve) => setTimeout(resolve, 1e3));
+      }
+      throw new Error(`The outcome of the transfer of ${amount} is unknown. Check your balance.`);
+    } finally {
+      await this.storage.deleteValue("pendingTransfer");
     }
-    await this.storage.deleteValue("pendingTransfer");
-    if (outcome.kind === "unknown") {
-      throw new Error(`The outcome of the transfer of ${amount} is unknown (${outcome.reason}). Check your balance.`);
-    }
-    const { recipient } = unwrapResult(decodeReply(request, outcome, this.buildTransfer(this.user, amount).reply));
-    if (recipient === "Unknown") throw new Error(`${amount} is debited, but the credit is not settled.`);
-    if (typeof recipient === "string") throw new Error(`The transfer was refunded: ${recipient}.`);
-    return `Transferred ${amount}, certified in block ${outcome.height} of group ${outcome.group}.`;
   }
 };
+function describeTransfer(amount, delivery) {
+  if (delivery === "Unknown") throw new Error(`${amount} is debited, but the credit is not settled.`);
+  if (typeof delivery === "string") throw new Error(`The transfer was refunded: ${delivery}.`);
+  return `Transferred ${amount}, as the cluster has certified.`;
+}
 
 // beryl/storage.ts
 var STORE_NAME = "values";
@@ -1552,7 +1585,7 @@ var Storage = class _Storage {
 };
 
 // beryl/main.ts
-var POLL_INTERVAL_MS = 700;
+var POLL_INTERVAL_MS = 1e3;
 var NAME_POLL_PERIOD = 10;
 function findElement(selector) {
   return document.querySelector(selector);
@@ -1573,7 +1606,7 @@ function showWarning(text2) {
 function handleAttemptError(error) {
   showConnection(false, "Retrying\u2026");
   if (error instanceof VerificationError) {
-    showWarning("The gateway sent a reply that the cluster did not certify. It was discarded.");
+    showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
 }
 async function runFormAction(form, action) {
@@ -1594,7 +1627,6 @@ var View = class {
     this.beryl = beryl;
   }
   beryl;
-  lastSequence = 0n;
   pollCount = 0;
   endPollDelay = () => {
   };
@@ -1616,7 +1648,7 @@ var View = class {
       this.isPollRequested = false;
       try {
         await this.refreshPage();
-        showConnection(true, "Every reply is verified in this browser");
+        showConnection(true, "Every reply and event is verified in this browser");
       } catch (error) {
         showConnection(
           false,
@@ -1629,18 +1661,30 @@ var View = class {
       });
     }
   }
-  async refreshPage() {
-    const [balance, messages] = await Promise.all([
-      this.beryl.readBalance(),
-      this.beryl.readMessages(this.lastSequence)
-    ]);
-    findElement("#balance").textContent = balance.toLocaleString("en");
+  /** Starts again after an error, such as a gap after a day offline, and then reads what it has missed. */
+  async showMessagesForever() {
+    for (let lastSequence = 0n; ; ) {
+      try {
+        for await (const message of this.beryl.receiveMessages(lastSequence)) {
+          lastSequence = message.sequence;
+          this.showMessage(message);
+        }
+      } catch (error) {
+        showConnection(false, `The chat is not up to date: ${describeError(error)}`);
+      }
+      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    }
+  }
+  showMessage(message) {
     const list = findElement("#messages");
     const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
-    list.append(...messages.map((message) => this.createItem(message)));
+    list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    this.lastSequence = messages.at(-1)?.sequence ?? this.lastSequence;
+    if (list.querySelector("bdi:empty")) this.requestPoll();
+  }
+  async refreshPage() {
+    findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
     await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
   }
   async refreshNames(selector) {
@@ -1657,6 +1701,7 @@ var View = class {
     const authorHex = encodeHex(author);
     const name = document.createElement("bdi");
     name.dataset.author = authorHex;
+    name.textContent = document.querySelector(`bdi[data-author="${authorHex}"]`)?.textContent ?? "";
     const keyPrefix = Object.assign(document.createElement("small"), { textContent: authorHex.slice(0, 8) });
     const button = Object.assign(document.createElement("button"), { title: "Transfer to this user" });
     button.append(name, keyPrefix);
@@ -1694,7 +1739,7 @@ async function startApp() {
   findInput("display-name").value = await beryl.readName(signer.publicKey);
   const view = new View(beryl);
   const reportDelay = () => {
-    findElement("#transfer-form output").textContent = "Not confirmed yet. The same request is being sent again\u2026";
+    findElement("#transfer-form output").textContent = "Not confirmed yet. It is being sent again, and will run at most once\u2026";
   };
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   view.bindForm("#chat-form", async () => {
@@ -1707,6 +1752,6 @@ async function startApp() {
     return beryl.sendTransfer(recipient, amount, reportDelay);
   });
   void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
-  await view.pollForever();
+  await Promise.all([view.pollForever(), view.showMessagesForever()]);
 }
 startApp().catch((error) => showWarning(`Beryl cannot start: ${describeError(error)}`));

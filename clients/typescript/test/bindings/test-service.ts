@@ -113,6 +113,58 @@ export class TestServiceCalls {
     };
   }
 
+  getDevice(): ssc.Call<"query", Uint8Array | null> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "get_device",
+      argument: [],
+      reply: ssc.codec.defineOption(ssc.codec.publicKey),
+    };
+  }
+
+  /** Emits `text`, repeated `repeat_count` times, as each of `event_count` events. Returns the last index. */
+  emitEvents(text: string, repeatCount: number, eventCount: number): ssc.Call<"update", bigint | null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "emit_events",
+      argument: [ssc.codec.text.encode(text), ssc.codec.u32.encode(repeatCount), ssc.codec.u32.encode(eventCount)],
+      reply: ssc.codec.defineOption(ssc.codec.u64),
+    };
+  }
+
+  emitAndFail(shouldPanic: boolean): ssc.Call<"update", ssc.CborValue> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "emit_and_fail",
+      argument: [ssc.codec.bool.encode(shouldPanic)],
+      reply: ssc.codec.any,
+    };
+  }
+
+  /** Emits `secret`, which none of `callers` may receive. */
+  denySubscribers(callers: Array<Caller>, secret: string): ssc.Call<"update", null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "deny_subscribers",
+      argument: [ssc.codec.defineArray(CallerCodec).encode(callers), ssc.codec.text.encode(secret)],
+      reply: ssc.codec.unit,
+    };
+  }
+
+  authorizeSubscription(): ssc.Call<"query", boolean> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "authorize_subscription",
+      argument: [],
+      reply: ssc.codec.bool,
+    };
+  }
+
   listLines(): ssc.Call<"query", Array<string>> {
     return {
       kind: "query",

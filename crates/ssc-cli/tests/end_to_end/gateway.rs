@@ -11,14 +11,14 @@ use ssc_types::{Action, CertifiedReplies, GroupId, Nonce, Registry, RequestOutco
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
 
-struct Gateway {
+pub struct Gateway {
     address: String,
     _process: Option<Process>,
 }
 
 #[derive(Debug)]
-struct Response {
-    status: u16,
+pub struct Response {
+    pub status: u16,
     /// The status line and the headers, in lower case.
     head: String,
     body: Vec<u8>,
@@ -26,7 +26,7 @@ struct Response {
 
 impl Response {
     #[track_caller]
-    fn parse_json(&self, expected_status: u16) -> Value {
+    pub fn parse_json(&self, expected_status: u16) -> Value {
         assert_eq!(self.status, expected_status, "{}", String::from_utf8_lossy(&self.body));
         serde_json::from_slice(&self.body).unwrap()
     }
@@ -37,19 +37,19 @@ impl Response {
 }
 
 impl Gateway {
-    fn open_dev(cluster: &Cluster) -> Self {
+    pub fn open_dev(cluster: &Cluster) -> Self {
         let url = std::fs::read_to_string(cluster.get_path(".ssc/gateway.url")).unwrap();
         Self { address: url.trim().strip_prefix("http://").unwrap().into(), _process: None }
     }
 
-    fn start(cluster: &Cluster, options: &[&str]) -> Self {
+    pub fn start(cluster: &Cluster, options: &[&str]) -> Self {
         let mut process =
             Process::spawn(cluster.build_command().args(["gateway", "--listen=127.0.0.1:0"]).args(options));
         let line = process.take_stdout().lines().next().unwrap().unwrap();
         Self { address: line.strip_prefix("ready: gateway=http://").unwrap().into(), _process: Some(process) }
     }
 
-    fn connect(&self) -> TcpStream {
+    pub fn connect(&self) -> TcpStream {
         let stream = TcpStream::connect(&self.address).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         stream
@@ -65,12 +65,12 @@ impl Gateway {
         Response { status: head[9..12].parse().unwrap(), head, body }
     }
 
-    fn send_request(&self, route: &str, headers: &str, body: impl AsRef<[u8]>) -> Response {
+    pub fn send_request(&self, route: &str, headers: &str, body: impl AsRef<[u8]>) -> Response {
         self.send_raw(route, &format!("{headers}Content-Length: {}\r\n", body.as_ref().len()), body.as_ref())
     }
 
     /// Retries as a client does, and returns the verified outcome.
-    fn relay_request(&self, registry: &Registry, request: &PreparedRequest) -> RequestOutcome {
+    pub fn relay_request(&self, registry: &Registry, request: &PreparedRequest) -> RequestOutcome {
         let (route, mut body) = (format!("POST /v1/requests?group={}", request.get_group()), Vec::new());
         wait_until("the outcome is certified", || {
             let accept = "Accept: application/octet-stream\r\n";
@@ -142,6 +142,7 @@ fn a_json_query_keeps_every_value_and_is_verifiable() {
         &proof,
     );
 
+    service.call("deny_subscribers", json!([["Anonymous"], ""]));
     let description = gateway.send_request("GET /v1/openapi.json", "", "").parse_json(200);
     let fields = &description["components"]["schemas"]["Outcome"]["properties"];
     assert!(value.as_object().unwrap().keys().all(|field| fields[field].is_object()), "{value}");

@@ -135,6 +135,16 @@ fn follow_page(page: &str, directory_name: &str, min_command_count: usize) {
 }
 
 #[test]
+fn the_identity_page_works_as_written() {
+    follow_page("identity.md", "app", 9);
+}
+
+#[test]
+fn the_events_page_works_as_written() {
+    follow_page("events.md", "app", 5);
+}
+
+#[test]
 fn the_gateway_page_works_as_written() {
     follow_page("gateway.md", "app", 10);
 }

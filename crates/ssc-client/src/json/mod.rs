@@ -8,10 +8,12 @@
 //! | Map with a key that is not text, a duplicate key, or only one key that starts with `$` | `{"$map": [[KEY, VALUE], ...]}` |
 //! | Any other tag, simple value or float, or malformed CBOR | `{"$cbor": "HEX"}` |
 
+mod event;
 mod from_cbor;
 mod outcome;
 mod to_cbor;
 
+pub use event::JsonEvent;
 pub use from_cbor::convert_to_json;
 pub use outcome::Outcome;
 pub use to_cbor::convert_to_cbor;

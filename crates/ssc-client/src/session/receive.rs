@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 use ssc_crypto::{split_proof, verify_signature};
 use ssc_transport::{Endpoint, EventKind};
 use ssc_types::{
-    Bytes, CertifiedReplies, DeclineReason, Digest, Reply, RequestOutcome, RequestTag, ServerMessage, UnknownReason,
-    codec,
+    Bytes, CallOutcome, CertifiedReplies, DeclineReason, Digest, Height, Reply, RequestOutcome, RequestTag,
+    ServerMessage, SignedStatement, Timestamp, UnknownReason, codec,
 };
 
 use super::member::{Attempt, Member};
 use super::{OperationId, Phase, Session};
+use crate::verification::compute_event_statement;
 use crate::{CertifiedOutcome, ClientError, VerificationError, compute_certified_statement};
 
 /// A connection is closed if it has this many more unanswered attempts than the session has operations.
@@ -51,6 +52,7 @@ impl Session {
         let id = self.members[member].id;
         let address = &self.registry.get_member(id).expect("sessions hold members of the registry").address;
         self.last_failure = format!("replica {id} at {address}: {cause}");
+        self.events.end_leases(member, None);
         let mut attempts = Vec::from_iter(self.members[member].disconnect(now, endpoint, cause));
         attempts.sort_unstable_by_key(|(tag, _)| *tag);
         for (tag, attempt) in attempts {
@@ -91,9 +93,18 @@ impl Session {
                 let attempt = attempt.ok_or_else(|| VerificationError::UnknownTag(tag).to_string())?;
                 self.handle_decline(now, endpoint, member, tag, &attempt, reason);
             }
-            ServerMessage::Events(_) | ServerMessage::LeasesEnded(_) => {
-                return Err("no subscription was requested".into());
+            ServerMessage::Events(events) if events.header.epoch < self.registry.get_scope(self.group).epoch => {
+                self.events.end_leases(member, Some(&events.service));
             }
+            ServerMessage::Events(events) if self.events.is_needed(&events) => {
+                let signed = compute_event_statement(&self.registry, self.group, &events);
+                signed
+                    .and_then(|signed| self.verify_header(events.header.height, &signed))
+                    .map_err(|error| error.to_string())?;
+                self.events.insert_batch(now, *events);
+            }
+            ServerMessage::Events(_) => {}
+            ServerMessage::LeasesEnded(service) => self.events.end_leases(member, Some(&service)),
             message @ (ServerMessage::Status(_) | ServerMessage::Admin(_)) => {
                 let (request, _) = self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
                 self.members[member].failure_count = 0;
@@ -107,9 +118,13 @@ impl Session {
         let attempts = &self.members[member].attempts;
         let find_request = |tag| attempts.get(&tag).map(|attempt| (attempt.id, attempt.nonce));
         let signed = compute_certified_statement(&self.registry, self.group, replies, find_request)?;
-        let cache_index = replies.header.height as usize % self.verified_statements.len();
+        self.verify_header(replies.header.height, &signed)
+    }
+
+    fn verify_header(&mut self, height: Height, signed: &SignedStatement) -> Result<(), VerificationError> {
+        let cache_index = height as usize % self.verified_statements.len();
         if self.verified_statements[cache_index] != Some(signed.statement) {
-            if !verify_signature(&signed) {
+            if !verify_signature(signed) {
                 return Err(VerificationError::Signature);
             }
             self.verified_statements[cache_index] = Some(signed.statement);
@@ -144,16 +159,30 @@ impl Session {
                 outcome => {
                     self.latency.record_sample(now - attempt.send_time);
                     self.budget.record_completion();
-                    if let Some(responder) = self.get_operation(id).submission.proof_responder.take() {
+                    if let Some(responder) = self.get_operation(id).submission.responders.proof.take() {
                         let _ = responder.send(CertifiedReplies {
                             replies: vec![Reply { tag: 0, leaf_index: reply.leaf_index, outcome: outcome.clone() }],
                             proof: single_proof.expect("the proof is split if an operation needs its part"),
                             ..replies
                         });
                     }
+                    self.open_lease(now, member, id, &outcome, time);
                     self.finish_operation(id, Ok(CertifiedOutcome { outcome, group: self.group, height, time }));
                 }
             }
+        }
+    }
+
+    /// Opens the lease before the next message of `member` is handled, which may hold its first events.
+    fn open_lease(&mut self, now: Instant, member: usize, id: OperationId, outcome: &RequestOutcome, time: Timestamp) {
+        let submission = &mut self.operations.get_mut(&id).expect("the operation is in progress").submission;
+        if let Some(responder) = submission.responders.lease.take()
+            && let Some(call) = submission.request.get_request().action.get_call()
+            && let RequestOutcome::Completed(CallOutcome::Replied(value)) = outcome
+            && let Ok(grant) = codec::decode(value)
+            && let Some(lease) = self.events.open_lease(now, member, &call.service, &grant, time)
+        {
+            let _ = responder.send(lease);
         }
     }
 
@@ -164,7 +193,7 @@ impl Session {
             .clone()
             .map(|(reply, attempt)| (reply.leaf_index, reply.outcome.compute_leaf(&attempt.id, &attempt.nonce)));
         let needs_proof =
-            |id| self.operations.get(&id).is_some_and(|operation| operation.submission.proof_responder.is_some());
+            |id| self.operations.get(&id).is_some_and(|operation| operation.submission.responders.proof.is_some());
         if !attempts.any(|(_, attempt)| needs_proof(attempt.operation)) {
             return Vec::new();
         }
@@ -179,8 +208,7 @@ impl Session {
 
     fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {
         reason == UnknownReason::Overloaded
-            || matches!(reason, UnknownReason::Replayed | UnknownReason::LookupExpired)
-                && self.operations[&id].submission.signer.is_some()
+            || reason == UnknownReason::Replayed && self.operations[&id].submission.signer.is_some()
     }
 
     fn handle_decline(

@@ -20,7 +20,6 @@ use ssc_types::{ClientMessage, codec};
 
 use super::member::Attempt;
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
-use crate::client::prepare_request;
 
 /// First attempts move to the next member after this time or [`ROTATION_BYTES`].
 const ROTATION_INTERVAL: Duration = Duration::from_millis(20);
@@ -94,8 +93,8 @@ impl Session {
         let operation = self.operations.get_mut(&id).expect("only an operation in progress is sent");
         let submission = &mut operation.submission;
         if let Some(signer) = submission.signer.as_deref().filter(|_| operation.attempt_count > 0) {
-            let action = submission.request.get_request().action.clone();
-            submission.request = prepare_request(&self.registry, &self.settings, Some(signer), self.group, action);
+            let expiry = operation.first_expiry.add_ms((now - operation.start_time).as_millis() as u64);
+            submission.request = submission.request.renew(self.registry.cluster, signer, expiry);
         }
         let target = &mut self.members[member];
         let (tag, request) = (target.next_tag, submission.request.get_request().clone());

@@ -3,6 +3,7 @@
 mod calls;
 mod credits;
 mod diagnostics;
+mod events;
 mod harness;
 mod identity;
 mod induction;

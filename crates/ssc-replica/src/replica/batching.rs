@@ -98,6 +98,7 @@ impl Replica {
     }
 
     pub(super) fn decline_all_requests(&mut self) {
+        self.subscribers.end_all_leases(&mut self.outbox);
         self.decline_waiters(MonotonicTime::MAX, DeclineReason::Unavailable);
         for queued in self.request_queue.take_requests(u64::MAX, usize::MAX) {
             self.decline_request(queued.waiter, DeclineReason::Unavailable);

@@ -108,6 +108,9 @@ impl Replica {
         self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.counters.transaction_count += block.statistics.transaction_count;
         self.admission.observe_backlog(block.statistics.backlogged_service_count);
+        let signature = certificate.as_ref().map(|certificate| certificate.signature);
+        self.subscribers.send_events(&mut self.outbox, &mut block, signature);
+        let leases = self.waiters.assign_leases(std::mem::take(&mut block.leases));
         let replies_by_client = self.waiters.take_replies(now.monotonic, &mut block, &mut self.durations.request);
         let Some(certificate) = certificate else {
             // Only a descendant's certificate covers the block. A second submission certifies the outcomes again.
@@ -122,6 +125,9 @@ impl Replica {
             for message in build_messages(&block, certificate.signature, replies) {
                 self.outbox.send_client(client, &message);
             }
+        }
+        for (client, lease) in leases {
+            self.subscribers.insert_lease(&mut self.outbox, client, &lease);
         }
         self.exchange.handle_certified(now, &certificate, block.streams);
     }

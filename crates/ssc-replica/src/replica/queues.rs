@@ -13,6 +13,7 @@ impl Replica {
         let mut queues = vec![
             QueueStatus::from_sizes("admitted_requests", self.request_queue.iter_sizes()),
             QueueStatus::from_count("waiting_clients", self.waiters.get_count() as u64),
+            QueueStatus::from_count("event_leases", self.subscribers.get_lease_count() as u64),
             QueueStatus::from_bytes("received_slices", self.exchange.compute_held_bytes()),
             QueueStatus::from_sizes("unverified_batches", unverified_sizes),
             QueueStatus::from_sizes("pooled_batches", pooled_batches.map(|pooled| pooled.batch.encoded.len())),

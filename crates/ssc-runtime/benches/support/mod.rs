@@ -110,5 +110,15 @@ impl Host for BenchHost {
         Ok(())
     }
 
+    fn emit_event(&mut self, _: &[u8]) -> u64 {
+        0
+    }
+
+    fn has_been_subscribed(&self) -> bool {
+        false
+    }
+
+    fn revoke_subscriptions(&mut self) {}
+
     fn write_log(&mut self, _: &str) {}
 }

@@ -160,6 +160,16 @@ impl Host for TestHost {
         Ok(())
     }
 
+    fn emit_event(&mut self, _: &[u8]) -> u64 {
+        0
+    }
+
+    fn has_been_subscribed(&self) -> bool {
+        false
+    }
+
+    fn revoke_subscriptions(&mut self) {}
+
     fn write_log(&mut self, message: &str) {
         self.events.push(format!("log {message}"));
     }

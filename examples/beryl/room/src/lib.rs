@@ -1,10 +1,10 @@
-//! A public chat room.
+//! A public chat room. Each message is an event, which is its [`Entry`] as it is stored.
 
 use beryl_common::{
     Entry, Error, Head, Role, RoomApi, Timeline, authorize_administrator, authorize_service, authorize_user,
     set_administrator,
 };
-use ssc_sdk::{Bytes, Cell, PublicKey};
+use ssc_sdk::{Bytes, Cell, PublicKey, emit_event, has_been_subscribed};
 
 #[ssc_sdk::service]
 pub struct Room {
@@ -24,13 +24,13 @@ impl Room {
     /// Appends a message of the calling user, and returns its sequence number.
     #[update]
     fn send_message(&mut self, id: u64, text: Bytes) -> Result<u64, Error> {
-        Ok(self.timeline.append_entry(&mut Entry::new(id, authorize_user()?, text)))
+        Ok(self.publish_entry(Entry::new(id, authorize_user()?, text)))
     }
 
     #[update]
     fn append_message(&mut self, id: u64, author: PublicKey, text: Bytes) -> Result<u64, Error> {
         authorize_service(Role::Profile)?;
-        Ok(self.timeline.append_entry(&mut Entry::new(id, author, text)))
+        Ok(self.publish_entry(Entry::new(id, author, text)))
     }
 
     /// Appends entries from an earlier system. Only the administrator may call it.
@@ -39,6 +39,11 @@ impl Room {
         let administrator = authorize_administrator(&self.administrator)?;
         self.timeline.import_entries(administrator, entries);
         Ok(())
+    }
+
+    #[query]
+    fn authorize_subscription(&self) -> bool {
+        true
     }
 
     #[query]
@@ -54,5 +59,16 @@ impl Room {
     #[query]
     fn get_head(&self) -> Head {
         self.timeline.get_head()
+    }
+}
+
+impl Room {
+    fn publish_entry(&mut self, mut entry: Entry) -> u64 {
+        let sequence = self.timeline.append_entry(&mut entry);
+        // The first subscriber reads the earlier messages from the timeline.
+        if has_been_subscribed() {
+            emit_event(&entry);
+        }
+        sequence
     }
 }

@@ -1,0 +1,86 @@
+/** Delegations, idempotency keys and wrong clocks against a real `ssc dev`. */
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { after, test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { TestServiceCalls } from "./bindings/test-service.js";
+import { Cluster, ROOT, startProxy } from "./harness.js";
+
+const HOUR_MS = 3_600_000;
+const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=1");
+after(() => cluster.stopCluster());
+await cluster.runCommand("deploy", "dev/bank", `${ROOT}/examples/modules/test-service.wasm`);
+const [clusterKeys, account, { gateway }] = [
+  await cluster.exportKeys(),
+  await cluster.loadDeveloperKey(),
+  cluster.ready,
+];
+const bank = new TestServiceCalls("dev/bank");
+const createClient = (options: Partial<ssc.ClientOptions> = {}) =>
+  new ssc.Client({ clusterKeys, gateways: [gateway], signer: account, ...options });
+const countLines = async (text: string) =>
+  (await createClient().query(bank.listLines())).filter((line) => line === text).length;
+
+async function createDevice(terms: Partial<ssc.DelegationTerms> = {}) {
+  const signer = await ssc.SigningKey.generateKey();
+  const defaultTerms = { device: signer.publicKey, scope: "dev", expiryMs: Date.now() + HOUR_MS };
+  return { signer, delegation: await ssc.signDelegation(clusterKeys, account, { ...defaultTerms, ...terms }) };
+}
+
+test("a device acts as its account within the terms", async () => {
+  const signer = await ssc.SigningKey.generateKey();
+  const device = ssc.encodeHex(signer.publicKey);
+  await cluster.runCommand("key", "delegate", cluster.ready.key, device, "--scope=dev/bank", "--output=device.json");
+  const delegation = JSON.parse(await readFile(`${cluster.directory}/device.json`, "utf8")) as ssc.Delegation;
+  const client = createClient({ signer, delegation });
+  assert.deepEqual((await client.query(bank.getContext())).caller, { User: account.publicKey });
+  assert.deepEqual(await client.query(bank.getDevice()), signer.publicKey);
+  (await client.subscribe("dev/bank", ssc.codec.text)).close();
+
+  const call = bank.append("denied");
+  await assert.rejects(client.query(new TestServiceCalls("dev/other").getContext()), /does not contain/);
+  await assert.rejects(createClient(await createDevice({ isReadOnly: true })).update(call), /read-only/);
+  await assert.rejects(createClient(await createDevice({ expiryMs: 1 })).update(call), ssc.DelegationExpiredError);
+  await assert.rejects(createClient({ signer, delegation: { ...delegation, scope: "dev" } }).update(call), /signature/);
+  assert.throws(() => createClient({ delegation }), /needs the signer of the device/);
+  assert.equal(await countLines("denied"), 0);
+});
+
+test("a payment whose reply is lost runs once, whichever device retries it", async (context) => {
+  const proxy = await startProxy(context, gateway, (relayRequest) => {
+    void relayRequest().catch(() => {});
+    return Promise.resolve(new Response("lost", { status: 400 }));
+  });
+  const [call, options] = [bank.appendAfterSleep("paid", 500n), { idempotencyKey: "order 1" }];
+  const phone = createClient({ ...(await createDevice()), gateways: [proxy] });
+  await assert.rejects(phone.update(call, options), ssc.UnknownOutcomeError);
+  const laptop = createClient(await createDevice());
+  const replies = [await laptop.update(call, options), await createClient().update(call, options)];
+  assert.deepEqual([replies[1], await countLines("paid")], [replies[0], 1]);
+  const reuse = { name: "RejectedError", reason: "IdempotencyKeyReused" };
+  await assert.rejects(laptop.update(bank.appendAfterSleep("more", 500n), options), reuse);
+  await assert.rejects(laptop.update(call, { idempotencyKey: "" }), RangeError);
+});
+
+test("a client with a wrong clock recovers or reports the time of the group", async (context) => {
+  const readClock = Date.now.bind(Date);
+  let offsetMs = -120_000;
+  context.mock.method(Date, "now", () => readClock() + offsetMs);
+  await createClient().update(bank.append("skew"));
+  for (offsetMs of [HOUR_MS, -HOUR_MS]) {
+    await createClient().update(bank.append("skew"), { idempotencyKey: String(offsetMs) });
+    const client = createClient();
+    const error = await client.update(bank.append("skew")).catch((error: unknown) => error);
+    assert.ok(error instanceof ssc.ClockSkewError, String(error));
+    assert.equal(Math.round((error.localTimeMs - error.groupTimeMs) / offsetMs), 1);
+    let request: ssc.PreparedRequest | undefined;
+    await client.update(bank.append("skew"), { onPrepared: (prepared) => void (request = prepared) });
+    assert.equal((await createClient().lookup(request!)).kind, "replied");
+  }
+  offsetMs = 48 * HOUR_MS;
+  await assert.rejects(createClient().update(bank.append("skew"), { idempotencyKey: "late" }), ssc.ClockSkewError);
+  assert.equal(await countLines("skew"), 5);
+});

@@ -1,0 +1,167 @@
+//! Signing with delegations and idempotency keys, and the recovery from a wrong clock.
+//!
+//! The client corrects its clock only by certified block times, which never lie ahead of the group. An uncertified time
+//! could make it sign a request that stays valid for a year.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    Action, ClusterId, Delegation, DelegationTerms, GroupId, IdempotencyKey, MethodCall, RequestOptions,
+    RequestOutcome, RequestReference, Timestamp, UnknownReason,
+};
+use tokio::sync::oneshot;
+
+use super::Client;
+use crate::request::generate_nonce;
+use crate::session::Responders;
+use crate::{CertifiedOutcome, ClientError, EventLease, PreparedRequest};
+
+/// Signs `terms` for `cluster` with the key of their account.
+pub fn sign_delegation(cluster: ClusterId, account_key: &SigningKey, terms: DelegationTerms) -> Delegation {
+    Delegation { signature: account_key.sign(&terms.build_statement(cluster)), terms }
+}
+
+fn read_clock(offset_ms: i64) -> Timestamp {
+    Timestamp(Timestamp::from(SystemTime::now()).0.saturating_add_signed(offset_ms))
+}
+
+impl Client {
+    /// Returns a clone whose signed requests carry `delegation`. Its device key then acts as its account.
+    pub fn with_delegation(&self, delegation: Delegation) -> Self {
+        Self(self.0.clone(), Some(Arc::new(delegation)))
+    }
+
+    /// Runs an update at most once among all requests of the account to the service with `idempotency_key`, and
+    /// returns the outcome of the first. After any error, calling it again with the same key is safe.
+    pub async fn update_idempotently(
+        &self,
+        key: &SigningKey,
+        call: MethodCall,
+        idempotency_key: IdempotencyKey,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        self.run_update(key, call, Some(idempotency_key), |_| {}).await
+    }
+
+    /// Runs an update, and passes each signed request to `on_prepared` before it is sent. There is a second one only if
+    /// the clock was wrong and the update cannot run twice.
+    pub async fn run_update(
+        &self,
+        key: &SigningKey,
+        call: MethodCall,
+        idempotency_key: Option<IdempotencyKey>,
+        on_prepared: impl FnMut(&PreparedRequest),
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.get_registry().route_service(&call.service);
+        Ok(self.run_signed(Some(key), group, Action::Update(call), idempotency_key, on_prepared).await?.0)
+    }
+
+    /// Like [`Self::prepare_request`], for an update that may have an idempotency key.
+    pub fn prepare_keyed_request(
+        &self,
+        key: Option<&SigningKey>,
+        group: GroupId,
+        action: Action,
+        idempotency_key: Option<IdempotencyKey>,
+    ) -> PreparedRequest {
+        let registry = self.get_registry();
+        let lifetime_ms = self.0.settings.request_lifetime.as_millis() as u64;
+        let expiry = self.get_time().add_ms(lifetime_ms.min(registry.limits.max_request_lifetime_ms / 2));
+        let options = RequestOptions { delegation: self.1.as_deref().cloned(), idempotency_key };
+        let signer = key.map(|key| (key, options));
+        PreparedRequest::with_options(registry.cluster, group, signer, action, generate_nonce(), expiry)
+    }
+
+    /// Returns the time of the system clock with the client's correction.
+    pub fn get_time(&self) -> Timestamp {
+        read_clock(self.0.clock_offset_ms.load(Relaxed))
+    }
+
+    pub(super) fn correct_clock(&self, certified_time: Timestamp) {
+        self.0.clock_offset_ms.store(certified_time.0.wrapping_sub(read_clock(0).0) as i64, Relaxed);
+    }
+
+    /// Signs and sends `action`, and does so once more if the first request has only shown that the clock was wrong.
+    pub(super) async fn run_signed(
+        &self,
+        key: Option<&SigningKey>,
+        group: GroupId,
+        action: Action,
+        idempotency_key: Option<IdempotencyKey>,
+        mut on_prepared: impl FnMut(&PreparedRequest),
+    ) -> Result<(CertifiedOutcome, Option<EventLease>), ClientError> {
+        // The error of the first request, and whether that request can still run.
+        let mut first_failure: Option<(ClientError, bool)> = None;
+        loop {
+            let result = async {
+                self.check_delegation_expiry(key)?;
+                let request = self.prepare_keyed_request(key, group, action.clone(), idempotency_key.clone());
+                on_prepared(&request);
+                let (responder, lease) = matches!(action, Action::Subscribe(_)).then(oneshot::channel).unzip();
+                let (signer, responders) =
+                    (key.filter(|_| action.is_read()), Responders { proof: None, lease: responder });
+                let outcome = self.complete_request(request, signer, responders).await?;
+                Ok((outcome, lease.and_then(|mut lease| lease.try_recv().ok())))
+            };
+            let error = match result.await {
+                Ok(success) => return Ok(success),
+                Err(error) => error,
+            };
+            if let Some((first_error, may_run)) = first_failure {
+                let claims_no_execution = matches!(
+                    error,
+                    ClientError::Expired { .. }
+                        | ClientError::Invalid(_)
+                        | ClientError::ClockSkew { has_expired: true, .. }
+                );
+                return Err(if may_run && claims_no_execution { first_error } else { error });
+            }
+            let ClientError::ClockSkew { reference, group_time, has_expired, .. } = error else { return Err(error) };
+            // A faulty replica could keep a request and submit it when its expiry is near. Its key must last until then.
+            let retention_ms = self.get_registry().limits.idempotency_retention_ms;
+            let is_covered = idempotency_key.is_some() && reference.expiry <= group_time.add_ms(retention_ms);
+            let may_run = !has_expired && !action.is_read();
+            if may_run && !is_covered {
+                return Err(error);
+            }
+            first_failure = Some((error, may_run));
+        }
+    }
+
+    fn check_delegation_expiry(&self, key: Option<&SigningKey>) -> Result<(), ClientError> {
+        let time = self.get_time();
+        match self.1.as_ref().filter(|delegation| key.is_some() && delegation.terms.expiry < time) {
+            Some(delegation) => Err(ClientError::Invalid(format!(
+                "the delegation expired at {} ms, and the time is {} ms; the account must sign a new one",
+                delegation.terms.expiry.0, time.0
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Corrects the clock and returns the error, if `certified` shows that the request `reference` had a wrong clock.
+    pub(super) fn check_clock(
+        &self,
+        reference: RequestReference,
+        certified: &CertifiedOutcome<RequestOutcome>,
+    ) -> Result<(), ClientError> {
+        let CertifiedOutcome { ref outcome, group, time: group_time, .. } = *certified;
+        let local_time = read_clock(self.0.settings.clock_offset_ms);
+        let is_skewed = match outcome {
+            RequestOutcome::Unknown(UnknownReason::ExpiryTooLate) => true,
+            RequestOutcome::Expired | RequestOutcome::Unknown(UnknownReason::RetentionPassed) => {
+                // Another operation may have corrected the clock since this request was signed.
+                self.get_time().min(local_time) <= reference.expiry
+            }
+            _ => false,
+        };
+        if !is_skewed {
+            return Ok(());
+        }
+        self.correct_clock(group_time);
+        let has_expired = *outcome == RequestOutcome::Expired;
+        Err(ClientError::ClockSkew { group, reference, group_time, local_time, has_expired })
+    }
+}

@@ -1,0 +1,178 @@
+//! Subscriptions to the events of a service.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use ssc_crypto::SigningKey;
+use ssc_types::{
+    AUTHORIZATION_METHOD, Action, Bytes, CertifiedReplies, Event, EventBatch, EventIndex, Grant, MethodCall,
+    ServiceName, SubscriptionRequest, Timestamp, codec,
+};
+use tokio::sync::oneshot;
+
+use super::{Client, build_worker_error};
+use crate::session::Responders;
+use crate::{ClientError, EventLease, PreparedRequest, ReplyError};
+
+/// Returns the encoding of `message` after its length as 4 little-endian bytes, as a gateway streams it.
+pub fn encode_frame(message: &impl Serialize) -> Bytes {
+    let mut frame = Vec::from((codec::compute_encoded_size(message) as u32).to_le_bytes());
+    codec::encode_into(message, &mut frame);
+    frame.into()
+}
+
+/// Where a subscription starts, and what it presents to the service.
+#[derive(Clone, Debug, Default)]
+pub struct SubscriptionOptions {
+    /// The index of the first event, or `None` for the next one that the service emits.
+    pub start_index: Option<EventIndex>,
+    /// The [`CertifiedEvent::service_id`] to which `start_index` refers, so that a later service of the same name is
+    /// noticed.
+    pub service_id: Option<u64>,
+    /// The CBOR argument of `authorize_subscription`, or `None` for no parameters.
+    pub argument: Option<Bytes>,
+}
+
+/// An event that its group has certified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertifiedEvent {
+    /// Its index among the events of the service.
+    pub index: EventIndex,
+    /// Differs between a deleted service and a later one of the same name.
+    pub service_id: u64,
+    /// The time of the block that emitted it.
+    pub time: Timestamp,
+    /// Its CBOR value.
+    pub value: Bytes,
+}
+
+/// Why a subscription has no next event. It continues with the next call of [`Subscription::receive_event`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubscriptionError {
+    /// The group certified that the service does not exist, does not admit the caller, or failed to decide.
+    #[error("the subscription is not admitted: {0}")]
+    Denied(#[from] ReplyError),
+    /// The group certified that the next event is not the expected one. The subscription continues at `next_index`.
+    #[error("{}", describe_gap(*.expected_index, *.next_index, *.is_new_service))]
+    Gap {
+        /// The index that the subscriber asked for.
+        expected_index: EventIndex,
+        /// The index of the next event that it gets.
+        next_index: EventIndex,
+        /// Whether the service was deleted and created again.
+        is_new_service: bool,
+    },
+    /// The group certified nothing.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+fn describe_gap(expected_index: EventIndex, next_index: EventIndex, is_new_service: bool) -> String {
+    match (is_new_service, next_index > expected_index) {
+        (true, _) => format!("the service was deleted and created again; its events start at index {next_index}"),
+        (false, true) => format!("events {expected_index} to {} are no longer retained", next_index - 1),
+        (false, false) => format!("the service has not reached index {expected_index}; its next event is {next_index}"),
+    }
+}
+
+/// The events of one service, in order and without a silent gap. It renews its lease and survives faulty replicas.
+pub struct Subscription {
+    client: Client,
+    key: Option<SigningKey>,
+    authorization: MethodCall,
+    /// The index of the first of `events`.
+    next_index: Option<EventIndex>,
+    service_id: Option<u64>,
+    events: VecDeque<Event>,
+    lease: Option<EventLease>,
+}
+
+impl Subscription {
+    /// Returns the index of the next event, which is known after the first grant.
+    pub fn get_next_index(&self) -> Option<EventIndex> {
+        self.next_index
+    }
+
+    /// Returns the ID of the service, which is known after the first grant.
+    pub fn get_service_id(&self) -> Option<u64> {
+        self.service_id
+    }
+
+    /// Waits for the next event. Dropping the future loses no event.
+    pub async fn receive_event(&mut self) -> Result<CertifiedEvent, SubscriptionError> {
+        loop {
+            if let Some((index, service_id)) = self.next_index.zip(self.service_id)
+                && let Some(Event { time, value }) = self.events.pop_front()
+            {
+                self.next_index = Some(index + 1);
+                return Ok(CertifiedEvent { index, service_id, time, value });
+            }
+            self.request_lease().await?;
+            if self.events.is_empty()
+                && let Some(lease) = &mut self.lease
+            {
+                match lease.receive_batch().await {
+                    Some(verified) => self.events.extend(verified.message.batch.events.iter().cloned()),
+                    None => self.lease = None,
+                }
+            }
+        }
+    }
+
+    /// Asks the service for admission, unless the subscription has a lease or events. Without a start index, the
+    /// subscription gets every event that is emitted after the first success.
+    pub async fn request_lease(&mut self) -> Result<(), SubscriptionError> {
+        if self.lease.is_some() || !self.events.is_empty() {
+            return Ok(());
+        }
+        let (authorization, start_index) = (self.authorization.clone(), self.next_index);
+        let group = self.client.get_registry().route_service(&authorization.service);
+        let action = Action::Subscribe(SubscriptionRequest { authorization, start_index });
+        let (outcome, lease) = self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
+        let Grant { backlog: EventBatch { generation, first_index, events }, .. } = codec::decode(outcome.get_reply()?)
+            .map_err(|error| ClientError::Internal(format!("the certified grant is malformed: {error}")))?;
+        let expected_index = start_index.unwrap_or(first_index);
+        if self.service_id.replace(generation.service_id).is_some_and(|id| id != generation.service_id) {
+            self.next_index = Some(0);
+            return Err(SubscriptionError::Gap { expected_index, next_index: 0, is_new_service: true });
+        }
+        (self.next_index, self.events, self.lease) = (Some(first_index), events.into(), lease);
+        if first_index != expected_index {
+            return Err(SubscriptionError::Gap { expected_index, next_index: first_index, is_new_service: false });
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Returns a subscription to `service`, which sends nothing until it is used. Without `key`, it is anonymous.
+    pub fn subscribe(
+        &self,
+        key: Option<&SigningKey>,
+        service: ServiceName,
+        options: SubscriptionOptions,
+    ) -> Subscription {
+        let method = AUTHORIZATION_METHOD.parse().expect("the name is valid");
+        let argument = options.argument.unwrap_or(Bytes::from_static(&[0x80]));
+        Subscription {
+            client: self.clone(),
+            key: key.cloned(),
+            authorization: MethodCall { service, method, argument },
+            next_index: options.start_index,
+            service_id: options.service_id,
+            events: VecDeque::new(),
+            lease: None,
+        }
+    }
+
+    /// Like [`Self::relay`], and also returns the lease if `request` is a subscription that is granted one.
+    pub async fn relay_subscription(
+        &self,
+        request: PreparedRequest,
+    ) -> Result<(CertifiedReplies, Option<EventLease>), ClientError> {
+        let ((proof_responder, proof), (lease_responder, lease)) = (oneshot::channel(), oneshot::channel());
+        let responders = Responders { proof: Some(proof_responder), lease: Some(lease_responder) };
+        self.run_operation(request, None, responders).await?;
+        Ok((proof.await.map_err(build_worker_error)?, lease.await.ok()))
+    }
+}

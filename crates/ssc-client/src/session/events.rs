@@ -1,0 +1,200 @@
+//! The live events that the members of one group send, shared by all leases of a service.
+//!
+//! A member sends the events of a service once per connection, from its grant on. Each batch is verified once and
+//! stored once, and a lease is only a cursor. So a slow reader holds no memory: its lease ends when its next batch is
+//! evicted. A lease also ends with the member that delivered it, because only that member owes it every batch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ssc_types::{Bytes, CertifiedEvents, EventGeneration, EventIndex, Grant, ServiceName, Timestamp};
+use tokio::sync::{oneshot, watch};
+
+use crate::encode_frame;
+
+/// How far a reader may fall behind, in time and in the size of the batches of all services of the group.
+const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
+const MAX_RETAINED_BYTES: usize = 64 << 20;
+/// What a batch and each of its events count beside their encoding.
+const OVERHEAD_BYTES: usize = 256;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Events of one block whose proof the client has verified.
+#[derive(Debug)]
+pub struct VerifiedEvents {
+    /// The events and their proof.
+    pub message: CertifiedEvents,
+    /// The result of [`encode_frame`] for `message`.
+    pub frame: Bytes,
+}
+
+#[derive(Debug, Default)]
+struct EventLog {
+    generation: EventGeneration,
+    /// By first index.
+    batches: BTreeMap<EventIndex, Arc<VerifiedEvents>>,
+    /// No batch that starts below this index is stored again.
+    evicted_end_index: EventIndex,
+}
+
+/// The events of one service from a grant on, until the lease ends.
+#[derive(Debug)]
+pub struct EventLease {
+    log: watch::Receiver<EventLog>,
+    generation: EventGeneration,
+    next_index: EventIndex,
+    end_time: Timestamp,
+    /// Closes when the lease has ended.
+    end_signal: Option<oneshot::Receiver<()>>,
+}
+
+impl EventLease {
+    /// Returns the batch that follows the previous one without a gap, or `None` if further events need a new grant.
+    pub async fn receive_batch(&mut self) -> Option<Arc<VerifiedEvents>> {
+        loop {
+            {
+                let log = self.log.borrow_and_update();
+                if log.generation != self.generation || self.next_index < log.evicted_end_index {
+                    return None;
+                }
+                if let Some(events) = log.batches.get(&self.next_index) {
+                    if events.message.header.time > self.end_time {
+                        return None;
+                    }
+                    self.next_index = events.message.batch.get_end_index();
+                    return Some(events.clone());
+                }
+            }
+            let end_signal = self.end_signal.as_mut()?;
+            tokio::select! {
+                Ok(()) = self.log.changed() => {}
+                _ = end_signal => self.end_signal = None,
+            }
+        }
+    }
+}
+
+struct OpenLease {
+    member: usize,
+    deadline: Instant,
+    end_signal: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+struct EventStream {
+    log: watch::Sender<EventLog>,
+    leases: Vec<OpenLease>,
+}
+
+impl EventStream {
+    /// Ends the leases of earlier generations.
+    fn advance_generation(&mut self, generation: EventGeneration) {
+        if generation > self.log.borrow().generation {
+            self.log.send_replace(EventLog { generation, ..EventLog::default() });
+            self.leases.clear();
+        }
+    }
+}
+
+struct RetainedBatch {
+    time: Instant,
+    events: Arc<VerifiedEvents>,
+}
+
+fn measure_batch(events: &VerifiedEvents) -> usize {
+    2 * events.frame.len() + (1 + events.message.batch.events.len()) * OVERHEAD_BYTES
+}
+
+#[derive(Default)]
+pub(super) struct EventStreams {
+    streams: HashMap<ServiceName, EventStream>,
+    /// The batches of all streams, in the order of their arrival.
+    retained: VecDeque<RetainedBatch>,
+    retained_bytes: usize,
+    next_sweep_time: Option<Instant>,
+}
+
+impl EventStreams {
+    /// Returns the lease of `grant`, which `member` has delivered from a block with the time `block_time`.
+    pub(super) fn open_lease(
+        &mut self,
+        now: Instant,
+        member: usize,
+        service: &ServiceName,
+        grant: &Grant,
+        block_time: Timestamp,
+    ) -> Option<EventLease> {
+        let (end_time, generation) = (grant.lease_end?, grant.backlog.generation);
+        let stream = self.streams.entry(service.clone()).or_default();
+        stream.advance_generation(generation);
+        let (sender, receiver) = oneshot::channel();
+        let deadline = now + Duration::from_millis(end_time.get_ms_since(block_time));
+        stream.leases.push(OpenLease { member, deadline, end_signal: sender });
+        self.next_sweep_time.get_or_insert(now + SWEEP_INTERVAL);
+        let (log, next_index) = (stream.log.subscribe(), grant.backlog.get_end_index());
+        Some(EventLease { log, generation, next_index, end_time, end_signal: Some(receiver) })
+    }
+
+    /// Returns whether a lease can use `message`, if it is authentic.
+    pub(super) fn is_needed(&self, CertifiedEvents { service, batch, .. }: &CertifiedEvents) -> bool {
+        let Some(log) = self.streams.get(service).map(|stream| stream.log.borrow()) else { return false };
+        let is_new = batch.first_index >= log.evicted_end_index && !log.batches.contains_key(&batch.first_index);
+        batch.generation > log.generation || (batch.generation == log.generation && is_new && !batch.events.is_empty())
+    }
+
+    /// Stores the verified `message`, for which [`Self::is_needed`] holds.
+    pub(super) fn insert_batch(&mut self, now: Instant, message: CertifiedEvents) {
+        let stream = self.streams.get_mut(&message.service).expect("a needed batch has a stream");
+        stream.advance_generation(message.batch.generation);
+        if message.batch.events.is_empty() {
+            return;
+        }
+        let events = Arc::new(VerifiedEvents { frame: encode_frame(&message), message });
+        stream.log.send_modify(|log| _ = log.batches.insert(events.message.batch.first_index, events.clone()));
+        self.retained_bytes += measure_batch(&events);
+        self.retained.push_back(RetainedBatch { time: now, events });
+        self.evict_batches(now);
+    }
+
+    fn evict_batches(&mut self, now: Instant) {
+        while let Some(RetainedBatch { events, .. }) = self
+            .retained
+            .pop_front_if(|batch| self.retained_bytes > MAX_RETAINED_BYTES || now > batch.time + MAX_BATCH_AGE)
+        {
+            self.retained_bytes -= measure_batch(&events);
+            let CertifiedEvents { service, batch, .. } = &events.message;
+            let Some(stream) = self.streams.get(service) else { continue };
+            stream.log.send_if_modified(|log| {
+                if log.generation == batch.generation && log.batches.remove(&batch.first_index).is_some() {
+                    log.evicted_end_index = log.evicted_end_index.max(batch.get_end_index());
+                }
+                // A reader that waits for an earlier batch learns of the eviction with the next batch.
+                false
+            });
+        }
+    }
+
+    /// Ends the leases that `member` has delivered for `service`, or for all services.
+    pub(super) fn end_leases(&mut self, member: usize, service: Option<&ServiceName>) {
+        let end_leases = |stream: &mut EventStream| stream.leases.retain(|lease| lease.member != member);
+        match service {
+            Some(service) => self.streams.get_mut(service).into_iter().for_each(end_leases),
+            None => self.streams.values_mut().for_each(end_leases),
+        }
+    }
+
+    /// Removes what has ended, and returns when it must be called again.
+    pub(super) fn advance(&mut self, now: Instant) -> Option<Instant> {
+        if now >= self.next_sweep_time? {
+            self.evict_batches(now);
+            self.streams.retain(|_, stream| {
+                stream.leases.retain(|lease| now < lease.deadline && !lease.end_signal.is_closed());
+                !stream.leases.is_empty()
+            });
+            self.next_sweep_time = (self.streams.len() + self.retained.len() > 0).then(|| now + SWEEP_INTERVAL);
+        }
+        self.next_sweep_time
+    }
+}

@@ -1,0 +1,218 @@
+//! The events of services: their retention, their leaves in the reply tree, and the grants of subscriptions.
+//!
+//! Each service has a ring of `max_retained_event_count` entries, which expire after `event_retention_ms`. The state
+//! knows no subscriber: a grant is a read, and the replica that delivers it forwards the leaves of later blocks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{
+    Bytes, CallOutcome, Digest, Event, EventBatch, EventGeneration, EventIndex, Grant, RejectionReason, Request,
+    RequestId, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
+};
+
+use crate::context::BlockContext;
+use crate::keys::{Key, Table, read_record};
+use crate::requests::build_rejection;
+use crate::services::Service;
+
+/// The size at which a leaf or the backlog of a grant is full.
+const FULL_BATCH_BYTES: usize = 256 << 10;
+/// What an event counts beside its value, so that a full batch has at most 1,024 events.
+const EVENT_OVERHEAD_BYTES: usize = 256;
+/// Reading one retained event.
+const EVENT_READ_FUEL: u64 = 1_000;
+/// CBOR `true`.
+const ADMITTING_REPLY: &[u8] = &[0xf5];
+
+/// The part of a service record that describes its events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventHead {
+    pub next_index: EventIndex,
+    pub revocation_count: u64,
+    /// Whether the service has ever admitted a subscriber. Until then its events need no leaf.
+    pub has_been_subscribed: bool,
+}
+
+/// What one transaction does to the events of its service.
+#[derive(Debug, Default)]
+pub struct EventEffects {
+    pub values: Vec<Bytes>,
+    pub revokes_subscriptions: bool,
+}
+
+/// A leaf of the reply tree that holds events.
+#[derive(Clone, Debug)]
+pub struct EventLeaf {
+    /// The index of the leaf.
+    pub leaf_index: u32,
+    /// The service.
+    pub service: ServiceName,
+    /// The events. A batch without events ends all leases of the service.
+    pub batch: EventBatch,
+}
+
+/// The right of the sender of a request to the events of later blocks.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    /// The subscription request.
+    pub request_id: RequestId,
+    /// The service.
+    pub service: ServiceName,
+    /// The last block time that it covers.
+    pub end_time: Timestamp,
+}
+
+#[derive(Debug, Default)]
+struct ServiceBatches {
+    batches: Vec<EventBatch>,
+    last_batch_bytes: usize,
+    /// Whether the block has revoked the subscriptions, so that no subscriber may see its events without a new grant.
+    is_revoked: bool,
+}
+
+/// The events and leases of the current block.
+#[derive(Debug, Default)]
+pub struct BlockEvents {
+    services: BTreeMap<ServiceName, ServiceBatches>,
+    pub leases: Vec<Lease>,
+}
+
+impl BlockEvents {
+    /// Appends a leaf for each batch to `leaves`.
+    pub fn append_leaves(&mut self, leaves: &mut Vec<Digest>) -> Vec<EventLeaf> {
+        let mut event_leaves = Vec::new();
+        for (service, ServiceBatches { batches, .. }) in std::mem::take(&mut self.services) {
+            for batch in batches {
+                leaves.push(batch.compute_leaf(&service));
+                event_leaves.push(EventLeaf { leaf_index: leaves.len() as u32 - 1, service: service.clone(), batch });
+            }
+        }
+        event_leaves
+    }
+
+    fn push_event(&mut self, name: &ServiceName, service: &Service, event: Event) {
+        let entry = self.services.entry(name.clone()).or_default();
+        if entry.is_revoked {
+            return;
+        }
+        if entry.batches.is_empty() || entry.last_batch_bytes >= FULL_BATCH_BYTES {
+            entry.batches.push(create_batch(service, service.events.next_index));
+            entry.last_batch_bytes = 0;
+        }
+        entry.last_batch_bytes += event.value.len() + EVENT_OVERHEAD_BYTES;
+        entry.batches.last_mut().expect("a batch is open").events.push(event);
+    }
+
+    /// Replaces the events of `service` in this block with a batch that ends its leases.
+    fn revoke_leases(&mut self, name: &ServiceName, service: &Service) {
+        if service.events.has_been_subscribed {
+            let batches = vec![create_batch(service, service.events.next_index)];
+            self.services.insert(name.clone(), ServiceBatches { batches, last_batch_bytes: 0, is_revoked: true });
+        }
+    }
+}
+
+fn create_batch(service: &Service, first_index: EventIndex) -> EventBatch {
+    let generation = EventGeneration { service_id: service.id, revocation_count: service.events.revocation_count };
+    EventBatch { generation, first_index, events: Vec::new() }
+}
+
+impl BlockContext<'_> {
+    /// Stores the events of a transaction that commits, and advances the head in `service`.
+    pub fn commit_events(&mut self, name: &ServiceName, service: &mut Service, effects: EventEffects) {
+        if effects.revokes_subscriptions {
+            service.events.revocation_count += 1;
+            self.output.events.revoke_leases(name, service);
+        }
+        for value in effects.values {
+            let (event, expiry) = (Event { time: self.time, value }, self.time.add_ms(self.limits.event_retention_ms));
+            let key = self.build_event_key(service, service.events.next_index);
+            self.tree.put_expiring(&key, codec::encode(&event), expiry);
+            if service.events.has_been_subscribed {
+                self.output.events.push_event(name, service, event);
+            }
+            service.events.next_index += 1;
+        }
+    }
+
+    /// Returns the outcome of a subscription request whose authorization method has the outcome `authorization`.
+    pub fn decide_subscription(
+        &mut self,
+        request_id: RequestId,
+        request: &Request,
+        subscription: &SubscriptionRequest,
+        authorization: CallOutcome,
+    ) -> Result<CallOutcome, StateError> {
+        let name = &subscription.authorization.service;
+        match &authorization {
+            CallOutcome::Replied(value) if value == ADMITTING_REPLY => {}
+            CallOutcome::Replied(_) => {
+                let message = format!("service {name} does not admit the caller as a subscriber");
+                return Ok(build_rejection(RejectionReason::NotAuthorized, message));
+            }
+            _ => return Ok(authorization),
+        }
+        let mut service = self.state.services.find_service(self.tree, name)?.expect("the service has replied");
+        if !std::mem::replace(&mut service.events.has_been_subscribed, true) {
+            self.state.services.set_service(name, Some(service));
+            // Replicas may still hold the leases of an earlier service of this name.
+            self.output.events.revoke_leases(name, &service);
+        }
+        let backlog = self.read_backlog(&service, subscription.start_index)?;
+        let lease_end = (backlog.get_end_index() == service.events.next_index).then(|| {
+            // Subscribers that arrive together renew at different times.
+            let lease_ms = self.limits.subscription_lease_ms;
+            let end_time = self.time.add_ms(lease_ms - lease_ms * u64::from(request_id.0[0]) / 1024);
+            request.get_delegation().map_or(end_time, |delegation| end_time.min(delegation.terms.expiry))
+        });
+        if let Some(end_time) = lease_end {
+            self.output.events.leases.push(Lease { request_id, service: name.clone(), end_time });
+        }
+        Ok(CallOutcome::Replied(codec::encode(&Grant { lease_end, backlog })))
+    }
+
+    fn read_backlog(&mut self, service: &Service, start_index: Option<EventIndex>) -> Result<EventBatch, StateError> {
+        let end_index = service.events.next_index;
+        let ring_start_index = end_index.saturating_sub(self.limits.max_retained_event_count);
+        let start_index = start_index.unwrap_or(end_index).clamp(ring_start_index, end_index);
+        let mut batch = create_batch(service, start_index);
+        let mut batch_bytes = 0;
+        while batch.get_end_index() < end_index && batch_bytes < FULL_BATCH_BYTES {
+            match self.read_event(service, batch.get_end_index())? {
+                Some(event) => {
+                    batch_bytes += event.value.len() + EVENT_OVERHEAD_BYTES;
+                    batch.events.push(event);
+                }
+                None => batch = create_batch(service, self.find_retained_index(service, batch.get_end_index() + 1)?),
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Returns the first retained index from `start_index` on. Events expire in the order of their indices.
+    fn find_retained_index(
+        &mut self,
+        service: &Service,
+        mut start_index: EventIndex,
+    ) -> Result<EventIndex, StateError> {
+        let mut end_index = service.events.next_index;
+        while start_index < end_index {
+            let index = start_index.midpoint(end_index);
+            match self.read_event(service, index)? {
+                Some(_) => end_index = index,
+                None => start_index = index + 1,
+            }
+        }
+        Ok(start_index)
+    }
+
+    fn read_event(&mut self, service: &Service, index: EventIndex) -> Result<Option<Event>, StateError> {
+        self.output.statistics.query_fuel_used += EVENT_READ_FUEL;
+        read_record(self.tree, &self.build_event_key(service, index))
+    }
+
+    fn build_event_key(&self, service: &Service, index: EventIndex) -> Key {
+        Table::Event.build_key(&[service.id, index % self.limits.max_retained_event_count])
+    }
+}

@@ -1,0 +1,125 @@
+//! The routes that stream events.
+//!
+//! A subscriber has no queue. Its response body reads the next batch from the log that all subscribers of the service
+//! share, and only when its socket has taken the previous one. One that falls behind that log reaches the end of its
+//! response, and one that stops reading is closed by the write timeout of its connection.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use ssc_client::json::JsonEvent;
+use ssc_client::{Subscription, SubscriptionError, SubscriptionOptions, encode_frame};
+use ssc_types::{Action, EventIndex};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::body::read_body;
+use crate::error::HttpError;
+use crate::routes::{BINARY_TYPE, Context, build_invalid_error, decode_request};
+
+/// Tells a reverse proxy not to buffer the response.
+const NO_BUFFERING: (&str, &str) = ("x-accel-buffering", "no");
+/// The delay before the gateway asks an unavailable group for a lease again.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError> {
+    let permit = context.subscriber_capacity.clone().try_acquire_owned();
+    permit.map_err(|_| HttpError::Unavailable("the gateway has its maximum number of subscribers".into()))
+}
+
+/// Relays a subscription request, and streams its certified outcome and the certified events of its lease.
+pub(crate) async fn relay_subscription(State(context): State<Arc<Context>>, body: Body) -> Result<Response, HttpError> {
+    let body = read_body(body, &context.settings, &context.body_budget).await?;
+    let request = decode_request(&context.client.get_registry(), None, &body.bytes)?;
+    if !matches!(request.get_request().action, Action::Subscribe(_)) {
+        return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
+    }
+    let permit = admit_subscriber(&context)?;
+    let (replies, lease) = context.client.relay_subscription(request).await?;
+    let batches = stream::unfold((lease, permit), |(mut lease, permit)| async move {
+        let frame = lease.as_mut()?.receive_batch().await?.frame.clone();
+        Some((frame, (lease, permit)))
+    });
+    let frames = stream::iter([encode_frame(&replies)]).chain(batches).map(Ok::<_, Infallible>);
+    Ok(([(header::CONTENT_TYPE.as_str(), BINARY_TYPE), NO_BUFFERING], Body::from_stream(frames)).into_response())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EventParameters {
+    from: Option<EventIndex>,
+}
+
+/// Streams the events of a service that admits anonymous subscribers as server-sent events, without proofs.
+pub(crate) async fn stream_public_events(
+    State(context): State<Arc<Context>>,
+    path: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<EventParameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<Response, HttpError> {
+    let service = path.map_err(build_invalid_error)?.parse().map_err(build_invalid_error)?;
+    let options = match headers.get("last-event-id") {
+        Some(cursor) => (cursor.to_str().ok().and_then(parse_cursor))
+            .ok_or_else(|| build_invalid_error("invalid Last-Event-ID: expected SERVICE_ID.INDEX"))?,
+        None => {
+            SubscriptionOptions { start_index: parameters.map_err(build_invalid_error)?.from, ..Default::default() }
+        }
+    };
+    let permit = admit_subscriber(&context)?;
+    let mut subscription = context.client.subscribe(None, service, options);
+    let first_message = match subscription.request_lease().await {
+        Ok(()) => build_message(&subscription, "start", &json!({ "next_index": subscription.get_next_index() })),
+        Err(SubscriptionError::Client(error)) => return Err(error.into()),
+        Err(error @ SubscriptionError::Denied(_)) => return Err(HttpError::Forbidden(error.to_string())),
+        Err(error) => describe_error(&subscription, &error),
+    };
+    let messages = stream::unfold((Some(subscription), permit), |(subscription, permit)| async move {
+        let mut subscription = subscription?;
+        let (message, is_last) = receive_message(&mut subscription).await;
+        Some((message, (Some(subscription).filter(|_| !is_last), permit)))
+    });
+    let messages = stream::iter([first_message]).chain(messages).map(Ok::<_, Infallible>);
+    Ok(([NO_BUFFERING], Sse::new(messages).keep_alive(KeepAlive::default())).into_response())
+}
+
+fn parse_cursor(text: &str) -> Option<SubscriptionOptions> {
+    let (service_id, index) = text.split_once('.')?;
+    let (service_id, start_index) = (Some(service_id.parse().ok()?), Some(index.parse().ok()?));
+    Some(SubscriptionOptions { start_index, service_id, argument: None })
+}
+
+/// Returns the next message, and whether it ends the response.
+async fn receive_message(subscription: &mut Subscription) -> (Event, bool) {
+    loop {
+        match subscription.receive_event().await {
+            Ok(event) => return (build_message(subscription, "message", &JsonEvent::from(&event)), false),
+            Err(SubscriptionError::Client(_)) => tokio::time::sleep(RETRY_DELAY).await,
+            Err(error) => return (describe_error(subscription, &error), matches!(error, SubscriptionError::Denied(_))),
+        }
+    }
+}
+
+fn describe_error(subscription: &Subscription, error: &SubscriptionError) -> Event {
+    let kind = if matches!(error, SubscriptionError::Gap { .. }) { "gap" } else { "denied" };
+    build_message(
+        subscription,
+        kind,
+        &json!({ "next_index": subscription.get_next_index(), "message": error.to_string() }),
+    )
+}
+
+/// The ID of a message is the cursor from which a new request resumes after it.
+fn build_message(subscription: &Subscription, kind: &str, data: &impl serde::Serialize) -> Event {
+    let (service_id, index) = subscription.get_service_id().zip(subscription.get_next_index()).unwrap_or_default();
+    let data = serde_json::to_string(data).expect("message types have string keys");
+    Event::default().event(kind).id(format!("{service_id}.{index}")).data(data)
+}
