@@ -1,11 +1,14 @@
 //! The options that select a cluster and a key.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use ssc_client::{Client, ClientSettings, SigningKey, load_delegation, load_registry, load_signing_key};
+use ssc_client::{
+    Client, ClientSettings, RegistryHistory, SigningKey, load_delegation, load_history, load_signing_key,
+};
 use ssc_types::Registry;
 
 #[derive(Args)]
@@ -15,18 +18,37 @@ pub struct ClusterArguments {
     cluster: PathBuf,
 }
 
+impl From<PathBuf> for ClusterArguments {
+    fn from(cluster: PathBuf) -> Self {
+        Self { cluster }
+    }
+}
+
 impl ClusterArguments {
-    pub fn load_registry(&self) -> Result<Registry> {
+    pub fn get_path(&self) -> &Path {
+        &self.cluster
+    }
+
+    /// Returns the newest registry that is stored locally.
+    pub fn load_registry(&self) -> Result<Arc<Registry>> {
+        Ok(self.load_history()?.1.get_registry().clone())
+    }
+
+    /// Returns the registry in the cluster file, and its history with the records that are stored beside it.
+    pub fn load_history(&self) -> Result<(Arc<Registry>, RegistryHistory)> {
         ensure!(
             self.cluster.try_exists().unwrap_or(true),
             "the cluster file {} does not exist; start `ssc dev`, or set --cluster or SSC_CLUSTER",
             self.cluster.display()
         );
-        Ok(load_registry(&self.cluster)?)
+        Ok(load_history(&self.cluster)?)
     }
 
     pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
-        Ok(Client::new(self.load_registry()?.into(), ClientSettings { max_thread_count: 1, ..settings })?)
+        let (registry, history) = self.load_history()?;
+        let client = Client::new(registry, ClientSettings { max_thread_count: 1, ..settings })?;
+        client.merge_history(&history);
+        Ok(client)
     }
 
     fn get_default_key_path(&self) -> PathBuf {

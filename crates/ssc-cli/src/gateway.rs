@@ -76,7 +76,7 @@ impl GatewayArguments {
 }
 
 pub fn run_gateway(arguments: GatewayArguments, printer: Printer) -> Result<ExitStatus> {
-    let registry = arguments.cluster.load_registry()?;
+    let (registry, history) = arguments.cluster.load_history()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build();
     runtime.context("cannot start the asynchronous runtime")?.block_on(async {
@@ -86,7 +86,8 @@ pub fn run_gateway(arguments: GatewayArguments, printer: Printer) -> Result<Exit
                 "warning: without --tls-certificate, arguments and replies cross the network in plaintext",
             );
         }
-        let gateway = Gateway::bind(registry.into(), settings).await?;
+        let gateway = Gateway::bind(registry, settings).await?;
+        gateway.merge_history(&history);
         let url = gateway.get_url();
         printer.print_result(&json!({ "event": "ready", "gateway": url }), format_args!("ready: gateway={url}"));
         tokio::select! {
@@ -111,6 +112,6 @@ pub async fn bind_local_gateway(registry: Arc<Registry>, port: u16) -> Result<Ga
 }
 
 pub fn run_cluster_export(arguments: ClusterArguments) -> Result<ExitStatus> {
-    Printer { is_json: true }.print_json(&ClusterKeys::from(&arguments.load_registry()?));
+    Printer { is_json: true }.print_json(&ClusterKeys::from(&*arguments.load_registry()?));
     Ok(ExitStatus::Success)
 }

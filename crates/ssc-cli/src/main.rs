@@ -19,6 +19,7 @@ mod output;
 mod project;
 mod recover;
 mod reference;
+mod registry;
 mod replay;
 mod report;
 mod request;
@@ -113,6 +114,9 @@ enum Command {
     Node(NodeCommand),
     /// Execute the log of a stopped replica again, and name the first block and keys that differ
     Replay(ssc_node::ReplayArguments),
+    /// Show or change the registry: namespaces, operator keys, addresses and the protocol version
+    #[command(subcommand)]
+    Registry(registry::RegistryCommand),
     /// Run a workload, check its answers, and report throughput and latency
     Bench(ssc_bench::BenchArguments),
     /// Check recorded histories for lost, repeated or stale operations
@@ -151,6 +155,10 @@ enum NodeCommand {
     Run(ssc_node::NodeArguments),
     /// Hand over the leadership and the requests of the replicas of this host, unless a group would lose its quorum
     Drain(drain::DrainArguments),
+    /// On a new machine, create the key of a new member, wait for `ssc node replace`, and run the replica
+    Join(registry::JoinArguments),
+    /// Replace up to f members per group by new ones, and wait for the handover
+    Replace(registry::ReplaceArguments),
 }
 
 fn main() -> ExitCode {
@@ -203,25 +211,32 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),
         Command::Node(NodeCommand::Keygen(arguments)) => fleet::run_node_keygen(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),
-        Command::Node(NodeCommand::Run(arguments)) => {
-            let replica = arguments.replica.map(|replica| replica.to_string());
-            match ssc_node::run_node(arguments) {
-                Err(ssc_node::NodeError::LogSetting(cause)) => anyhow::bail!("invalid {cause}"),
-                // The node has logged the error as JSON.
-                Err(_) if ssc_node::is_log_format_json() => return Ok(ExitStatus::Error),
-                result => result?,
-            }
-            printer.print_json(&json!({ "replica": replica, "event": "stopped" }));
-            Ok(ExitStatus::Success)
+        Command::Node(NodeCommand::Run(arguments)) => run_node(arguments, printer),
+        Command::Node(NodeCommand::Join(arguments)) => {
+            run_node(block_on(registry::run_node_join(arguments, printer))?, printer)
         }
         Command::Replay(arguments) => replay::run_replay(arguments, printer),
+        Command::Node(NodeCommand::Replace(arguments)) => block_on(registry::run_node_replace(arguments, printer)),
+        Command::Registry(command) => block_on(registry::run_registry_command(command, printer)),
         Command::Bench(arguments) => ssc_bench::run_bench(arguments).map(|()| ExitStatus::Success),
         Command::Check(arguments) => ssc_bench::run_check(arguments).map(|()| ExitStatus::Success),
         Command::Sim(arguments) => ssc_sim::run_sim(arguments).map(|()| ExitStatus::Success),
     }
 }
 
-fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
+fn run_node(arguments: ssc_node::NodeArguments, printer: Printer) -> Result<ExitStatus> {
+    let replica = arguments.replica.map(|replica| replica.to_string());
+    match ssc_node::run_node(arguments) {
+        Err(ssc_node::NodeError::LogSetting(cause)) => anyhow::bail!("invalid {cause}"),
+        // The node has logged the error as JSON.
+        Err(_) if ssc_node::is_log_format_json() => return Ok(ExitStatus::Error),
+        result => result?,
+    }
+    printer.print_json(&json!({ "replica": replica, "event": "stopped" }));
+    Ok(ExitStatus::Success)
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.context("cannot start the asynchronous runtime")?.block_on(command)
 }

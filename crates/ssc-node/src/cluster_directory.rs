@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml     the registry, written last, so that it marks a complete directory
 //! developer.key    owns the namespaces `dev` and `beryl`
+//! operator.key     signs updates of the registry
 //! keys/G.M.key     the secret keys of each replica
 //! data/G.M/        its data directory
 //! logs/G.M.log     its standard error
@@ -25,6 +26,8 @@ use crate::ports::PortReservation;
 /// The namespaces in which the developer key may deploy.
 pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
 
+/// The default key file of an operator, beside the cluster file.
+pub const OPERATOR_KEY_FILE: &str = "operator.key";
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 pub(crate) const DEVELOPER_KEY_FILE: &str = "developer.key";
 /// Creation waits for `fsync` most of the time, and concurrent calls share journal commits.
@@ -50,7 +53,9 @@ impl ClusterDirectory {
     ) -> Result<Self, ClusterError> {
         let path = convert_to_absolute(path.as_ref())?;
         validate_group_sizes(group_sizes)?;
-        let mut entries = [CLUSTER_FILE, DEVELOPER_KEY_FILE, "keys", "data"].into_iter().map(|name| path.join(name));
+        let mut entries = [CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, "keys", "data"]
+            .into_iter()
+            .map(|name| path.join(name));
         if let Some(entry) = entries.find(|entry| entry.exists()) {
             return Err(ClusterError::AlreadyExists(entry));
         }
@@ -63,6 +68,8 @@ impl ClusterDirectory {
         let developer_key = SigningKey::generate();
         registry.namespaces =
             DEVELOPER_NAMESPACES.map(|name| (name.into(), vec![developer_key.get_public_key()])).into();
+        let operator_key = SigningKey::generate();
+        registry.operators = ssc_types::Operators::new([operator_key.get_public_key()]);
         registry.limits = limits;
         registry.validate()?;
 
@@ -76,6 +83,7 @@ impl ClusterDirectory {
             result.map_err(|error| FileError::new(&path, format_args!("cannot create the directory: {error}")))?;
         }
         save_signing_key(directory.get_developer_key_path(), &developer_key)?;
+        save_signing_key(directory.path.join(OPERATOR_KEY_FILE), &operator_key)?;
         directory.initialize_replicas(&keys)?;
         save_registry(directory.get_cluster_path(), &directory.registry)?;
         Ok(directory)

@@ -21,6 +21,7 @@ use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
 use crate::peers::{PeerChange, Peers};
 use crate::process::{measure_process, measure_thread_cpu_time};
+use crate::registry::RegistryFollower;
 
 /// An admin command costs far more than its few bytes, which are all that the read budget of a round counts.
 const MAX_ADMIN_COMMAND_COUNT: u32 = 64;
@@ -54,6 +55,7 @@ pub(crate) struct EventLoop {
     peers: Peers,
     lanes: Lanes,
     replica: Replica,
+    follower: RegistryFollower,
     key_path: PathBuf,
     /// Why the key file could not be replaced. No later action is performed.
     key_error: Option<ssc_client::FileError>,
@@ -73,19 +75,21 @@ pub(crate) struct EventLoop {
 impl EventLoop {
     pub(crate) fn new(
         clock: Clock,
-        endpoint: Endpoint,
-        peers: Peers,
+        mut endpoint: Endpoint,
         lanes: Lanes,
         replica: Replica,
+        follower: RegistryFollower,
         [data_path, key_path]: [PathBuf; 2],
         details_requests: Option<DetailsRequests>,
     ) -> Self {
+        let peers = follower.connect_group(&mut endpoint);
         Self {
             clock,
             endpoint,
             peers,
             lanes,
             replica,
+            follower,
             has_input: true,
             data_path,
             key_path,
@@ -154,8 +158,10 @@ impl EventLoop {
             self.has_input = true;
         }
         while let Some(event) = self.endpoint.poll_event() {
+            self.follow_registry(now);
             self.handle_event(now, event);
         }
+        self.follow_registry(now);
         self.status = None;
         self.admin_command_counts.clear();
         while let Some(responder) = self.details_requests.as_mut().and_then(|requests| requests.try_recv().ok()) {
@@ -172,7 +178,9 @@ impl EventLoop {
         self.perform_actions(now);
         self.key_error.take().map_or(Ok(()), Err)?;
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
+        self.follower.start_due_probe(start_time, &mut self.endpoint);
         self.endpoint.flush();
+        self.follower.check_membership(start_time)?;
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
         if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
@@ -298,7 +306,13 @@ impl EventLoop {
         details.process = measure_process(&self.data_path);
     }
 
+    fn follow_registry(&mut self, now: Now) {
+        self.has_input |= self.follower.exchange_records(now, &mut self.endpoint, &mut self.peers, &mut self.replica);
+    }
+
     fn perform_actions(&mut self, now: Now) {
+        // A message may depend on a record that the replica has just created.
+        self.follow_registry(now);
         while self.key_error.is_none()
             && let Some(action) = self.replica.poll_action()
         {

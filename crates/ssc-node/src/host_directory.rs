@@ -25,12 +25,11 @@ use ssc_store::OsFileSystem;
 use ssc_types::{GroupId, Registry, ReplicaId};
 use tokio::task::JoinSet;
 
-use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, build_key_path};
+use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, build_key_path};
 use crate::initialization::build_host_key_path;
 use crate::node::load_replica_keys;
 use crate::{ClusterError, Inventory, parse_replica_id};
 
-const OPERATOR_KEY_FILE: &str = "operator.key";
 const PERMIT_FILE: &str = "keys/uninitialized";
 const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
 /// How long the initialization waits for the status of a peer.

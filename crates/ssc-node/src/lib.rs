@@ -21,12 +21,13 @@ mod partition;
 mod peers;
 mod ports;
 mod process;
+mod registry;
 mod replay;
 mod supervisor;
 mod systemd;
 
 pub use arguments::{NodeArguments, parse_replica_id};
-pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES};
+pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};
 pub use error::{ClusterError, NodeError};
 pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
 pub use initialization::{
@@ -38,5 +39,6 @@ pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use monitoring::{BearerToken, is_log_format_json};
 pub use node::run_node;
 pub use process::raise_descriptor_limit;
+pub use registry::{load_or_create_identity, load_replica_history};
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};
 pub use systemd::{UnitSettings, write_systemd_units};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
-use ssc_client::{FileError, load_registry, load_secret_file};
+use ssc_client::{FileError, RegistryHistory, load_secret_file};
 use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaSettings};
 use ssc_store::OsFileSystem;
 use ssc_transport::{Endpoint, EndpointSettings};
@@ -21,8 +21,8 @@ use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
 use crate::monitoring::{BearerToken, initialize_logging, is_log_format_json, start_monitoring_server};
 use crate::partition::start_partition_listener;
-use crate::peers::Peers;
 use crate::process::{STACK_BYTES, exit_with_parent};
+use crate::registry::{RegistryFollower, load_replica_history};
 use crate::supervisor::supervise_replicas;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
@@ -57,7 +57,7 @@ fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
     // A write beyond the file size limit then fails with an error, like one to a full disk.
     signal_hook::flag::register(SIGXFSZ, Arc::default())
         .map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    let config = load_config(&arguments, id)?;
+    let (config, history) = load_config(&arguments, id)?;
     let endpoint = create_endpoint(&config)?;
     if arguments.enable_partitions {
         start_partition_listener(endpoint.get_partition_switch())
@@ -69,7 +69,7 @@ fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
     let thread = std::thread::Builder::new().name("ssc-event-loop".into()).stack_size(STACK_BYTES).spawn(move || {
         let _signal_guard = signal_guard;
         let _allocation_cache = ssc_allocator::ThreadCache::enable();
-        create_event_loop(&arguments, config, endpoint)?.run(stop_flag)
+        create_event_loop(&arguments, config, &history, endpoint)?.run(stop_flag)
     });
     let thread = thread.map_err(|cause| NodeError::from_system("start the event loop", cause))?;
     for signal in &mut signals {
@@ -113,13 +113,16 @@ pub(crate) fn load_replica_keys(
     Ok(keys)
 }
 
-fn get_key_path(arguments: &NodeArguments, id: ReplicaId) -> std::path::PathBuf {
-    arguments.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(arguments), id))
+impl NodeArguments {
+    /// Returns the path of the key file of replica `id`.
+    pub fn get_key_path(&self, id: ReplicaId) -> std::path::PathBuf {
+        self.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(self), id))
+    }
 }
 
-fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
-    let registry = load_registry(&arguments.cluster)?;
-    let key_path = get_key_path(arguments, id);
+fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), FileError> {
+    let key_path = arguments.get_key_path(id);
+    let (registry, history) = load_replica_history(&arguments.cluster, &key_path)?;
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let min_block_interval = std::time::Duration::from_millis(arguments.min_block_interval_ms);
     let mut settings = ReplicaSettings { min_block_interval, ..ReplicaSettings::default() };
@@ -128,7 +131,7 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<ReplicaConfig
         settings.tree.cache_bytes = cache_bytes as u64;
     }
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
-    Ok(ReplicaConfig { registry: registry.into(), id, keys, settings })
+    Ok((ReplicaConfig { registry, id, keys, settings }, history))
 }
 
 /// Leaves descriptors for the state files and the peers, so that clients cannot use them all.
@@ -148,18 +151,23 @@ fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
 fn create_event_loop(
     arguments: &NodeArguments,
     config: ReplicaConfig,
+    history: &RegistryHistory,
     mut endpoint: Endpoint,
 ) -> Result<EventLoop, NodeError> {
     let (registry, id, clock) = (config.registry.clone(), config.id, Clock::start());
+    let (key, key_path) = (config.keys.identity.get_public_key(), arguments.get_key_path(id));
     let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
     let file_system =
         retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&data_path)).map_err(NodeError::DataDirectory)?;
     let replica =
         Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time());
-    let replica = replica.map_err(|error| FileError::new(&data_path, error))?;
+    let mut replica = replica.map_err(|error| FileError::new(&data_path, error))?;
+    replica.merge_history(clock.read_time(), history);
+    endpoint.merge_history(replica.get_history());
+    let follower = RegistryFollower::new(id, key, &key_path, replica.get_history().get_registry().clone());
 
     // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
-    let address = &choose_listen_address(arguments, &registry.get_member(id).expect("the ID is validated").address);
+    let address = &choose_listen_address(arguments, follower.get_own_address()?);
     let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
         .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
     tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
@@ -175,19 +183,7 @@ fn create_event_loop(
     let details_requests = arguments.metrics_port.map(start_server).transpose()?;
     let lanes =
         Lanes::start(&endpoint.get_waker()).map_err(|cause| NodeError::from_system("start a job lane", cause))?;
-    let (mut peers, now) = (Peers::new(id), Instant::now());
-    for member in 0..registry.groups[id.group.to_index()].members.len() as u8 {
-        peers.retain_peer(now, &mut endpoint, ReplicaId { member, ..id });
-    }
-    Ok(EventLoop::new(
-        clock,
-        endpoint,
-        peers,
-        lanes,
-        replica,
-        [data_path, get_key_path(arguments, id)],
-        details_requests,
-    ))
+    Ok(EventLoop::new(clock, endpoint, lanes, replica, follower, [data_path, key_path], details_requests))
 }
 
 fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {

@@ -96,6 +96,14 @@ impl Peers {
         }
     }
 
+    /// Dials all peers that wait for a redial, because a new registry may have removed the cause of their failures.
+    pub(crate) fn reset_backoffs(&mut self, now: Instant) {
+        self.peers.values_mut().for_each(|peer| peer.failure_count = 0);
+        for (_, id) in std::mem::take(&mut self.redials) {
+            self.schedule_dial(id, now);
+        }
+    }
+
     pub(crate) fn start_due_dials(&mut self, now: Instant, endpoint: &mut Endpoint) {
         while let Some(&(_, id)) = self.redials.first().filter(|(time, _)| *time <= now) {
             self.redials.pop_first();
@@ -115,11 +123,12 @@ impl Peers {
         connection: ConnectionId,
     ) {
         let peer = self.peers.entry(id).or_default();
-        if id < self.own_id {
+        if id.strip_offset() < self.own_id {
             if peer.dialed != Some(connection) {
                 peer.accepted.replace(connection).into_iter().for_each(|previous| endpoint.close(previous));
             }
-        } else if id == self.own_id || peer.selected.is_some_and(|(_, time)| now < time + SETTLING_TIME) {
+        } else if id.strip_offset() == self.own_id || peer.selected.is_some_and(|(_, time)| now < time + SETTLING_TIME)
+        {
             endpoint.close(connection);
         } else {
             endpoint.send_signal(connection, Signal::Select);
@@ -138,7 +147,9 @@ impl Peers {
         let is_selected = self.get_connection(id) == Some(connection);
         let peer = self.peers.entry(id).or_default();
         match (signal, is_selected) {
-            (Signal::Select, false) if id < self.own_id => self.select_connection(now, endpoint, id, connection),
+            (Signal::Select, false) if id.strip_offset() < self.own_id => {
+                self.select_connection(now, endpoint, id, connection)
+            }
             (Signal::Retain, true) => peer.is_needed_remotely = true,
             (Signal::Release, true) if peer.is_needed_locally => peer.is_needed_remotely = false,
             (Signal::Release, true) => self.close_selected(endpoint, id),

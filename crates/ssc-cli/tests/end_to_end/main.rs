@@ -15,6 +15,8 @@ mod lifecycle;
 mod monitoring;
 mod projects;
 mod recover;
+mod registry;
+mod replacement;
 mod replay;
 mod restart;
 mod storage;

@@ -1,0 +1,169 @@
+//! Updates of the registry: their signatures, their way into every group, and the activation of protocol versions.
+
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+use ssc_client::load_signing_key;
+use ssc_node::ClusterDirectory;
+use ssc_types::{GroupId, Limits, RegistryChange, SUPPORTED_PROTOCOL_VERSIONS};
+
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
+
+impl Cluster {
+    /// Runs a command whose arguments are separated by spaces, as an operator who has only the original cluster file.
+    pub fn run_line(&self, line: &str) -> Output {
+        let output = self.run(&Vec::from_iter(line.split(' ').chain(["--json"])));
+        let _ = std::fs::remove_file(self.get_path(".ssc/cluster.toml.history"));
+        output
+    }
+
+    /// Starts `ssc node ARGUMENTS`, with its log among those of the replicas.
+    pub fn spawn_node(&self, log_name: &str, arguments: &str) -> Process {
+        let log = std::fs::File::create(self.get_path(&format!(".ssc/logs/{log_name}.log"))).unwrap();
+        Process::spawn(self.build_command().args(["node", "--json"]).args(arguments.split(' ')).stderr(log))
+    }
+
+    pub fn restart_replica(&self, replica: &str) -> Process {
+        self.spawn_node(
+            &format!("{replica}-restarted"),
+            &format!("run --cluster .ssc/cluster.toml --replica {replica}"),
+        )
+    }
+
+    pub fn kill_replicas(&self, indices: std::ops::Range<usize>) {
+        self.replica_pids[indices].iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
+    }
+
+    /// Returns four free addresses, which stay reserved while the directory exists.
+    pub fn reserve_addresses(&self) -> (ClusterDirectory, Vec<String>) {
+        let directory = ClusterDirectory::create(self.get_path("unused"), &[4], 0, Limits::default()).unwrap();
+        let addresses = directory.get_registry().iter_replicas().map(|(_, member)| member.address.clone()).collect();
+        (directory, addresses)
+    }
+
+    fn generate_key(&self, name: &str) -> String {
+        self.run_line(&format!("key generate {name}.key")).parse_json(0)["public_key"].as_str().unwrap().into()
+    }
+
+    fn show_registry(&self) -> Value {
+        self.run_line("registry show").parse_json(0)
+    }
+
+    /// Deploys a service of namespace `shop` in `group` with `shop.key`, and returns the exit code.
+    fn deploy_shop(&self, group: u16) -> Option<i32> {
+        let (registry, mut names) = (self.load_registry(), (0..).map(|index| format!("shop/s{index}")));
+        let name = names.find(|name| registry.route_service(&name.parse().unwrap()) == GroupId(group)).unwrap();
+        self.run(&["deploy", &name, COUNTER_MODULE, "--key", "shop.key", "--timeout-s=120"]).exit_code
+    }
+}
+
+#[test]
+fn an_update_reaches_a_group_that_was_down_and_survives_a_restart() {
+    let mut cluster = Cluster::start(2, 4);
+    let grant = format!("registry set-namespace shop {}", cluster.generate_key("shop"));
+    assert_eq!(cluster.deploy_shop(0), Some(4));
+    cluster.kill_replicas(4..8);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_line(&grant).parse_json(0), json!({"version": 2, "pending_groups": [1], "epochs": {}}));
+    }
+    assert_eq!(cluster.deploy_shop(0), Some(0));
+
+    // No client connects to group 1 until it has the update, because a client would pass it on.
+    let processes = ["1.0", "1.1", "1.2", "1.3"].map(|replica| cluster.restart_replica(replica));
+    wait_until("group 1 applies the update", || {
+        let log = std::fs::read_to_string(cluster.get_path(".ssc/logs/1.0-restarted.log")).unwrap();
+        log.contains("the state has a new registry")
+    });
+    assert_eq!(cluster.deploy_shop(1), Some(0));
+    drop(processes);
+
+    // Without the history files, only the replicated state has the update.
+    cluster.stop_dev(Signal::TERM);
+    for (id, _) in cluster.load_registry().iter_replicas() {
+        let _ = std::fs::remove_file(cluster.get_path(&format!(".ssc/keys/{id}.key.history")));
+    }
+    cluster.start_dev(&[]);
+    assert_eq!([0, 1].map(|group| cluster.deploy_shop(group)), [Some(0); 2]);
+    assert_eq!(cluster.run_line("registry set-namespace shop").parse_json(0)["pending_groups"], json!([]));
+    assert_eq!([0, 1].map(|group| cluster.deploy_shop(group)), [Some(4); 2]);
+}
+
+#[test]
+fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
+    let cluster = Cluster::start(1, 1);
+    let [a, b, c, shop] = ["a", "b", "c", "shop"].map(|name| cluster.generate_key(name));
+    cluster.run_line(&format!("registry set-operators {a} {b} {c} --threshold 1")).assert_error(1, "more than half");
+    assert_eq!(cluster.run_line(&format!("registry set-operators {a} {b} {c}")).parse_json(0)["version"], 2);
+    let grant = format!("registry set-namespace shop {shop}");
+    cluster.run_line(&grant).assert_error(1, "is not an operator key");
+    cluster.run_line(&format!("{grant} --operator-key a.key --operator-key a.key")).assert_error(1, "1 of the 2");
+
+    assert_eq!(cluster.run_line(&format!("{grant} --propose grant.toml")).parse_json(0)["signature_count"], 0);
+    cluster.run_line(&format!("registry set-monitors {shop} --propose rival.toml --operator-key c.key")).parse_json(0);
+    assert!(cluster.run(&["registry", "sign", "grant.toml"]).stdout.contains("set the keys of namespace \"shop\""));
+    cluster.run_line("registry sign grant.toml --operator-key a.key").parse_json(0);
+    cluster.run_line("registry submit grant.toml").assert_error(1, "1 of the 2");
+    for _ in 0..2 {
+        cluster.run_line("registry sign grant.toml --operator-key b.key").parse_json(0);
+    }
+    cluster.run_line("registry sign rival.toml --operator-key b.key").assert_error(1, "has signed another update");
+
+    let text = std::fs::read_to_string(cluster.get_path("grant.toml")).unwrap();
+    std::fs::write(cluster.get_path("altered.toml"), text.replace("\"shop\"", "\"dev\"")).unwrap();
+    cluster.run_line("registry submit altered.toml").assert_error(1, "is invalid");
+    std::fs::write(cluster.get_path("grant.toml"), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(cluster.deploy_shop(0), Some(4));
+    for _ in 0..2 {
+        assert_eq!(cluster.run_line("registry submit grant.toml").parse_json(0)["version"], 3);
+    }
+    assert_eq!(cluster.deploy_shop(0), Some(0));
+    cluster.run_line("registry submit rival.toml").assert_error(1, "by another update");
+    let monitors = format!("registry set-monitors {shop} --operator-key a.key --operator-key c.key");
+    assert_eq!(cluster.run_line(&monitors).parse_json(0)["version"], 4);
+    assert_eq!(cluster.show_registry()["registry"]["monitors"], json!([shop]));
+}
+
+#[test]
+fn streams_and_old_cluster_files_find_a_group_whose_only_address_has_changed() {
+    let cluster = Cluster::start(2, 1);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    let [sender, recipient] = [0, 1].map(|group| cluster.deploy("counter", group, COUNTER_MODULE));
+    cluster.run_line("registry set-address 1.0 nowhere").assert_error(1, "expected HOST:PORT");
+    cluster.run_line("registry set-address 1.1 host:1").assert_error(1, "no replica 1.1");
+    cluster.run_line(&format!("registry set-address 1.0 {}", addresses[0])).parse_json(0);
+    cluster.kill_replicas(1..2);
+    let _process = cluster.restart_replica("1.0");
+    sender.call("add", json!([5]));
+    assert_eq!(sender.call("move_to", json!([recipient.name, 3])), json!({"Ok": 3}));
+    assert_eq!(recipient.query("get_count", json!([])), 3);
+
+    cluster.run_line("registry export .ssc/cluster.toml").assert_error(1, "exists");
+    cluster.run_line("registry export .ssc/current.toml").parse_json(0);
+    cluster.run_line("node run --cluster .ssc/current.toml --replica 0.0").assert_error(1, "an exported registry");
+    cluster.kill_replicas(0..1);
+    let query = format!("query {} get_count --cluster .ssc/current.toml", recipient.name);
+    assert_eq!(cluster.run_line(&query).parse_json(0)["reply"], 3);
+}
+
+#[tokio::test]
+async fn a_version_that_the_replicas_lack_is_not_activated() {
+    let cluster = Cluster::start(1, 4);
+    let (active, next) = (*SUPPORTED_PROTOCOL_VERSIONS.end(), SUPPORTED_PROTOCOL_VERSIONS.end() + 1);
+    assert_eq!(cluster.run_line(&format!("registry activate {active}")).parse_json(0)["version"], 1);
+    cluster.run_line(&format!("registry activate {}", active - 1)).assert_error(1, "is not above the active version");
+    cluster.run_line(&format!("registry activate {next}")).assert_error(1, "4 replicas do not support it");
+
+    // The update arrives as it would at a group that was down during an upgrade.
+    let (client, operator) =
+        (cluster.create_client(), load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
+    let (mut history, changes) = (client.get_history(), vec![RegistryChange::ActivateProtocol { version: next }]);
+    history.add_record(ssc_crypto::sign_changes(history.get_registry(), changes, &[operator])).unwrap();
+    client.merge_history(&history);
+    for (id, _) in history.get_registry().iter_replicas() {
+        client.get_status(id).await.unwrap();
+        let read_log = || std::fs::read_to_string(cluster.get_path(&format!(".ssc/logs/{id}.log"))).unwrap();
+        wait_until("the replica names the version", || read_log().contains(&format!("version {next} is activated")));
+    }
+    assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
+    let report = cluster.show_registry();
+    assert_eq!((&report["registry"]["version"], &report["applied_versions"]), (&json!(2), &json!([1])));
+}
