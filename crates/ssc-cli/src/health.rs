@@ -96,7 +96,7 @@ pub struct Inspector {
 impl Inspector {
     /// Asks all replicas at once, and waits at most `timeout` for each.
     pub async fn collect_report(&self, timeout: Duration) -> Result<(ClusterReport, Vec<StreamReport>)> {
-        let registry = self.client.get_registry();
+        let registry = self.client.get_history().get_registry().clone();
         let tasks = registry.iter_replicas().map(|(id, member)| {
             tokio::spawn(fetch_report(self.client.clone(), id, member.address.clone(), self.has_key, timeout))
         });
@@ -108,6 +108,10 @@ impl Inspector {
                 replicas.push(task.await?);
             }
             groups.push(GroupReport::new(id, group.get_quorum_size(), replicas));
+        }
+        // The replicas have sent newer records, so some of the addresses above may be outdated.
+        if registry != *self.client.get_history().get_registry() {
+            return Box::pin(self.collect_report(timeout)).await;
         }
         let streams = list_streams(&groups, registry.limits.acknowledgement_timeout_ms);
         let problems = diagnosis::list_problems(&groups, &streams, &registry.limits);
