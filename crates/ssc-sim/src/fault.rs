@@ -276,7 +276,10 @@ impl Simulation {
             process.disk_damage = process.disk_damage.max(damage);
             process.disk.restore_snapshot(&contents);
             process.history = process.config.registry.clone().into();
-            self.replica_checker.record_disk_loss(process.config.id, process.get_epoch());
+            // A joining member shares its ID with the member that it replaces, and has signed nothing.
+            if process.config.keys.group_share.is_some() {
+                self.replica_checker.record_disk_loss(process.config.id, process.get_epoch());
+            }
             self.stop_process(target);
         }
         Some(Repair::Restart(target))

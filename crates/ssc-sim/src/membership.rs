@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_crypto::{RegistryHistory, SigningKey};
+use ssc_crypto::{KeyGenerationPhase, RegistryHistory, SigningKey, sign_changes};
 use ssc_replica::{MemberKeys, Replica, ReplicaConfig};
 use ssc_types::{
-    Epoch, Group, GroupId, Member, MemberIndex, Registry, RegistryChange, RegistryRecord, RegistryUpdate, Replacement,
-    ReplicaId, SignedUpdate,
+    Epoch, Group, GroupId, Member, MemberIndex, Registry, RegistryChange, RegistryRecord, Replacement, ReplicaId,
 };
 
 use crate::byzantine::{Adversary, Behaviour};
@@ -144,20 +143,18 @@ impl Simulation {
     }
 
     fn sign_change(&mut self, change: RegistryChange) {
-        let update = RegistryUpdate::new(self.operator.history.get_registry(), vec![change]);
-        let key = &self.scenario.user_key;
-        let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
-        let record = RegistryRecord::Update(SignedUpdate { update, signatures });
+        let keys = std::slice::from_ref(&self.scenario.user_key);
+        let record = sign_changes(self.operator.history.get_registry(), vec![change], keys);
         assert_eq!(self.operator.history.add_record(record), Ok(true), "the operator signs valid updates");
         if !std::mem::replace(&mut self.operator.is_polling, true) {
             self.queue.schedule_after(Duration::ZERO, Event::PollRegistry);
         }
     }
 
-    /// Gives the records of the operator to one replica. They spread from there.
+    /// Gives the records of the operator to one replica, if that lacks an update. They spread from there.
     pub fn poll_registry(&mut self) {
         let index = self.random.draw_index(self.processes.len());
-        if !self.processes[index].history.get_position().covers(self.operator.history.get_position()) {
+        if self.processes[index].history.get_position().version < self.operator.history.get_position().version {
             self.push_input(index, Input::History(self.operator.history.clone()));
         }
         self.queue.schedule_after(OPERATOR_INTERVAL, Event::PollRegistry);
@@ -202,6 +199,19 @@ impl Simulation {
         Ok(true)
     }
 
+    /// May cut the power of a leader that has just formed a handover certificate, before anybody else has it. A later
+    /// view must then prove the handover block by a descendant.
+    pub fn lose_first_handover(&mut self, index: ProcessIndex, replica: &Replica) -> bool {
+        let group = self.processes[index].config.id.group;
+        let is_lost = self.is_fault_phase
+            && replica.get_history().get_registry().get_scope(group).epoch > self.operator.get_group(group).epoch
+            && self.random.draw_bool(2.0 * self.scenario.membership_fault_probability);
+        if is_lost {
+            self.start_fault(Fault::PowerLoss, index);
+        }
+        is_lost
+    }
+
     /// Replaces the key file of process `index`, which may lose power just before or after that.
     pub fn save_keys(&mut self, index: ProcessIndex, keys: MemberKeys) -> Result<(), Violation> {
         check_key_file(self.processes[index].config.id, &keys)?;
@@ -226,8 +236,17 @@ impl Simulation {
 
     /// May start an enabled fault soon, because process `index` has seen the key generation advance.
     pub fn handle_key_generation_step(&mut self, index: ProcessIndex, replica: &Replica) {
-        if replica.get_key_generation().is_some_and(|attempt| !attempt.transcript.list_faulty_members().is_empty()) {
-            self.count_occurrence("dealer_complaint");
+        if let Some(transcript) = replica.get_key_generation().map(|attempt| &attempt.transcript) {
+            if !transcript.list_faulty_members().is_empty() {
+                self.count_occurrence("dealer_complaint");
+            }
+            // The next blocks may be the handover block and its descendants.
+            if transcript.get_phase() == KeyGenerationPhase::Confirming
+                && self.random.draw_bool(2.0 * self.scenario.membership_fault_probability)
+            {
+                let faults = [Fault::PowerLossAfterSigning, Fault::PartitionAfterCertificate];
+                self.processes[index].armed_fault = Some(self.random.draw_item(&faults));
+            }
         }
         if !self.scenario.faults.is_empty() && self.random.draw_bool(self.scenario.membership_fault_probability / 2.0) {
             let (fault, delay) =

@@ -266,6 +266,9 @@ impl Simulation {
         if let Err(error) = running.replica.advance(now) {
             return self.handle_replica_error(index, &error);
         }
+        if self.lose_first_handover(index, &running.replica) {
+            return Ok(());
+        }
         let has_new_records = self.follow_history(index, running.replica.get_history())?;
         let incarnation = self.processes[index].incarnation;
         while let Some(action) = running.replica.poll_action() {
@@ -446,6 +449,7 @@ impl Simulation {
                 ReplicaPhase::Serving if process.disk_damage == DiskDamage::Wiped => {
                     process.disk_damage = DiskDamage::None
                 }
+                ReplicaPhase::Syncing if process.get_epoch() > 1 => self.count_occurrence("state_sync_across_epochs"),
                 ReplicaPhase::Syncing => self.count_occurrence("state_sync"),
                 ReplicaPhase::Recovering => {
                     let is_expected = process.adversary.is_some() || process.disk_damage != DiskDamage::None;
