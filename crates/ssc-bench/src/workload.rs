@@ -229,6 +229,15 @@ pub enum FaultKind {
     Wipe,
     /// Its connections are cut.
     Partition,
+    /// Its process is killed and its data and keys are deleted. The repair replaces it by a new member.
+    Replace,
+}
+
+impl FaultKind {
+    /// Returns whether the replica counts as one of the f faults until it serves again.
+    pub fn loses_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Replace)
+    }
 }
 
 /// Which replicas of a group fail.

@@ -184,6 +184,28 @@ fn faults_of_every_kind_cause_no_violation() {
 }
 
 #[test]
+fn replacing_the_leaders_twice_loses_and_duplicates_nothing() {
+    let format_fault = |at_s| {
+        format!(
+            "[[fault]]\nat_s = {at_s}\nduration_s = 0.01\nkind = \"replace\"\nscope = \"leader\"\ngroups = \"all\"\n"
+        )
+    };
+    let fixture = Fixture::new(&[0.1, 0.5].map(format_fault).concat());
+    let report = expect_clean_run(fixture.build_bench("--groups 2 --replicas 4 --duration-scale 8").output().unwrap());
+    let faults = report["faults"].as_array().unwrap();
+    assert_eq!(faults.len(), 2);
+    for fault in faults {
+        println!("{}: commits paused for {} ms", fault["replicas"], fault["commit_gap_ms"]);
+        // A new member has no key share, so it serves only after a handover.
+        assert!(
+            fault["replicas"].as_array().unwrap().len() == 2 && fault["serving_after_repair_s"].is_number(),
+            "{fault}"
+        );
+    }
+    assert!(report["phases"][0]["cross_group_messages_per_s"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn overlapping_wipes_never_leave_more_than_f_replicas_without_a_disk() {
     let fault = "[[fault]]\nat_s = 0.05\nduration_s = 0.05\nkind = \"wipe\"\nscope = \"f_replicas\"\n";
     let fixture = Fixture::new(&fault.repeat(2));

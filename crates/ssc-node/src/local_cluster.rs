@@ -1,6 +1,7 @@
 //! A cluster of replica processes on one host, with fault injection.
 
 mod launcher;
+mod replacement;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

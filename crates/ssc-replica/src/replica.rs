@@ -474,7 +474,8 @@ impl Replica {
         }
         let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
         let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
-        match self.consensus.get_status().phase {
+        let phase = self.consensus.get_status().phase;
+        match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
             Phase::Starting => ReplicaPhase::Starting,
             Phase::Observing => self.get_observer_phase(),
             _ if self.is_lagging() => ReplicaPhase::CatchingUp,

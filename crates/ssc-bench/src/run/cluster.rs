@@ -79,10 +79,10 @@ impl Cluster {
         }
     }
 
-    /// A wipe only kills the replicas here, and [`Self::delete_data`] completes it.
+    /// A wipe or a replacement only kills the replicas here, and [`Self::delete_data`] completes it.
     pub async fn inject_fault(&self, kind: FaultKind, replicas: &[ReplicaId]) -> Result<()> {
         let change = match kind {
-            FaultKind::Kill | FaultKind::Wipe => LocalCluster::kill,
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Replace => LocalCluster::kill,
             FaultKind::Pause => LocalCluster::pause,
             FaultKind::Partition => LocalCluster::partition,
         };
@@ -98,8 +98,18 @@ impl Cluster {
             FaultKind::Kill | FaultKind::Wipe => LocalCluster::restart,
             FaultKind::Pause => LocalCluster::resume,
             FaultKind::Partition => LocalCluster::heal,
+            FaultKind::Replace => return self.replace_members(replicas.to_vec()).await,
         };
         self.change_replicas(change, replicas.to_vec()).await
+    }
+
+    async fn replace_members(&self, replicas: Vec<ReplicaId>) -> Result<()> {
+        let (cluster, _guard) = (self.get_local_cluster()?.clone(), self.fault_lock.lock().await);
+        Ok(tokio::task::spawn_blocking(move || cluster.replace_members(&replicas)).await??)
+    }
+
+    fn get_local_cluster(&self) -> Result<&Arc<LocalCluster>> {
+        Ok(&self.local.as_ref().context("faults need a local cluster")?.0)
     }
 
     async fn change_replicas(
@@ -107,7 +117,7 @@ impl Cluster {
         change: fn(&LocalCluster, ReplicaId) -> Result<(), ClusterError>,
         replicas: Vec<ReplicaId>,
     ) -> Result<()> {
-        let cluster = &self.local.as_ref().context("faults need a local cluster")?.0;
+        let cluster = self.get_local_cluster()?;
         let _guard = self.fault_lock.lock().await;
         let mut tasks = tokio::task::JoinSet::new();
         for chunk in replicas.chunks(replicas.len().div_ceil(FAULT_THREAD_COUNT).max(1)) {

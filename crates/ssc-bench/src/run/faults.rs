@@ -34,7 +34,7 @@ pub fn validate_wipes(workload: &Workload, group_size: usize) -> Result<()> {
     for (index, Fault { kind, scope, .. }) in workload.faults.iter().enumerate() {
         let count = scope.get_replica_count(fault_tolerance);
         ensure!(
-            *kind != FaultKind::Wipe || count <= fault_tolerance,
+            !kind.loses_disk() || count <= fault_tolerance,
             "[[fault]] {} (scope = \"{scope}\") wipes {count} of {group_size} replicas; a group that loses more than f = {fault_tolerance} \
              disks halts, because it may have lost acknowledged updates. Use a smaller scope, or kind = \"kill\"",
             index + 1
@@ -104,8 +104,7 @@ impl Injector<'_> {
         let Fault { kind, scope, .. } = *fault;
         self.sleep_until_s(fault.at_s).await;
         let wipe_permits = self.acquire_wipe_permits(fault, groups).await;
-        let delay_s =
-            if kind == FaultKind::Wipe { (self.get_time_us() as f64 / 1e6 - fault.at_s).max(0.0) } else { 0.0 };
+        let delay_s = if kind.loses_disk() { (self.get_time_us() as f64 / 1e6 - fault.at_s).max(0.0) } else { 0.0 };
         let replicas = if wipe_permits.is_some() { self.choose_replicas(groups, scope).await } else { Vec::new() };
         // The counters of a process that is restarted begin at zero.
         let keeps_process = matches!(kind, FaultKind::Pause | FaultKind::Partition);
@@ -113,8 +112,8 @@ impl Injector<'_> {
         let start_us = self.get_time_us();
         self.cluster.inject_fault(kind, &replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         let injected_us = self.get_time_us();
-        if kind == FaultKind::Wipe {
-            self.cluster.delete_data(&replicas).await.context("cannot inject the wipe fault")?;
+        if kind.loses_disk() {
+            self.cluster.delete_data(&replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         }
 
         self.sleep_until_s(fault.at_s + delay_s + fault.duration_s).await;
@@ -133,7 +132,7 @@ impl Injector<'_> {
     async fn acquire_wipe_permits(&self, fault: &Fault, groups: &[GroupId]) -> Option<Vec<SemaphorePermit<'_>>> {
         let mut permits = Vec::new();
         // All faults list their groups in one order, which excludes a deadlock.
-        for group in groups.iter().filter(|_| fault.kind == FaultKind::Wipe) {
+        for group in groups.iter().filter(|_| fault.kind.loses_disk()) {
             let fault_tolerance = self.cluster.registry.groups[group.to_index()].get_fault_tolerance();
             let (semaphore, count) =
                 (&self.wipe_semaphores[group.to_index()], fault.scope.get_replica_count(fault_tolerance));

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ssc_consensus::{ConsensusConfig, PastEpoch};
+use ssc_consensus::{ConsensusConfig, PastEpoch, Phase};
 use ssc_crypto::RegistryHistory;
 use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
 
@@ -59,6 +59,19 @@ impl Replica {
         let is_listed = group.next_members.iter().chain([&group.members]).any(|members| self.has_own_key(members));
         let is_removed = !is_listed && past_members.any(|members| self.has_own_key(members));
         if is_removed { ReplicaPhase::Removed } else { ReplicaPhase::Joining }
+    }
+
+    /// Returns whether consensus is in `phase` only because it has just restarted for a new epoch. The replica then keeps
+    /// its clients and streams, as it does during a view change.
+    pub(super) fn is_serving_through_handover(&self, phase: Phase) -> bool {
+        self.is_serving
+            && match phase {
+                Phase::Starting | Phase::CatchingUp => true,
+                Phase::Observing => {
+                    self.config.keys.pending_secret.is_some() && self.has_own_key(&self.get_newest_group().members)
+                }
+                Phase::Recovering | Phase::Active => false,
+            }
     }
 
     /// Enters the newest epoch of the history, and installs its key share as soon as the state yields it (M3).
