@@ -45,8 +45,8 @@ async function saveScreenshot(page: Page, name: string): Promise<void> {
 
 /** Points at a cell of the heat map, and returns whether it has the color of a stalled stream. */
 async function inspectCell(page: Page, groupCount: number, source: number, destination: number): Promise<boolean> {
-  const [canvas, axisWidth] = [page.locator("canvas"), 26];
-  const cellWidth = ((await canvas.boundingBox())!.width - axisWidth) / groupCount;
+  const [canvas, axisWidth, margin] = [page.locator("canvas"), 26, 10];
+  const cellWidth = ((await canvas.boundingBox())!.width - axisWidth - margin) / groupCount;
   const [x, y] = [destination, source].map((group) => axisWidth + (group + 0.3) * cellWidth) as [number, number];
   const [red, , blue] = await canvas.evaluate(
     (element: HTMLCanvasElement, { x, y }) => [...element.getContext("2d")!.getImageData(x, y, 1, 1).data],

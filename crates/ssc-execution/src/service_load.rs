@@ -1,8 +1,9 @@
 //! Estimates which services use the most fuel, from a sample of the tasks and queries. No header depends on it.
 //!
 //! The first entries of a block are all sampled, and later ones with a probability that falls with their index, so a
-//! block of n entries takes about 3 ln n samples. Each sample is weighted by the inverse of its probability, which
-//! makes the estimate unbiased wherever in a block a service runs.
+//! block of n entries takes about 3 ln n samples. The probability is also at least proportional to the fuel of the entry,
+//! so rare expensive entries add no noise. Each sample is weighted by the inverse of its probability, which makes the
+//! estimate unbiased wherever in a block a service runs.
 
 use std::cmp::Reverse;
 
@@ -11,6 +12,8 @@ use ssc_types::{ServiceLoad, ServiceName, Timestamp};
 
 /// The number of leading entries of a block that are always sampled.
 const EXACT_ENTRY_COUNT: u64 = 4;
+/// An entry with this much fuel is always sampled.
+const EXACT_FUEL: u64 = 1 << 19;
 /// Rates cover the current window and the one before it.
 const WINDOW_MS: u64 = 5000;
 /// At this size, the table keeps only the half with the most fuel.
@@ -33,6 +36,7 @@ impl LoadSample {
     /// Observes a task or a query of `service` in the block at `time`.
     pub fn observe_entry(&mut self, time: Timestamp, service: &ServiceName, fuel: u64) {
         let weight = (1 + self.entry_count / EXACT_ENTRY_COUNT).next_power_of_two();
+        let weight = weight.min(1 << fuel.leading_zeros().saturating_sub(EXACT_FUEL.leading_zeros()));
         self.entry_count += 1;
         if mix_bits(time.0 << 20 ^ self.entry_count) & (weight - 1) == 0 {
             self.entries.push((service.clone(), Usage { fuel: fuel * weight, transaction_count: weight }));
@@ -96,6 +100,14 @@ impl LoadTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn expensive_entry_is_exact_wherever_it_runs() {
+        let (mut sample, service) = (LoadSample::default(), "a/b".parse().unwrap());
+        (0..1000).for_each(|_| sample.observe_entry(Timestamp(1), &service, 0));
+        sample.observe_entry(Timestamp(1), &service, EXACT_FUEL);
+        assert_eq!(sample.entries.iter().map(|(_, usage)| usage.fuel).sum::<u64>(), EXACT_FUEL);
+    }
 
     #[test]
     fn hot_service_among_many_is_estimated_within_a_tenth_and_expires() {

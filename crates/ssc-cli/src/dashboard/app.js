@@ -6,9 +6,11 @@ const REQUEST_TIMEOUT_MS = 5000;
 const MAX_LARGE_TILE_COUNT = 30;
 const MAX_PROBLEM_COUNT = 200;
 const AXIS_WIDTH_PX = 26;
+/** Room for the last label of each axis. */
+const MARGIN_PX = 10;
 const MAX_CELL_WIDTH_PX = 88;
 /** The least backlog at the end of the color scale, so that a few messages in flight look cold. */
-const MIN_SCALE_END = 100;
+const MIN_SCALE_END = 1000;
 
 const findElement = (selector) => document.querySelector(selector);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
@@ -99,6 +101,10 @@ function renderGroups({ groups, problems }) {
   const isDense = container.classList.toggle("dense", groups.length > MAX_LARGE_TILE_COUNT);
   if (container.children.length !== groups.length) {
     container.replaceChildren(...groups.map(() => createElement("button", "")));
+    // This balances the heights of the columns.
+    const columns = document.querySelectorAll(".column");
+    columns[isDense ? 0 : 1].append(findElement("#sync"));
+    columns[isDense ? 1 : 0].append(findElement("#services"));
   }
   // The problems are sorted by severity.
   const shownGroup = groups[selectedGroup ?? problems[0]?.group] ?? groups[0];
@@ -186,11 +192,11 @@ function describeCell({ groups, streams }, source, destination) {
 
 function renderHeatMap({ groups, streams }) {
   const [canvas, count, scale] = [findElement("canvas"), groups.length, devicePixelRatio];
-  const availablePx = findElement("#streams h2").clientWidth - AXIS_WIDTH_PX;
+  const availablePx = findElement("#streams h2").clientWidth - AXIS_WIDTH_PX - MARGIN_PX;
   // Cells of whole device pixels are sharp and equally wide.
   const idealPx = Math.min(MAX_CELL_WIDTH_PX, availablePx / count);
   const cellPx = idealPx * scale < 2 ? idealPx : Math.floor(idealPx * scale) / scale;
-  const sizePx = AXIS_WIDTH_PX + count * cellPx;
+  const sizePx = AXIS_WIDTH_PX + count * cellPx + MARGIN_PX;
   canvas.width = canvas.height = Math.ceil(sizePx * scale);
   canvas.style.width = canvas.style.height = `${canvas.width / scale}px`;
   const [context, style] = [canvas.getContext("2d"), getComputedStyle(canvas)];

@@ -29,7 +29,7 @@ struct GroupRow<'a> {
     /// Whether its streams and services are known.
     has_details: bool,
     transactions_per_s: Option<f64>,
-    /// Calls refused at the sender, and requests declined or answered as overloaded.
+    /// Calls refused at the sender, and requests refused for lack of capacity or of a quorum.
     refusals_per_s: f64,
     replicas: Vec<ReplicaRow<'a>>,
 }
@@ -82,8 +82,9 @@ impl SnapshotBuilder {
         let refusals_per_s = compute_group_rate(|counters| {
             counters.refused_call_count.saturating_add(counters.overloaded_request_count)
         });
-        let declines_per_s = group.replicas.iter().filter_map(|replica| {
-            self.compute_rate(replica.details.as_ref()?, |counters| counters.declined_request_count)
+        let declines_per_s = group.replicas.iter().filter_map(|replica| match group.has_quorum {
+            true => self.compute_rate(replica.details.as_ref()?, |counters| counters.shed_request_count),
+            false => self.compute_rate(replica.details.as_ref()?, |counters| counters.declined_request_count),
         });
         let build_replica_row =
             |ReplicaReport { replica, address, status, details, .. }: &'a ReplicaReport| ReplicaRow {

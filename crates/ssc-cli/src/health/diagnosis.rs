@@ -132,6 +132,15 @@ fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, Strin
             format!("group {group} loses its quorum at the next failure: {serving_count} of {size} replicas serve");
         findings.push((Severity::Warning, message));
     }
+    if let Some(status) = iter_statuses(report).max_by_key(|status| status.height)
+        && !status.awaited_members.is_empty()
+    {
+        let names = format_list("next member", status.awaited_members.iter().map(|member| format!("{group}.{member}")));
+        findings.push((
+            Severity::Warning,
+            format!("group {group} is changing its members, and its key generation awaits {names}"),
+        ));
+    }
     let percents = replicas.iter().filter_map(|replica| Some(replica.details.as_ref()?.admission_percent));
     if let Some(percent @ ..100) = percents.max() {
         let message =
@@ -192,12 +201,20 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
     predicates.into_iter().map(|predicate| (Severity::Warning, format!("replica {replica} {predicate}"))).collect()
 }
 
-/// Returns one problem for each group that stalls streams, however many they are.
+/// Attributes each stalled stream to the end without a quorum, or else to the end with more stalled streams, and returns
+/// one problem for each such group.
 fn diagnose_streams(groups: &[GroupReport], streams: &[StreamReport]) -> Vec<Problem> {
     let has_quorum = |group: GroupId| groups[group.to_index()].has_quorum;
+    let streams = streams.iter().filter(|stream| stream.is_stalled);
+    let mut stall_counts = vec![0; groups.len()];
+    streams
+        .clone()
+        .flat_map(|stream| [stream.source, stream.destination])
+        .for_each(|group| stall_counts[group.to_index()] += 1);
+    let rank_group = |group: GroupId| (!has_quorum(group), stall_counts[group.to_index()]);
     let mut stalls = BTreeMap::<(GroupId, bool), Vec<&StreamReport>>::new();
-    for stream in streams.iter().filter(|stream| stream.is_stalled) {
-        let is_source_at_fault = has_quorum(stream.destination) && !has_quorum(stream.source);
+    for stream in streams {
+        let is_source_at_fault = rank_group(stream.source) > rank_group(stream.destination);
         let group = if is_source_at_fault { stream.source } else { stream.destination };
         stalls.entry((group, is_source_at_fault)).or_default().push(stream);
     }
@@ -215,9 +232,8 @@ fn diagnose_streams(groups: &[GroupReport], streams: &[StreamReport]) -> Vec<Pro
         let backlog = streams.iter().fold(0, |sum, stream| stream.backlog.saturating_add(sum));
         let lag_s = streams.iter().map(|stream| stream.lag_ms / 1000).max().unwrap_or_default();
         let refusal = if streams.iter().any(|stream| stream.refuses_calls) { "; new calls are refused" } else { "" };
-        let message = format!(
-            "streams {route} are stalled: {cause}. The backlog of {backlog} is up to {lag_s} s old and is kept{refusal}"
-        );
+        let subject = if backlog == 1 { "1 message waits".into() } else { format!("{backlog} messages wait") };
+        let message = format!("streams {route} are stalled: {cause}. {subject}, for up to {lag_s} s{refusal}");
         Problem { severity: Severity::Critical, group: Some(group), message }
     };
     stalls.into_iter().map(build_problem).collect()

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use ssc_client::{SigningKey, save_registry, save_signing_key};
+use ssc_client::{Client, ClientError, ClientSettings, SigningKey, load_signing_key, save_registry, save_signing_key};
 use ssc_node::ClusterDirectory;
-use ssc_types::Limits;
+use ssc_types::{AdminCommand, AdminError, Limits, Operators};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, TEST_MODULE, build_command, wait_until};
 
@@ -141,7 +142,9 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
 
     cluster.replica_pids[3..].iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
     let route = json!([[callee.name]]).to_string();
-    let _client = Process::spawn(cluster.build_command().args(["call", &caller.name, "count_hops", &route]));
+    let _client = Process::spawn(
+        cluster.build_command().args(["call", &caller.name, "count_hops", &route]).stderr(Stdio::null()),
+    );
     wait_until("the stream is stalled", || cluster.run(&["stream", "list"]).stdout.contains("new calls refused"));
     let report = cluster.run(&["stream", "list", "--group=1", "--json"]).parse_json(1);
     let fields = ["source", "destination", "sent_count", "inducted_count", "backlog"];
@@ -164,6 +167,36 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
 }
 
 #[test]
+fn supervisor_passes_on_the_token_file_and_logs_only_json() {
+    let cluster = Cluster::prepare();
+    ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
+    fs::write(cluster.get_path("my token"), "short").unwrap();
+    let build_node_command = |log_format| {
+        let mut command = cluster.build_command();
+        command.args([
+            "node",
+            "run",
+            "--cluster=.ssc/cluster.toml",
+            "--metrics-port=0",
+            "--metrics-token-file=my token",
+        ]);
+        command.env("SSC_LOG_FORMAT", log_format);
+        command
+    };
+    Output::from(build_node_command("xml").output().unwrap()).assert_error(1, "expected text or json");
+
+    let log_path = cluster.get_path("node.log");
+    let supervisor = Process::spawn(build_node_command("json").stderr(fs::File::create(&log_path).unwrap()));
+    wait_until("the replica exits", || fs::read_to_string(&log_path).unwrap().contains("at least 16"));
+    supervisor.stop(Signal::TERM);
+    let log = fs::read_to_string(&log_path).unwrap();
+    let events = Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));
+    let is_token_error = |event: &&Value| event["message"].as_str().unwrap().starts_with("my token: expected a token");
+    let error = events.iter().find(is_token_error).unwrap_or_else(|| panic!("{log}"));
+    assert_eq!([&error["replica"], &error["level"]], ["0.0", "ERROR"]);
+}
+
+#[test]
 fn admin_keys_see_only_what_their_role_allows() {
     let mut cluster = Cluster::prepare();
     ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
@@ -173,7 +206,7 @@ fn admin_keys_see_only_what_their_role_allows() {
         key.get_public_key()
     });
     let mut registry = cluster.load_registry();
-    (registry.monitors, registry.operators) = (vec![monitor], ssc_types::Operators::new([operator]));
+    (registry.monitors, registry.operators) = (vec![monitor], Operators::new([operator]));
     registry.namespaces.insert("tenant".into(), vec![tenant]);
     save_registry(cluster.get_path(".ssc/cluster.toml"), &registry).unwrap();
     cluster.start_dev(&[]);
@@ -197,8 +230,18 @@ fn admin_keys_see_only_what_their_role_allows() {
     assert!(streams.exit_code == Some(1) && streams.stdout.contains("permission denied"), "{streams:#?}");
 
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let error = runtime.block_on(cluster.create_client().get_details(registry.iter_replicas().next().unwrap().0));
-    assert!(error.unwrap_err().to_string().starts_with("replica 0.0: permission denied"));
+    let is_denied = |key: Option<&str>, command| {
+        let admin_key = key.map(|name| load_signing_key(cluster.get_path(name)).unwrap());
+        let client = Client::new(registry.clone().into(), ClientSettings { admin_key, ..Default::default() }).unwrap();
+        match runtime.block_on(client.run_admin_command(registry.iter_replicas().next().unwrap().0, command)) {
+            Err(ClientError::Admin { error: AdminError::Denied(_), .. }) => true,
+            result => result.map(|_| false).unwrap(),
+        }
+    };
+    let keys = [None, Some("stranger"), Some("tenant"), Some("monitor"), Some("operator")];
+    assert_eq!(keys.map(|key| is_denied(key, AdminCommand::GetDetails)), [true, true, false, false, false]);
+    assert_eq!(keys.map(|key| is_denied(key, AdminCommand::SetDraining(false))), [true, true, true, true, false]);
+
     fs::remove_file(cluster.get_path(".ssc/developer.key")).unwrap();
     let status = &fetch_replica(&[])["status"];
     assert_eq!(

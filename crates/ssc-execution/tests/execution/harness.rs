@@ -139,6 +139,12 @@ pub struct Cluster {
     request_count: u128,
 }
 
+impl TestGroup {
+    pub fn count_queue_entries(&self, name: &str) -> u64 {
+        self.replica.executor.list_queues().into_iter().find(|queue| queue.name == name).unwrap().count.unwrap()
+    }
+}
+
 impl Cluster {
     pub fn new(group_count: usize, limits: Limits) -> Self {
         let (mut registry, _) = ssc_crypto::deal_cluster(&vec![1; group_count], |id| id.to_string(), [3; 32]);
@@ -368,6 +374,7 @@ impl Cluster {
             assert_eq!(executor.get_stream_snapshot().count_unacknowledged_messages(), 0);
             assert_eq!((group.statistics.open_call_count, group.statistics.queued_request_bytes), (0, 0));
             assert!(!executor.has_open_invocations());
+            assert_eq!(["timers", "suspended_invocations"].map(|queue| group.count_queue_entries(queue)), [0, 0]);
             let mut reject_key = |key: &[u8], _: &[u8]| -> ControlFlow<()> { panic!("key {key:02x?} remains") };
             executor.get_tree().scan(&[0x30], &[0x40], Direction::Forward, &mut reject_key).unwrap();
         }

@@ -78,3 +78,23 @@ fn small_blocks_that_burn_fuel_cause_checkpoints() {
     assert!(header.height - header.checkpoint.height < 20, "{header:?}");
     cluster.finish_test();
 }
+
+#[test]
+fn due_timers_of_many_services_wait_in_the_state_instead_of_in_queues() {
+    let mut cluster = Cluster::new(1, Limits { max_block_fuel: 5_000_000, ..Limits::default() });
+    let names = Vec::from_iter((0..20_000).map(|index| format!("dev/{index}")));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "set_timers", (3_600_000, false))));
+    ids.into_iter().for_each(|id| _ = cluster.wait_for_outcome(id));
+    assert_eq!(cluster.groups[0].count_queue_entries("timers"), 40_000);
+
+    cluster.time = cluster.time.add_ms(7_200_000);
+    let mut max_count = 0;
+    for _ in 0..50 {
+        cluster.run_rounds(1);
+        max_count = max_count.max(cluster.groups[0].count_queue_entries("backlogged_services"));
+    }
+    // Each block may fire one timer beyond the limit.
+    assert!((16_000..=16_384 + 50).contains(&max_count), "{max_count} services had a queue");
+    cluster.drain_work();
+}

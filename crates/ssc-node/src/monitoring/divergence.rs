@@ -75,7 +75,5 @@ fn answer_client(message: &[u8], status: &ReplicaStatus) -> Option<ServerMessage
         ClientMessage::Submit { tag, .. } => Some(ServerMessage::Declined { tag, reason: DeclineReason::Unavailable }),
         ClientMessage::GetStatus => Some(ServerMessage::Status(Box::new(status.clone()))),
         ClientMessage::Admin(_) => Some(ServerMessage::Admin(Err(AdminError::Failed("it has diverged".into())))),
-        #[allow(unreachable_patterns)]
-        _ => None,
     }
 }

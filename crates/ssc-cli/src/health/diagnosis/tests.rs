@@ -90,6 +90,7 @@ fn faults_of_a_serving_group_are_named() {
         details.status.time = Timestamp(3000)
     });
     assert_first_problem("disk that is 95% full", |_, details| details.process.disk_available_bytes = 5);
+    assert_first_problem("awaits next member 0.2", |_, details| details.status.awaited_members = vec![2]);
     assert_first_problem("at most 40% of its request limit", |_, details| details.admission_percent = 40);
     assert_first_problem("100% of group_storage_bytes", |_, details| details.storage_bytes = 1 << 40);
     assert_first_problem("replica 0.0 has no connection to replica 0.3", |_, details| {
@@ -116,6 +117,23 @@ fn streams_come_from_the_median_replica_and_invalid_peers_are_ignored() {
         }
     });
     assert_eq!(problems, [""; 0]);
+}
+
+#[test]
+fn source_with_several_stalled_streams_is_one_problem() {
+    let groups = [0, 1, 2].map(|group| GroupReport::new(GroupId(group), 0, Vec::new()));
+    let streams = [1, 2].map(|destination| StreamReport {
+        source: GroupId(0),
+        destination: GroupId(destination),
+        sent_count: 1,
+        inducted_count: None,
+        backlog: 1,
+        lag_ms: 4000,
+        is_stalled: true,
+        refuses_calls: false,
+    });
+    let [problem] = &diagnose_streams(&groups, &streams)[..] else { panic!("expected one problem") };
+    assert!(problem.message.starts_with("streams from group 0 to groups 1 and 2 are stalled"), "{problem}");
 }
 
 #[test]
