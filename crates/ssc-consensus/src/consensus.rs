@@ -114,6 +114,7 @@ struct ViewState {
     leader_contact_deadline: Option<MonotonicTime>,
     has_sent_suspicion: bool,
     has_sent_timeout: bool,
+    has_resigned: bool,
 }
 
 /// The consensus state machine of one replica.

@@ -49,6 +49,7 @@ pub struct StreamExchange {
     /// The members of the own group that have neither connected nor disconnected, during the grace period.
     presumed_members: MemberSet,
     grace_period_end: Option<MonotonicTime>,
+    standby_members: MemberSet,
     /// The peer groups that need a step at the next [`Self::advance`].
     scheduled_peers: Vec<GroupId>,
     deadlines: BTreeSet<(MonotonicTime, GroupId)>,
@@ -80,6 +81,7 @@ impl StreamExchange {
             is_active: false,
             presumed_members: MemberSet::ALL,
             grace_period_end: None,
+            standby_members: MemberSet::default(),
             scheduled_peers: Vec::new(),
             deadlines: BTreeSet::new(),
             ready_peers: VecDeque::new(),
@@ -109,6 +111,7 @@ impl StreamExchange {
             assignment: &entry.assignment,
             connected_peers: entry.connected_members,
             live_members,
+            standby_members: self.standby_members,
             induction_latency: self.induction_latency.get_estimate(self.now),
             actions: &mut self.actions,
             deadline: None,
@@ -148,6 +151,15 @@ impl StreamExchange {
             }
         }
         self.prune_ready_peers();
+    }
+
+    /// Sets the members of the own group whose streams move to the others. A stream flows while it moves.
+    pub fn set_standby_members(&mut self, members: impl Iterator<Item = MemberIndex>) {
+        let members = members.collect();
+        if std::mem::replace(&mut self.standby_members, members) != members {
+            self.peers.iter_mut().for_each(|entry| entry.group.puller.handle_standby_change());
+            self.schedule_all_peers();
+        }
     }
 
     /// Takes the newest certified block of the own group: the heads to serve and the inducted indices.

@@ -39,9 +39,6 @@ pub struct NodeArguments {
     /// The size of the state cache of a replica
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
-    /// The least time between two blocks, which saves CPU time and adds latency
-    #[arg(long, env = "SSC_MIN_BLOCK_INTERVAL_MS", value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=100))]
-    pub min_block_interval_ms: u64,
     /// Send votes to all members, which saves half a round trip per block and costs more messages
     #[arg(long, env = "SSC_BROADCAST_VOTES")]
     pub broadcast_votes: bool,

@@ -17,6 +17,7 @@ use ssc_types::{
 };
 
 use crate::NodeError;
+use crate::contention::ContentionMeter;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
 use crate::peers::{PeerChange, Peers};
@@ -59,6 +60,7 @@ pub(crate) struct EventLoop {
     key_path: PathBuf,
     /// Why the key file could not be replaced. No later action is performed.
     key_error: Option<ssc_client::FileError>,
+    contention: ContentionMeter,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
     data_path: PathBuf,
@@ -90,6 +92,7 @@ impl EventLoop {
             lanes,
             replica,
             follower,
+            contention: ContentionMeter::new(clock.origin),
             has_input: true,
             data_path,
             key_path,
@@ -173,6 +176,10 @@ impl EventLoop {
         let now = self.clock.read_time();
         let is_due = self.replica.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic);
         if std::mem::take(&mut self.has_input) || is_due {
+            if let Some(contention) = self.contention.poll_contention(start_time) {
+                self.replica.set_cpu_contention(contention);
+                self.lanes.set_cpu_contention(contention);
+            }
             self.replica.advance(now).map_err(NodeError::Replica)?;
         }
         self.perform_actions(now);
@@ -181,8 +188,13 @@ impl EventLoop {
         self.follower.start_due_probe(start_time, &mut self.endpoint);
         self.endpoint.flush();
         self.follower.check_membership(start_time)?;
+        if let Some(result) = self.lanes.run_inline_job() {
+            self.replica.handle_job_result(self.clock.read_time(), result);
+            self.has_input = true;
+        }
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
+        self.replica.observe_round(duration);
         if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
             let cpu_ms = (measure_thread_cpu_time() - start_cpu_time).as_millis();
             tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms, {cpu_ms} ms on the CPU");

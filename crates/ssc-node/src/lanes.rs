@@ -1,9 +1,9 @@
-//! One thread per job lane.
+//! One thread per job lane. A short log write runs on the event loop instead, which saves two thread switches.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ssc_replica::{Job, JobResult, Lane};
 use ssc_transport::Waker;
@@ -15,6 +15,13 @@ use crate::process::{STACK_BYTES, lower_thread_priority, set_idle_thread_priorit
 const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
 /// A job or a round of the event loop that takes this long is logged under `ssc_node::slow=debug`.
 pub(crate) const SLOW_STEP_MS: u128 = 20;
+
+/// Log writes block the event loop while their mean duration is below the first value. Longer ones overlap execution.
+/// The limit rises to the second value with CPU contention, under which a thread switch takes longer than a write.
+const MAX_INLINE_WRITE_DURATIONS: (Duration, Duration) = (Duration::from_micros(1500), Duration::from_millis(30));
+
+/// The result of a job, and its duration if it is a log write.
+type LaneResult = (Result<JobResult, NodeError>, Option<Duration>);
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
 /// contended core. The compile lane only waits for [`run_in_idle_time`].
@@ -40,8 +47,11 @@ fn run_in_idle_time(job: Job) -> JobResult {
 pub(crate) struct Lanes {
     /// Indexed by lane.
     lanes: Vec<(mpsc::Sender<Job>, JoinHandle<()>)>,
-    results: mpsc::Receiver<Result<JobResult, NodeError>>,
+    results: mpsc::Receiver<LaneResult>,
     pending_job_count: usize,
+    inline_job: Option<Job>,
+    mean_write_duration: Duration,
+    max_inline_write_duration: Duration,
 }
 
 impl Lanes {
@@ -58,12 +68,13 @@ impl Lanes {
                 for job in jobs {
                     let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));
-                    if let duration @ SLOW_STEP_MS.. = start_time.elapsed().as_millis() {
+                    let duration = start_time.elapsed();
+                    if let duration @ SLOW_STEP_MS.. = duration.as_millis() {
                         tracing::debug!(target: "ssc_node::slow", "a job of lane {lane:?} took {duration} ms");
                     }
                     let result = result.map_err(|payload| NodeError::from_panic(&name, &*payload));
                     let has_panicked = result.is_err();
-                    let is_stopping = result_sender.send(result).is_err();
+                    let is_stopping = result_sender.send((result, (lane == Lane::Log).then_some(duration))).is_err();
                     // If this fails, the event loop finds the result at its next keep-alive tick.
                     let _ = waker.wake();
                     if has_panicked || is_stopping {
@@ -74,11 +85,39 @@ impl Lanes {
             Ok((job_sender, thread))
         };
         let lanes = Lane::ALL.into_iter().map(start_lane).collect::<std::io::Result<_>>()?;
-        Ok(Self { lanes, results, pending_job_count: 0 })
+        Ok(Self {
+            lanes,
+            results,
+            pending_job_count: 0,
+            inline_job: None,
+            mean_write_duration: Duration::ZERO,
+            max_inline_write_duration: MAX_INLINE_WRITE_DURATIONS.0,
+        })
+    }
+
+    pub(crate) fn set_cpu_contention(&mut self, contention: f64) {
+        let (min, max) = MAX_INLINE_WRITE_DURATIONS;
+        self.max_inline_write_duration = min + (max - min).mul_f64(contention);
+    }
+
+    /// Runs the log write that [`Self::submit_job`] has kept. Call it after the messages of the round are sent.
+    pub(crate) fn run_inline_job(&mut self) -> Option<JobResult> {
+        let (job, start_time) = (self.inline_job.take()?, Instant::now());
+        let result = job.run();
+        self.record_write_duration(start_time.elapsed());
+        Some(result)
+    }
+
+    fn record_write_duration(&mut self, duration: Duration) {
+        self.mean_write_duration = (7 * self.mean_write_duration + duration) / 8;
     }
 
     pub(crate) fn submit_job(&mut self, job: Job) {
         let lane = job.get_lane();
+        if lane == Lane::Log && self.mean_write_duration < self.max_inline_write_duration {
+            assert!(self.inline_job.replace(job).is_none(), "a replica has one log write at a time");
+            return;
+        }
         self.pending_job_count += 1;
         assert!(
             self.pending_job_count <= MAX_PENDING_JOB_COUNT,
@@ -94,7 +133,10 @@ impl Lanes {
     }
 
     pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
-        self.results.try_recv().ok().inspect(|_| self.pending_job_count -= 1)
+        let (result, write_duration) = self.results.try_recv().ok()?;
+        self.pending_job_count -= 1;
+        write_duration.into_iter().for_each(|duration| self.record_write_duration(duration));
+        Some(result)
     }
 
     /// Waits for the running log write, so that the log has no torn tail. Any other job is safe to interrupt.

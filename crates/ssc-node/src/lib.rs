@@ -7,6 +7,7 @@
 
 mod arguments;
 mod cluster_directory;
+mod contention;
 mod error;
 mod event_loop;
 mod host_directory;

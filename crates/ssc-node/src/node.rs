@@ -124,8 +124,7 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     let key_path = arguments.get_key_path(id);
     let (registry, history) = load_replica_history(&arguments.cluster, &key_path)?;
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
-    let min_block_interval = std::time::Duration::from_millis(arguments.min_block_interval_ms);
-    let mut settings = ReplicaSettings { min_block_interval, ..ReplicaSettings::default() };
+    let mut settings = ReplicaSettings::default();
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
     if let Some(cache_bytes) = arguments.cache_bytes {
         settings.tree.cache_bytes = cache_bytes as u64;

@@ -1,8 +1,8 @@
 //! The choice of free loopback ports, without races between concurrent clusters.
 //!
 //! A cluster reserves a block of TCP ports by binding the UDP port with the block's first number. The reservation lasts
-//! while replicas are down, needs no file, and ends with the process. The range lies below the ephemeral ports, so no
-//! outgoing connection takes the port of a replica that is down.
+//! while replicas are down, needs no file, and ends with the process. The range lies below the ephemeral ports, which
+//! start at 16,384 on some hosts, so no outgoing connection takes the port of a replica that is down.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -11,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::ClusterError;
 
-const PORT_RANGE: Range<u16> = 10_240..20_480;
+const PORT_RANGE: Range<u16> = 10_240..16_384;
 const BLOCK_SIZE: u16 = 32;
 
 /// Keeps other clusters from choosing a set of ports.

@@ -102,7 +102,6 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     command.args(["node", "run", "--replica", &id.to_string(), "--parent-pid", &std::process::id().to_string()]);
     command.arg("--cluster").arg(&arguments.cluster).arg("--data-dir").arg(directory.get_data_path(id));
     command.args(arguments.listen_ip.map(|ip| format!("--listen-ip={ip}")));
-    command.arg(format!("--min-block-interval-ms={}", arguments.min_block_interval_ms));
     command.args(arguments.broadcast_votes.then_some("--broadcast-votes"));
     if let Some(first_port) = arguments.metrics_port {
         let offset = directory.get_replicas().iter().take_while(|replica| **replica != id).count();

@@ -46,9 +46,6 @@ pub struct ReplicaSettings {
     pub log_retention_bytes: u64,
     /// How long work may wait without a certified block before clients are told that the group is unavailable.
     pub stall_timeout: Duration,
-    /// The least time between two blocks. A longer one saves CPU time below capacity. It is 0 because it adds latency
-    /// on a machine of its own; set it where many replicas share cores or a disk. See `journal/pacing.md`.
-    pub min_block_interval: Duration,
     /// The settings of consensus.
     pub consensus: ConsensusSettings,
     /// The settings of stream serving and pulling.
@@ -70,7 +67,6 @@ impl Default for ReplicaSettings {
             max_waiter_count: 1 << 18,
             log_retention_bytes: 32 << 20,
             stall_timeout: Duration::from_millis(1800),
-            min_block_interval: Duration::ZERO,
             consensus: ConsensusSettings::default(),
             exchange: ExchangeSettings::default(),
             log: LogSettings::default(),

@@ -10,6 +10,7 @@ use ssc_store::{SyncRequest, SyncResponse};
 use ssc_types::{Bytes, Certificate, Digest, Epoch, Height};
 
 use crate::action::Priority;
+use crate::load_balancer::LoadReport;
 
 /// A message between two replicas. All but [`Self::Stream`] stay within a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +66,10 @@ pub enum PeerMessage {
     Certificate(Box<Certificate>),
     /// A joining member asks a member to put its message into a batch.
     KeyGeneration(Box<KeyGenerationMessage>),
+    /// The load of the sender.
+    Load(LoadReport),
+    /// Tells the leader that the sender has sent its batch, if it has one, for the block after this height.
+    Ready(Height),
 }
 
 impl PeerMessage {

@@ -1,43 +1,58 @@
 //! Timing of batches and proposals.
 //!
-//! A block has a fixed cost, so the group clocks itself: a replica sends its next batch once it has executed a block,
-//! and the leader proposes once it has the batches of all members, or shortly after the certificate. A batch thus shares
-//! a packet with a signature share, all batches are verified together, and blocks grow as load or contention for cores
-//! slows the cycle. After an idle period, batches and proposals are sent at once.
+//! A block has a fixed cost, so the group clocks itself. On a certificate, each member sends its next batch and tells the
+//! leader that it is *ready*, and the leader proposes once the members are. Batches thus leave as late as possible and
+//! never delay a certificate, and blocks grow as load slows the cycle. After an idle period, both are sent at once.
+//!
+//! Replicas that share cores would fill them with blocks, and then wait for a core at every message. Their leader
+//! therefore adds a *pause* between the certificate and the batches, of up to the time that a certificate takes.
 
 use std::time::Duration;
 
-use ssc_types::{Height, MonotonicTime};
+use ssc_types::{GROUP_SIZES, Height, MemberIndex, MonotonicTime};
 
-/// How long a batch or a proposal waits for the previous block. Across distant sites, several blocks are therefore in
-/// progress at once.
+/// How long a batch or a proposal waits for the previous block without a pause. Across distant sites, several blocks are
+/// therefore in progress at once.
 const MAX_WAIT: Duration = Duration::from_millis(40);
+/// That wait grows by this many pauses, because overlapping blocks gain nothing on contended cores.
+const WAIT_PAUSE_COUNT: u32 = 4;
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct NewestBlock {
     height: Height,
     arrival_time: MonotonicTime,
     is_prepared: bool,
-    certified_time: Option<MonotonicTime>,
+    is_certified: bool,
+    /// By member, when it was ready for the next block.
+    ready_times: [Option<MonotonicTime>; GROUP_SIZES[GROUP_SIZES.len() - 1]],
 }
 
 #[derive(Default)]
 pub(crate) struct Pacer {
-    min_block_interval: Duration,
     newest: NewestBlock,
     next_batch_time: MonotonicTime,
-    /// The smoothed time from a proposal to its prepare certificate.
+    /// The certified height that this replica has yet to report as ready, and when that is due.
+    pending_ready: Option<(Height, MonotonicTime)>,
+    /// The smoothed times from a proposal to its prepare certificate, and to its certificate.
     prepare_latency: Duration,
+    commit_latency: Duration,
+    cpu_contention: f64,
+    pause: Duration,
+}
+
+/// One stall must not slow down the blocks after it, so a sample counts at most about twice the mean.
+fn add_sample(mean: &mut Duration, sample: Duration) {
+    *mean = (7 * *mean + sample.min(2 * *mean + Duration::from_millis(1))) / 8;
 }
 
 impl Pacer {
-    pub fn new(min_block_interval: Duration) -> Self {
-        Self { min_block_interval, ..Self::default() }
-    }
-
     /// Records the arrival of a proposed block.
     pub fn observe_block(&mut self, now: MonotonicTime, height: Height) {
         if height >= self.newest.height {
+            if !self.newest.is_certified {
+                add_sample(&mut self.commit_latency, now - self.newest.arrival_time);
+            }
             self.newest = NewestBlock { height, arrival_time: now, ..NewestBlock::default() };
             if now > self.next_batch_time {
                 self.defer_batch(now);
@@ -48,27 +63,41 @@ impl Pacer {
     /// Records that the block at `height` is locked.
     pub fn observe_lock(&mut self, now: MonotonicTime, height: Height) {
         if height == self.newest.height && !std::mem::replace(&mut self.newest.is_prepared, true) {
-            // One stall must not slow down the blocks after it.
-            let sample = (now - self.newest.arrival_time).min(2 * self.prepare_latency + Duration::from_millis(1));
-            self.prepare_latency = (7 * self.prepare_latency + sample) / 8;
+            add_sample(&mut self.prepare_latency, now - self.newest.arrival_time);
         }
-    }
-
-    /// Records that a block is executed. A replica that is one block behind still sends one batch per block.
-    pub fn observe_execution(&mut self) {
-        self.next_batch_time = self.newest.arrival_time + self.min_block_interval / 2;
     }
 
     /// Records that the blocks up to `height` are certified.
     pub fn observe_commit(&mut self, now: MonotonicTime, height: Height) {
-        if height >= self.newest.height {
-            self.newest.certified_time.get_or_insert(now);
+        if height >= self.newest.height && !std::mem::replace(&mut self.newest.is_certified, true) {
+            add_sample(&mut self.commit_latency, now - self.newest.arrival_time);
+        }
+        self.next_batch_time = self.get_ready_time().unwrap_or(now + self.pause);
+        self.pending_ready = Some((height, self.next_batch_time));
+    }
+
+    /// Records that `member` has sent its batch, if it has one, for the block after `height`.
+    pub fn observe_ready(&mut self, now: MonotonicTime, member: MemberIndex, height: Height) {
+        if height == self.newest.height {
+            self.newest.ready_times[usize::from(member)].get_or_insert(now);
         }
     }
 
-    /// Makes the next batch wait for the execution of a block.
+    pub fn get_ready_time(&self) -> Option<MonotonicTime> {
+        self.pending_ready.map(|(_, time)| time)
+    }
+
+    pub fn take_ready_height(&mut self) -> Option<Height> {
+        self.pending_ready.take().map(|(height, _)| height)
+    }
+
+    fn get_max_wait(&self) -> Duration {
+        MAX_WAIT + WAIT_PAUSE_COUNT * self.pause
+    }
+
+    /// Makes the next batch wait for a certificate.
     pub fn defer_batch(&mut self, now: MonotonicTime) {
-        self.next_batch_time = now + self.min_block_interval + MAX_WAIT;
+        self.next_batch_time = now + self.get_max_wait();
     }
 
     /// Returns when a batch that is not full may be sent.
@@ -76,19 +105,41 @@ impl Pacer {
         self.next_batch_time
     }
 
-    /// Returns when the leader proposes. The grace period after the certificate is for the batches of the members
-    /// that were not among the fastest signers.
-    pub fn get_next_proposal_time(&self, has_all_senders: bool) -> MonotonicTime {
-        let earliest_time = self.newest.arrival_time + self.min_block_interval;
-        match self.newest.certified_time {
-            _ if has_all_senders => earliest_time,
-            Some(time) => earliest_time.max(time + (self.prepare_latency * 2 / 5).min(MAX_WAIT)),
-            None => earliest_time + MAX_WAIT,
-        }
+    /// Returns when the leader proposes: once all `senders` are ready, or shortly after all but `fault_tolerance` are.
+    pub fn get_next_proposal_time(
+        &self,
+        senders: impl Iterator<Item = MemberIndex>,
+        fault_tolerance: usize,
+    ) -> MonotonicTime {
+        let latest_time = self.newest.arrival_time + self.get_max_wait();
+        let get_ready_time = |sender| self.newest.ready_times[usize::from(sender)].unwrap_or(latest_time);
+        let mut times: Vec<_> = senders.map(get_ready_time).collect();
+        times.sort_unstable();
+        let Some(&last_time) = times.last() else { return MonotonicTime::ZERO };
+        let grace_period = self.prepare_latency / 2 + self.pause / 8;
+        last_time.min(times[times.len().saturating_sub(fault_tolerance + 1)] + grace_period)
     }
 
     pub fn get_prepare_latency(&self) -> Duration {
         self.prepare_latency
+    }
+
+    pub fn set_cpu_contention(&mut self, contention: f64) {
+        self.cpu_contention = contention.clamp(0.0, 1.0);
+    }
+
+    pub fn get_pause(&self) -> Duration {
+        self.pause
+    }
+
+    /// Adopts the pause of the leader.
+    pub fn set_pause(&mut self, pause: Duration) {
+        self.pause = pause.min(MAX_PAUSE);
+    }
+
+    /// Moves the pause of the leader halfway to its target.
+    pub fn update_pause(&mut self) {
+        self.set_pause((self.pause + self.commit_latency.mul_f64(self.cpu_contention)) / 2);
     }
 }
 
@@ -97,28 +148,46 @@ mod tests {
     use super::*;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
+    const START: Duration = Duration::from_secs(1);
 
     #[test]
-    fn batch_waits_for_execution_and_proposal_for_all_senders_or_the_certificate() {
-        let (mut pacer, start) = (Pacer::new(Duration::ZERO), 1000 * MILLISECOND);
-        assert!(pacer.get_next_batch_time() < start && pacer.get_next_proposal_time(false) < start);
-        pacer.observe_block(start, 1);
-        pacer.observe_lock(start + MILLISECOND, 1);
-        assert_eq!(pacer.get_next_batch_time(), start + MAX_WAIT);
-        assert_eq!(pacer.get_next_proposal_time(false), start + MAX_WAIT);
-        assert_eq!(pacer.get_next_proposal_time(true), start);
-        pacer.observe_execution();
-        pacer.observe_commit(start + 2 * MILLISECOND, 1);
-        assert_eq!(pacer.get_next_batch_time(), start);
-        assert_eq!(pacer.get_next_proposal_time(false), start + 2 * MILLISECOND + MILLISECOND / 20);
+    fn batch_waits_for_the_certificate_and_the_pause() {
+        let mut pacer = Pacer::default();
+        assert!(pacer.get_next_batch_time() < START);
+        pacer.observe_block(START, 1);
+        assert_eq!((pacer.get_next_batch_time(), pacer.get_ready_time()), (START + MAX_WAIT, None));
+        pacer.set_pause(5 * MILLISECOND);
+        pacer.observe_commit(START + 2 * MILLISECOND, 1);
+        assert_eq!(pacer.get_next_batch_time(), START + 7 * MILLISECOND);
+        assert_eq!((pacer.get_ready_time(), pacer.take_ready_height()), (Some(START + 7 * MILLISECOND), Some(1)));
     }
 
     #[test]
-    fn minimum_interval_delays_a_complete_block() {
-        let (mut pacer, start) = (Pacer::new(10 * MILLISECOND), 1000 * MILLISECOND);
-        pacer.observe_block(start, 1);
-        pacer.observe_execution();
-        assert_eq!(pacer.get_next_batch_time(), start + 5 * MILLISECOND);
-        assert_eq!(pacer.get_next_proposal_time(true), start + 10 * MILLISECOND);
+    fn proposal_waits_for_all_senders_but_only_briefly_for_f_of_them() {
+        let mut pacer = Pacer::default();
+        assert!(pacer.get_next_proposal_time(1..4, 1) < START);
+        pacer.observe_block(START, 1);
+        pacer.observe_lock(START + MILLISECOND, 1);
+        pacer.observe_ready(START + 2 * MILLISECOND, 1, 1);
+        pacer.observe_ready(START + 2 * MILLISECOND, 2, 0);
+        assert_eq!(pacer.get_next_proposal_time(1..4, 1), START + MAX_WAIT);
+        pacer.observe_ready(START + 3 * MILLISECOND, 2, 1);
+        assert_eq!(pacer.get_next_proposal_time(1..4, 1), START + 3 * MILLISECOND + MILLISECOND / 16);
+        assert_eq!(pacer.get_next_proposal_time(1..3, 1), START + 2 * MILLISECOND + MILLISECOND / 16);
+        assert_eq!(pacer.get_next_proposal_time(1..3, 0), START + 3 * MILLISECOND);
+    }
+
+    #[test]
+    fn pause_follows_the_commit_latency_only_under_contention() {
+        for (contention, expected_ms) in [(0.0, 0), (0.5, 10), (1.0, 20)] {
+            let mut pacer = Pacer::default();
+            pacer.set_cpu_contention(contention);
+            for height in 1..200 {
+                pacer.observe_block(height * START, height.into());
+                pacer.observe_commit(height * START + 20 * MILLISECOND + MILLISECOND / 2, height.into());
+                pacer.update_pause();
+            }
+            assert_eq!(pacer.get_pause().as_millis(), expected_ms);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The state of a replica, and the dispatch of its inputs to the steps in the submodules.
 
 mod admin;
+mod balancing;
 mod batching;
 mod drain;
 mod epochs;
@@ -39,6 +40,7 @@ use crate::catch_up::CatchUp;
 use crate::config::ReplicaConfig;
 use crate::error::{PeerError, ReplicaError};
 use crate::leader_monitor::LeaderMonitor;
+use crate::load_balancer::LoadBalancer;
 use crate::message::PeerMessage;
 use crate::pacer::Pacer;
 use crate::pipeline::Pipeline;
@@ -99,6 +101,7 @@ pub struct Replica {
     unverified_batches: Vec<(MemberIndex, Batch)>,
     pool: BatchPool,
     pacer: Pacer,
+    load_balancer: LoadBalancer,
     leader_monitor: LeaderMonitor,
 
     consensus: Consensus,
@@ -192,7 +195,8 @@ impl Replica {
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
             pool: BatchPool::new(id.member, group.members.len()),
-            pacer: Pacer::new(settings.min_block_interval),
+            pacer: Pacer::default(),
+            load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
             leader_monitor: LeaderMonitor::default(),
             consensus,
             held_messages: VecDeque::new(),
@@ -227,6 +231,7 @@ impl Replica {
         }
         self.outbox.set_connected(peer.member, true);
         self.add_group_peer(now, peer.member);
+        self.outbox.send_member(peer.member, &self.build_load_report());
         let budget = &mut self.serve_budgets[usize::from(peer.member)];
         if !budget.admit_request(now.monotonic) {
             return;
@@ -285,6 +290,8 @@ impl Replica {
             PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
+            PeerMessage::Load(report) => self.handle_load_report(member, report),
+            PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
             PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
             PeerMessage::Pong(serial_number) => {
                 let quorum_size = self.config.get_group().get_quorum_size();
@@ -345,10 +352,12 @@ impl Replica {
         self.apply_blocks(now)?;
         self.update_availability(now);
         self.advance_drain(now);
+        self.balance_load();
         self.run_exchange(now)?;
         self.submit_registry_records(now);
         self.run_key_generation(now);
         self.send_own_batch(now);
+        self.send_ready(now);
         if self.unverified_batches.is_empty() || self.has_just_verified {
             self.propose_block(now);
         }

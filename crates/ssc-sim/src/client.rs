@@ -157,6 +157,7 @@ impl Simulation {
                 }
             }
             ServerMessage::Status(_)
+            | ServerMessage::Standby
             | ServerMessage::Admin(_)
             | ServerMessage::Events(_)
             | ServerMessage::LeasesEnded(_) => {}

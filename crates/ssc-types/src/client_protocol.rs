@@ -50,6 +50,8 @@ pub enum ServerMessage {
     Events(Box<CertifiedEvents>),
     /// The replica sends no further events of this service for the leases that it has delivered so far.
     LeasesEnded(ServiceName),
+    /// Accompanies replies while the replica leads or is slow. It keeps serving, but its peers answer sooner.
+    Standby,
 }
 
 /// Why one replica declines a request.

@@ -15,6 +15,8 @@ const INITIAL_DELAY: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// The interval at which a suspected replica gets a copy of a request.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long other replicas are preferred to one that reports to be on standby.
+const STANDBY_DURATION: Duration = Duration::from_secs(2);
 /// The number of consecutive slow messages after which a replica is suspected. One may hold only awaited calls.
 const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 /// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
@@ -46,6 +48,7 @@ pub(super) struct Member {
     /// Until this time the replica gets no requests, because it declined one.
     declining_until: Instant,
     decline_count: u32,
+    standby_until: Instant,
     /// The lowest latency among the replies of its last message.
     pub(super) last_latency: Option<Duration>,
     slow_message_count: u32,
@@ -68,6 +71,7 @@ impl Member {
             failure_count: 0,
             declining_until: now,
             decline_count: 0,
+            standby_until: now,
             last_latency: None,
             slow_message_count: 0,
             next_probe_time: None,
@@ -89,6 +93,14 @@ impl Member {
 
     pub(super) fn is_declining(&self, now: Instant) -> bool {
         now < self.declining_until
+    }
+
+    pub(super) fn is_standby(&self, now: Instant) -> bool {
+        now < self.standby_until
+    }
+
+    pub(super) fn record_standby(&mut self, now: Instant) {
+        self.standby_until = now + STANDBY_DURATION;
     }
 
     pub(super) fn is_suspected(&self) -> bool {

@@ -105,6 +105,7 @@ impl Session {
             }
             ServerMessage::Events(_) => {}
             ServerMessage::LeasesEnded(service) => self.events.end_leases(member, Some(&service)),
+            ServerMessage::Standby => self.members[member].record_standby(now),
             message @ (ServerMessage::Status(_) | ServerMessage::Admin(_)) => {
                 let (request, _) = self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;
                 self.members[member].failure_count = 0;

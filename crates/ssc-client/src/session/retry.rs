@@ -34,8 +34,11 @@ const QUEUED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Returns the first member from the rotation on that is not in `excluded`, accepts requests and is not suspected.
+    /// Members on standby come last.
     fn find_healthy_member(&self, now: Instant, endpoint: &Endpoint, excluded: MemberSet) -> Option<usize> {
-        self.find_member(now, endpoint, |index| excluded & 1 << index == 0 && !self.members[index].is_suspected())
+        let is_healthy = |index: usize| excluded & 1 << index == 0 && !self.members[index].is_suspected();
+        self.find_member(now, endpoint, |index| is_healthy(index) && !self.members[index].is_standby(now))
+            .or_else(|| self.find_member(now, endpoint, is_healthy))
     }
 
     /// Returns a member that accepts requests, preferring healthy members and then those not in `tried`.

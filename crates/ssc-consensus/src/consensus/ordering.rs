@@ -32,7 +32,7 @@ impl Consensus {
         if !self.is_leader() || !self.is_participating() || self.view_state.proposal.is_some() || self.must_resign() {
             return None;
         }
-        if self.is_draining {
+        if self.is_stepping_down() {
             return None;
         }
         let parent = self.resolve_lock(&self.safety.lock);

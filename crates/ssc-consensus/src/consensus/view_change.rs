@@ -24,6 +24,17 @@ impl Consensus {
         self.advance();
     }
 
+    /// Ends the current view, which this replica must lead, once its blocks are certified.
+    pub fn resign(&mut self, now: Now) {
+        self.set_time(now);
+        self.view_state.has_resigned = true;
+        self.advance();
+    }
+
+    pub(super) fn is_stepping_down(&self) -> bool {
+        self.is_draining || self.view_state.has_resigned
+    }
+
     fn compute_suspicion_expiry(&self) -> MonotonicTime {
         self.now.monotonic + self.settings.resend_interval * SUSPICION_LIFETIME_MULTIPLE
     }
@@ -203,7 +214,7 @@ impl Consensus {
                         && self.view_state.proposal_rank.is_some()
                         && lock.height > self.get_certified_height());
                 has_led_before
-                    || (self.is_draining && !has_open_block)
+                    || (self.is_stepping_down() && !has_open_block)
                     || (lock.view < view && self.safety.timeout_certificate.is_none())
                     || (self.peers.len() > 1
                         && self.get_certified_height() > self.applied_height + MAX_LEADER_LAG_BLOCKS)

@@ -29,6 +29,10 @@ impl MemberOrder {
         ((self.first_member + rank * self.stride) % self.member_count) as MemberIndex
     }
 
+    pub fn iter_members(&self) -> std::ops::Range<MemberIndex> {
+        0..self.member_count as MemberIndex
+    }
+
     /// Returns the rank of `member`, or the member count if it is no member.
     pub fn get_rank(&self, member: MemberIndex) -> usize {
         (0..self.member_count).find(|&rank| self.get_member(rank) == member).unwrap_or(self.member_count)
@@ -66,8 +70,12 @@ impl Assignment {
         Self { own_order, peer_order, own_rank: own_order.get_rank(own_member), link_count }
     }
 
-    /// Returns the member of the peer group from which this replica pulls unless it has failed.
-    pub fn get_preferred_server(&self) -> MemberIndex {
+    pub fn get_own_member(&self) -> MemberIndex {
+        self.own_order.get_member(self.own_rank)
+    }
+
+    /// Returns the member of the peer group from which this replica pulls until a redirect or a failure.
+    pub fn get_default_server(&self) -> MemberIndex {
         self.peer_order.get_member(self.own_rank)
     }
 

@@ -79,6 +79,8 @@ pub(super) struct Context<'a> {
     pub connected_peers: MemberSet,
     /// The members of the own group that are not known to be down.
     pub live_members: MemberSet,
+    /// The members of the own group that carry streams only if no other is live.
+    pub standby_members: MemberSet,
     pub induction_latency: Duration,
     pub actions: &'a mut VecDeque<ExchangeAction>,
     /// The earliest time at which this peer group needs another step.
@@ -86,6 +88,23 @@ pub(super) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Returns the rank of `member` of the own group, with the standby members after all others.
+    pub fn get_priority_rank(&self, member: MemberIndex) -> (bool, usize) {
+        (self.standby_members.contains(member), self.assignment.own_order.get_rank(member))
+    }
+
+    /// Returns the live member of the own group that comes first, from `first_member` on if there is one.
+    pub fn find_carrier(&self, first_member: Option<MemberIndex>) -> MemberIndex {
+        let first_rank = first_member.map(|member| self.get_priority_rank(member));
+        let members = self.assignment.own_order.iter_members();
+        let own_member = self.assignment.get_own_member();
+        members
+            .filter(|&member| self.live_members.contains(member) && Some(self.get_priority_rank(member)) >= first_rank)
+            .chain([own_member])
+            .min_by_key(|&member| self.get_priority_rank(member))
+            .unwrap_or(own_member)
+    }
+
     pub fn send_message(&mut self, member: MemberIndex, message: StreamMessage) {
         if self.connected_peers.contains(member) {
             self.actions.push_back(ExchangeAction::Send(ReplicaId { group: self.peer, member }, message));

@@ -81,6 +81,7 @@ impl PeerGroup {
                 result.inspect_err(|_| self.puller.handle_forgery(context))?;
             }
             StreamMessage::Slice { .. } => {}
+            StreamMessage::Redirect(target) => self.puller.handle_redirect(context, member, target),
             StreamMessage::Probe { head, ack_index } => {
                 self.handle_announcement(context, own_group, member, &head)?;
                 if let Some(streams) = own_group.get_current_streams()
@@ -119,7 +120,9 @@ impl PeerGroup {
         state: &impl StateRead,
     ) -> Result<(), StateError> {
         self.puller.advance(context);
-        let mut required_members: MemberSet = self.puller.get_server().into_iter().collect();
+        self.server.send_redirects(context);
+        let mut required_members: MemberSet =
+            self.puller.get_server().into_iter().chain(self.puller.get_next_server()).collect();
         let mut result = Ok(());
         if let Some(streams) = own_group.get_current_streams() {
             required_members = required_members.union(self.server.send_probes(context, streams));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::ReplicaId;
+use ssc_types::{MemberIndex, ReplicaId};
 
 use crate::{Slice, SliceError, StreamIndex};
 
@@ -50,6 +50,8 @@ pub enum StreamMessage {
     },
     /// Answers a probe with a certified head that carries a higher acknowledgement.
     ProbeReply(Slice),
+    /// Names the member of the sender's group that carries the pair of streams. The sender keeps serving meanwhile.
+    Redirect(MemberIndex),
 }
 
 /// An effect that the replica performs for the exchange.

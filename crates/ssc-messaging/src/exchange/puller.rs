@@ -1,6 +1,7 @@
 //! Whether this replica pulls the stream from one peer group, and from which server.
 //!
-//! The live member of lowest rank pulls. It leaves its server at once if the connection closes or a slice is forged.
+//! The live member of lowest rank that is not on standby pulls. It leaves its server at once if the connection closes or
+//! a slice is forged, and follows a redirect once it is connected to the new server.
 //! Silent faults are found by the source, whose probes announce the certified head on every link: a replica that does
 //! not see an announced head arrive in time subscribes to the announcer. Links of higher rank wait longer, so usually
 //! one takes over, and it stops when it sees a member of lower rank pull.
@@ -14,7 +15,7 @@ use super::inbox::{Inbox, Progress};
 use super::{ExchangeError, StreamMessage, SubscriptionId};
 use crate::{Slice, SliceError};
 
-/// How long a puller does not return to its preferred server after that server has misbehaved.
+/// How long a puller does not return to its preferred server after that server has misbehaved or a stall.
 const PREFERRED_SERVER_PENALTY: Duration = Duration::from_secs(30);
 /// The minimum interval between two stops in favour of a member of lower rank, which may be faulty.
 const YIELD_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,6 +23,8 @@ const YIELD_INTERVAL: Duration = Duration::from_secs(10);
 const STABLE_SUBSCRIPTION_AGE: Duration = Duration::from_secs(5);
 /// How long a slice in a peer's batch counts as evidence that the peer pulls.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
+/// The minimum interval between two redirects that a puller follows.
+const REDIRECT_INTERVAL: Duration = Duration::from_millis(500);
 /// Timeouts double at most this often.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -56,6 +59,10 @@ pub(super) struct Puller {
     last_observation: Option<(MemberIndex, MonotonicTime)>,
     failed_server_count: u32,
     induction_timeout_count: u32,
+    /// The target of the last redirect, which replaces the default server until its connection closes.
+    redirect_target: Option<MemberIndex>,
+    /// From when the redirect is followed, unless that has happened.
+    pending_redirect_time: Option<MonotonicTime>,
     has_used_preferred_server: bool,
     preferred_server_penalty_end: MonotonicTime,
     next_yield_time: MonotonicTime,
@@ -65,17 +72,29 @@ pub(super) struct Puller {
     displaced_puller: Option<MemberIndex>,
 }
 
+fn precedes_own_member(context: &Context, member: MemberIndex) -> bool {
+    context.get_priority_rank(member) < context.get_priority_rank(context.assignment.get_own_member())
+}
+
 impl Puller {
     pub fn get_server(&self) -> Option<MemberIndex> {
         self.upstream.map(|upstream| upstream.server)
     }
 
-    /// Returns whether every member that would pull before this one is down.
+    /// Returns the server to connect to before the puller leaves its current one.
+    pub fn get_next_server(&self) -> Option<MemberIndex> {
+        self.redirect_target.filter(|_| self.pending_redirect_time.is_some())
+    }
+
+    fn get_preferred_server(&self, context: &Context) -> MemberIndex {
+        self.redirect_target.unwrap_or(context.assignment.get_default_server())
+    }
+
+    /// Returns whether every member that would pull before this one is down. Those before the last puller count as down.
     fn is_responsible(&self, context: &Context) -> bool {
-        let (order, own_rank) = (&context.assignment.own_order, context.assignment.own_rank);
-        let last_puller_rank = self.last_observation.map(|(origin, _)| order.get_rank(origin));
-        let first_rank = last_puller_rank.filter(|&rank| rank < own_rank).unwrap_or(0);
-        (first_rank..own_rank).all(|rank| !context.live_members.contains(order.get_member(rank)))
+        let own_member = context.assignment.get_own_member();
+        let last_puller = self.last_observation.map(|(origin, _)| origin);
+        context.find_carrier(last_puller.filter(|&origin| precedes_own_member(context, origin))) == own_member
     }
 
     fn unsubscribe(&mut self, context: &mut Context) {
@@ -89,6 +108,7 @@ impl Puller {
 
     fn select_server(&mut self, context: &mut Context, server: MemberIndex, delay: Duration) {
         self.unsubscribe(context);
+        self.pending_redirect_time = None;
         self.upstream = Some(Upstream { server, start_time: context.now + delay, is_subscribed: false });
     }
 
@@ -104,13 +124,14 @@ impl Puller {
     }
 
     fn penalize_server(&mut self, context: &Context) {
-        if self.get_server() == Some(context.assignment.get_preferred_server()) {
+        if self.get_server() == Some(self.get_preferred_server(context)) {
             self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
         }
     }
 
     fn stop_pulling(&mut self, context: &mut Context) {
         self.unsubscribe(context);
+        self.pending_redirect_time = None;
         self.reset_inbox();
     }
 
@@ -129,6 +150,7 @@ impl Puller {
 
     pub fn handle_disconnected(&mut self, context: &mut Context, member: MemberIndex) {
         self.announcements.retain(|announcement| announcement.server != member);
+        self.redirect_target.take_if(|target| *target == member);
         if self.get_server() == Some(member) {
             self.select_next_server(context);
         }
@@ -136,12 +158,28 @@ impl Puller {
 
     /// Returns to the preferred server, if that is `member`, so that one connection carries both streams again.
     pub fn handle_server_available(&mut self, context: &mut Context, member: MemberIndex) {
-        if member == context.assignment.get_preferred_server()
+        if member == self.get_preferred_server(context)
             && self.upstream.is_some_and(|upstream| upstream.server != member || !upstream.is_subscribed)
             && context.now >= self.preferred_server_penalty_end
         {
             self.select_server(context, member, Duration::ZERO);
         }
+    }
+
+    /// Handles the advice of `server` to pull from `target`. After a penalty, the target may be the faulty server.
+    pub fn handle_redirect(&mut self, context: &Context, server: MemberIndex, target: MemberIndex) {
+        let Some(upstream) = self.upstream.filter(|upstream| upstream.server == server) else { return };
+        if context.now >= self.preferred_server_penalty_end
+            && context.assignment.peer_order.iter_members().contains(&target)
+        {
+            self.redirect_target = Some(target);
+            self.pending_redirect_time = (target != server).then_some(upstream.start_time + REDIRECT_INTERVAL);
+        }
+    }
+
+    /// Forgets who pulled last, because that member may now come after others.
+    pub fn handle_standby_change(&mut self) {
+        self.last_observation = None;
     }
 
     /// Returns whether `subscription` with `server` is the current one.
@@ -199,7 +237,7 @@ impl Puller {
 
     pub fn handle_other_puller(&mut self, context: &mut Context, origin: MemberIndex) {
         let has_backlog = self.inbox.held_bytes > context.settings.window_bytes / 2;
-        if context.assignment.own_order.get_rank(origin) < context.assignment.own_rank
+        if precedes_own_member(context, origin)
             && !self.is_responsible(context)
             && !(has_backlog && self.displaced_puller == Some(origin))
         {
@@ -233,7 +271,13 @@ impl Puller {
             return self.stop_pulling(context);
         }
         if self.upstream.is_none() && self.is_responsible(context) {
-            self.select_server(context, context.assignment.get_preferred_server(), Duration::ZERO);
+            self.select_server(context, self.get_preferred_server(context), Duration::ZERO);
+        }
+        if let (Some(target), Some(time)) = (self.redirect_target, self.pending_redirect_time)
+            && context.connected_peers.contains(target)
+            && context.poll_deadline(time)
+        {
+            self.select_server(context, target, Duration::ZERO);
         }
         self.check_announcements(context);
         self.check_induction_timeout(context);
@@ -258,7 +302,8 @@ impl Puller {
             let announcement = self.announcements.remove(index);
             if !self.is_draining_backlog(context, &announcement) {
                 tracing::debug!(source = %context.peer, server = announcement.server, "taking over a stalled stream");
-                self.penalize_server(context);
+                // The announcer may redirect to the server that has caused the stall.
+                self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
                 self.select_server(context, announcement.server, Duration::ZERO);
                 self.displaced_puller = self.last_observation.map(|(origin, _)| origin);
                 self.next_takeover_time = context.now + context.settings.takeover_timeout / 2;
@@ -311,7 +356,7 @@ impl Puller {
 
     fn subscribe(&mut self, context: &mut Context, server: MemberIndex) {
         self.upstream = Some(Upstream { server, start_time: context.now, is_subscribed: true });
-        self.has_used_preferred_server |= server == context.assignment.get_preferred_server();
+        self.has_used_preferred_server |= server == self.get_preferred_server(context);
         self.subscription = self.subscription.wrapping_add(1);
         self.inbox.released_bytes = 0;
         let Progress { end_index: next_index, ack_index } = self.inbox.get_received_progress();

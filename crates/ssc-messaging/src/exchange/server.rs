@@ -29,6 +29,8 @@ struct Subscriber {
     subscription: Option<Subscription>,
     /// When the newest subscription is first served.
     start_time: MonotonicTime,
+    /// The member that the subscriber was last told to pull from.
+    announced_carrier: Option<MemberIndex>,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +55,8 @@ impl Server {
             Some(start_time) => now.max(start_time + SUBSCRIPTION_INTERVAL),
             None => now,
         };
-        self.subscribers.insert(member, Subscriber { subscription: Some(subscription), start_time });
+        self.subscribers
+            .insert(member, Subscriber { subscription: Some(subscription), start_time, announced_carrier: None });
     }
 
     pub fn unsubscribe(&mut self, member: MemberIndex) {
@@ -81,6 +84,16 @@ impl Server {
         }
     }
 
+    /// Tells the subscribers when another member should serve them, or this one again.
+    pub fn send_redirects(&mut self, context: &mut Context) {
+        for (&member, subscriber) in self.subscribers.iter_mut().filter(|(_, entry)| entry.subscription.is_some()) {
+            let (carrier, own_member) = (context.find_carrier(None), context.assignment.get_own_member());
+            if subscriber.announced_carrier.replace(carrier).unwrap_or(own_member) != carrier {
+                context.send_message(member, StreamMessage::Redirect(carrier));
+            }
+        }
+    }
+
     /// Sends each subscriber what it lacks, as far as its window allows.
     pub fn send_slices(
         &mut self,
@@ -90,7 +103,7 @@ impl Server {
     ) -> Result<(), StateError> {
         let (peer, max_bytes) = (context.peer, context.settings.max_slice_bytes);
         let head = streams.snapshot.get_head(peer);
-        for (&member, Subscriber { subscription, start_time }) in &mut self.subscribers {
+        for (&member, Subscriber { subscription, start_time, .. }) in &mut self.subscribers {
             let Some(subscription) = subscription.as_mut().filter(|_| context.poll_deadline(*start_time)) else {
                 continue;
             };

@@ -171,3 +171,39 @@ fn streams_lose_and_repeat_nothing_across_handovers_and_need_no_timeout() {
         }
     }
 }
+
+#[test]
+fn streams_leave_standby_members_without_a_stall_and_return() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let healthy_ms = measure_delivery_ms(&mut network);
+    for standby_counts in [[1, 0], [2, 1], [0, 3], [0, 0]] {
+        for (id, exchange) in &mut network.exchanges {
+            let ranks = 0..standby_counts[id.group.to_index()];
+            exchange.set_standby_members(ranks.map(|rank| get_ranked_member(id.group.0, 7, rank).member));
+        }
+        for _ in 0..40 {
+            network.push_message(1, 0, b"response");
+            let delivery_ms = measure_delivery_ms(&mut network);
+            assert!(delivery_ms <= healthy_ms + 60, "{standby_counts:?}: {delivery_ms} ms instead of {healthy_ms} ms");
+            network.run_for(500);
+        }
+        let [left, right] = [0, 1].map(|group| get_ranked_member(group, 7, standby_counts[usize::from(group)]));
+        assert_eq!(Vec::from_iter(network.connections.clone()), [(left, right)], "{standby_counts:?}");
+    }
+}
+
+#[test]
+fn redirect_to_a_silent_member_stalls_a_stream_only_once() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let healthy_ms = measure_delivery_ms(&mut network);
+    network.set_fault(get_ranked_member(0, 7, 1), Fault::Silent);
+    for (_, exchange) in network.exchanges.iter_mut().filter(|(id, _)| id.group == GroupId(0)) {
+        exchange.set_standby_members([get_ranked_member(0, 7, 0).member].into_iter());
+    }
+    network.run_for(1000);
+    assert!((healthy_ms + 1..2000).contains(&measure_delivery_ms(&mut network)));
+    for _ in 0..80 {
+        network.run_for(500);
+        assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
+    }
+}

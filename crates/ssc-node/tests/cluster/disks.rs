@@ -184,7 +184,7 @@ pub async fn old_disk_rejoins_before_it_votes() {
     let log_offset = group.read_target_log().len();
     group.restart_target().await;
     let log = group.read_target_log().split_off(log_offset);
-    let offsets = ["is lost or stale", "the rejoin is certified", "phase=Serving"].map(|text| log.find(text));
+    let offsets = ["is lost or stale", "the recovery has ended", "phase=Serving"].map(|text| log.find(text));
     assert!(offsets[0].is_some() && offsets.is_sorted(), "expected a rejoin before the replica serves: {log}");
     // A rejoin ends the view that orders it. The replica serves once it has timed out, before the next view begins.
     group.fixture.wait_for_status(group.target, |status| status.view > view).await;

@@ -7,8 +7,7 @@ use ssc_crypto::{find_invalid_signatures, verify_signatures};
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
 use ssc_types::{
-    Action, Bytes, ClientMessage, DeclineReason, Digest, Height, MemberIndex, MonotonicTime, Now, Request,
-    ServerMessage,
+    Action, Bytes, ClientMessage, DeclineReason, Digest, MemberIndex, MonotonicTime, Now, Request, ServerMessage,
 };
 
 use super::Replica;
@@ -24,9 +23,6 @@ use crate::waiters::Waiter;
 const RETRY_AFTER_MS: u32 = 50;
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
-/// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
-const MAX_ADMITTING_LAG_BLOCK_COUNT: Height = 3;
-const MAX_ADMITTING_LAG_MS: u64 = 200;
 
 impl Replica {
     /// Handles a message of an anonymous client.
@@ -59,18 +55,10 @@ impl Replica {
     /// Applies the checks that cost less than the signature.
     fn admit_request(&self, request: &Request) -> Result<(), DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
-        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving && self.drain_deadline.is_none())
-        else {
+        let is_admitting = self.is_serving && self.drain_deadline.is_none() && !self.is_behind();
+        let Some(pipeline) = self.state.get_pipeline().filter(|_| is_admitting) else {
             return Err(DeclineReason::Unavailable);
         };
-        // A quorum does not wait for its slowest members, and their replies would be late by their lag.
-        let applied = pipeline.get_applied_header();
-        if self.consensus.get_highest_certificate().is_some_and(|certificate| {
-            certificate.header.height > applied.height + MAX_ADMITTING_LAG_BLOCK_COUNT
-                && certificate.header.time.get_ms_since(applied.time) > MAX_ADMITTING_LAG_MS
-        }) {
-            return Err(DeclineReason::Unavailable);
-        }
         if self.request_queue.get_cost_us() >= self.admission.get_queue_cost_us()
             || self.waiters.get_count() >= settings.max_waiter_count
         {
@@ -137,6 +125,17 @@ impl Replica {
             let max_cost_us = limit_request_cost_us(batch_cost_us, slices.len());
             let requests = self.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
             self.broadcast_batch(now, requests, slices);
+        }
+    }
+
+    /// Ends the wait of the leader for the batch of this replica.
+    pub(super) fn send_ready(&mut self, now: Now) {
+        if self.pacer.get_ready_time().is_some_and(|time| self.check_due(now, time))
+            && let Some(height) = self.pacer.take_ready_height()
+            && let leader = self.consensus.get_status().leader
+            && leader != self.config.id.member
+        {
+            self.outbox.send_member(leader, &PeerMessage::Ready(height));
         }
     }
 

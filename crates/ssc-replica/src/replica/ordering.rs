@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use ssc_consensus::{Action, Block, Message, Recipient};
-use ssc_types::{Certificate, Digest, Height, MemberIndex, Now, codec};
+use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now, codec};
 
 use super::{HeldMessage, Replica};
-use crate::batch::{BatchList, MAX_BLOCK_COST_US};
+use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
 use crate::block_log::get_block_key;
 use crate::block_window::WindowBlock;
 use crate::error::ReplicaError;
@@ -23,6 +23,8 @@ const MAX_FETCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_WINDOW_BLOCK_COUNT: Height = 64;
 /// The size of their batches at which no further block is added.
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// If all senders have a batch of this cost, the leader proposes without waiting for the previous certificate.
+const LARGE_BATCH_COST_US: u64 = 5000;
 /// Only a stalled disk lets this many messages wait for it. Further ones are dropped, as by a closed connection.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
 
@@ -171,6 +173,7 @@ impl Replica {
         self.pacer.observe_commit(now.monotonic, self.log.get_certified_height() + blocks.len() as Height);
         certificate.iter().for_each(|certificate| self.forward_certificate(certificate));
         self.log.append_certified(blocks, certificate);
+        self.report_load(now);
         // The window takes its batches from the pool before they are removed there.
         self.load_certified_blocks(now)?;
         for block in blocks {
@@ -195,19 +198,29 @@ impl Replica {
         lists.flat_map(|list| list.batches).map(|reference| reference.digest).collect()
     }
 
+    /// Returns when the batches of the members that are not on standby are expected to have arrived.
+    fn compute_proposal_time(&self, proposed: &[Digest]) -> MonotonicTime {
+        let senders = self.outbox.get_connected_peers().iter().copied().filter(|&peer| !self.is_standby(peer));
+        let is_large = |batch: &Batch| batch.cost_us >= LARGE_BATCH_COST_US && !proposed.contains(&batch.digest);
+        if senders.clone().all(|sender| self.pool.iter_sender(sender).any(|pooled| is_large(&pooled.batch))) {
+            return MonotonicTime::ZERO;
+        }
+        self.pacer.get_next_proposal_time(senders, self.config.get_group().get_fault_tolerance())
+    }
+
     pub(super) fn propose_block(&mut self, now: Now) {
         let Some(slot) = self.consensus.can_propose() else { return };
         let mut list = BatchList::default();
         if !slot.must_execute_nothing {
             let proposed = self.collect_proposed_digests();
-            let sender_count = self.pool.iter_waiting_senders(&proposed).count();
+            let has_batches = self.pool.iter_waiting_senders(&proposed).next().is_some();
             // Whether work remains after the parent is known only once the parent is executed.
             let is_parent_executed = self
                 .state
                 .get_pipeline()
                 .is_some_and(|pipeline| pipeline.executor.get_header().block_digest == slot.parent_digest);
-            let has_work = sender_count > 0 || (is_parent_executed && self.has_runnable_work(now));
-            let time = self.pacer.get_next_proposal_time(sender_count > self.outbox.get_connected_peers().len());
+            let has_work = has_batches || (is_parent_executed && self.has_runnable_work(now));
+            let time = self.compute_proposal_time(&proposed);
             let is_due = slot.is_required || (has_work && self.check_due(now, time));
             if !is_due {
                 return;

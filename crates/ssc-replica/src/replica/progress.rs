@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ssc_execution::ExecutedBlock;
-use ssc_types::{Certificate, DeclineReason, Digest, Height, Now};
+use ssc_types::{Certificate, DeclineReason, Digest, Height, Now, ServerMessage};
 
 use super::Replica;
 use crate::block_log::{BlockKey, BlockLog};
@@ -52,7 +52,6 @@ impl Replica {
                 self.consensus.handle_executed(now, header);
             }
         });
-        self.pacer.observe_execution();
         self.consensus.begin_blocking_execution(now);
         self.execution_start_time = Some(now.monotonic);
         self.handle_execution_result(now, result)
@@ -124,6 +123,9 @@ impl Replica {
         for (client, replies) in replies_by_client {
             for message in build_messages(&block, certificate.signature, replies) {
                 self.outbox.send_client(client, &message);
+            }
+            if self.is_standby(self.config.id.member) {
+                self.outbox.send_client(client, &ServerMessage::Standby);
             }
         }
         for (client, lease) in leases {

@@ -1,0 +1,72 @@
+//! Exchanges load reports, and moves streams and leadership away from members on standby.
+
+use std::time::Duration;
+
+use ssc_types::{Height, MemberIndex, Now};
+
+use super::Replica;
+use crate::load_balancer::LoadReport;
+use crate::message::PeerMessage;
+
+/// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
+const MAX_LAG_BLOCK_COUNT: Height = 3;
+const MAX_LAG_MS: u64 = 200;
+
+impl Replica {
+    /// Records the time from the arrival of a burst of inputs until the driver had sent what they caused.
+    pub fn observe_round(&mut self, duration: Duration) {
+        self.load_balancer.observe_round(duration);
+    }
+
+    /// Sets how much the driver's thread waits for a core: 0 if it has one of its own, and 1 if it waits most of the time.
+    pub fn set_cpu_contention(&mut self, contention: f64) {
+        self.pacer.set_cpu_contention(contention);
+    }
+
+    /// A quorum does not wait for its slowest members, and their replies and slices would be late by their lag.
+    pub(super) fn is_behind(&self) -> bool {
+        let Some(applied) = self.get_applied_header() else { return true };
+        self.consensus.get_highest_certificate().is_some_and(|certificate| {
+            certificate.header.height > applied.height + MAX_LAG_BLOCK_COUNT
+                && certificate.header.time.get_ms_since(applied.time) > MAX_LAG_MS
+        })
+    }
+
+    pub(super) fn is_standby(&self, member: MemberIndex) -> bool {
+        self.load_balancer.is_standby(member, self.consensus.get_status().leader)
+    }
+
+    pub(super) fn build_load_report(&self) -> PeerMessage {
+        PeerMessage::Load(self.load_balancer.build_report(self.pacer.get_pause()))
+    }
+
+    pub(super) fn handle_load_report(&mut self, member: MemberIndex, report: LoadReport) {
+        self.load_balancer.handle_report(member, report);
+        if member == self.consensus.get_status().leader {
+            self.pacer.set_pause(Duration::from_micros(report.pause_us.into()));
+        }
+    }
+
+    /// Sends a report if one is due. At a commit, it shares a packet with the next batch.
+    pub(super) fn report_load(&mut self, now: Now) {
+        if !self.load_balancer.measure_delay(now.monotonic) {
+            return;
+        }
+        if self.consensus.get_status().leader == self.config.id.member {
+            self.pacer.update_pause();
+            if self.load_balancer.should_resign() {
+                tracing::info!("resigning, because this replica responds much slower than its peers");
+                self.consensus.resign(now);
+            }
+        }
+        self.outbox.broadcast(&self.build_load_report());
+    }
+
+    /// Reports a lag at once, and tells the exchange who is on standby.
+    pub(super) fn balance_load(&mut self) {
+        if (self.is_behind() || self.drain_deadline.is_some()) && self.load_balancer.observe_lag() {
+            self.outbox.broadcast(&self.build_load_report());
+        }
+        self.exchange.set_standby_members(self.load_balancer.iter_standby_members(self.consensus.get_status().leader));
+    }
+}
