@@ -140,6 +140,17 @@ test("CBOR has the bytes of the Rust client", () => {
   assert.deepEqual(ssc.decodeCbor(ssc.decodeHex("9ff93e00fa3fc00000bf0102ffff")), [1.5, 1.5, new Map([[1n, 2n]])]);
 });
 
+test("integers have their shortest form at every boundary", () => {
+  for (let bitCount = 0n; bitCount <= 130n; bitCount++) {
+    for (const value of [-2n, -1n, 0n, 1n].flatMap((offset) => [2n ** bitCount + offset, -(2n ** bitCount) + offset])) {
+      const [encoded, magnitude] = [ssc.encodeCbor([value]), value < 0n ? -1n - value : value];
+      assert.deepEqual(ssc.decodeCbor(encoded), [value]);
+      const sizeIndex = [24n, 2n ** 8n, 2n ** 16n, 2n ** 32n, 2n ** 64n].findIndex((limit) => magnitude < limit);
+      if (sizeIndex >= 0) assert.equal(encoded.length, [2, 3, 4, 6, 10][sizeIndex], String(value));
+    }
+  }
+});
+
 test("malformed CBOR and values of another type are errors", () => {
   for (const hex of [
     "",

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
-use ssc_types::{Action, Bytes, Limits, RequestId};
+use ssc_types::{AUTHORIZATION_METHOD, Action, Bytes, Limits, RequestId, SubscriptionRequest};
 
 /// The allocator of the `ssc` binary.
 #[global_allocator]
@@ -28,7 +28,7 @@ const SERVICE_COUNT_PER_ROLE_AND_GROUP: u32 = 222;
 const ROUND_COUNT: u32 = 100;
 
 /// Each case with its operations per group and block, and its weight in `peak`.
-const CASES: [(&str, u32, u32); 9] = [
+const CASES: [(&str, u32, u32); 10] = [
     ("set_profile", 500, 30),
     ("chat_direct", 500, 30),
     ("chat", 250, 22),
@@ -38,6 +38,8 @@ const CASES: [(&str, u32, u32); 9] = [
     ("read_feed", 500, 140),
     ("hot_room", 100, 0),
     ("peak", 375, 0),
+    // It is the last, because a room emits events from its first subscription on.
+    ("chat_events", 250, 0),
 ];
 
 struct Benchmark {
@@ -93,7 +95,7 @@ impl Benchmark {
         match case {
             "set_profile" => self.cluster.submit_update(&profile, "set_profile", (id, page, text)),
             "chat_direct" => self.cluster.submit_update(&room, "send_message", (id, text)),
-            "chat" => self.cluster.submit_update(&profile, "send_chat", (id, other, text)),
+            "chat" | "chat_events" => self.cluster.submit_update(&profile, "send_chat", (id, other, text)),
             "hot_room" => self.cluster.submit_update(&profile, "send_chat", (id, 0, text)),
             "transfer" => self.cluster.submit_update(&profile, "transfer", (id, 0, other, user, 1, text.slice(..32))),
             "post" => {
@@ -136,7 +138,19 @@ impl Benchmark {
         }
     }
 
+    fn subscribe_to_rooms(&mut self) {
+        for room in (0..self.service_count).map(|index| format!("beryl/room/{index}")) {
+            let authorization = build_call(&room, AUTHORIZATION_METHOD, ());
+            let action = Action::Subscribe(SubscriptionRequest { authorization, start_index: None });
+            let id = self.cluster.submit_action(self.cluster.route_name(&room), None, action);
+            self.cluster.wait_for_outcome(id);
+        }
+    }
+
     fn run_case(&mut self, case: &str, operation_count_per_block: u32) -> Totals {
+        if case == "chat_events" {
+            self.subscribe_to_rooms();
+        }
         let mut totals = Totals::default();
         let group_count = self.cluster.groups.len() as u32;
         // One service receives all of these, so their rate must not grow with the cluster.

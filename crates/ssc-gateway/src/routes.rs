@@ -140,7 +140,7 @@ async fn run_query(
     let group = context.client.get_registry().route_service(&service);
     let action = Action::Query(MethodCall { service, method, argument: argument?.into() });
     let request = context.client.prepare_request(None, group, action);
-    let encoded_request = hex::encode(codec::encode(request.get_request()));
+    let encoded_request = const_hex::encode(codec::encode(request.get_request()));
     Ok(describe_replies(group, context.client.relay(request).await?, Some(encoded_request)).await)
 }
 
@@ -224,7 +224,7 @@ async fn describe_replies(group: GroupId, mut replies: CertifiedReplies, request
     let outcome: RequestOutcome = replies.replies.pop().expect("a relayed request has one reply").outcome;
     let (height, time_ms) = (replies.header.height, replies.header.time.0);
     run_conversion(encoded_replies.len(), move || {
-        let proof = hex::encode(encoded_replies);
+        let proof = const_hex::encode(encoded_replies);
         build_json_response(&CertifiedResponse { outcome: outcome.into(), group, height, time_ms, request, proof })
     })
     .await

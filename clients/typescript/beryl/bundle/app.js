@@ -96,55 +96,84 @@ var [FALSE, TRUE, NULL, FLOAT16, FLOAT32, FLOAT64, BREAK] = [244, 245, 246, 249,
 var [POSITIVE_BIGNUM, NEGATIVE_BIGNUM] = [2n, 3n];
 var INDEFINITE_LENGTH = 31;
 function encodeCbor(value) {
-  const parts = [];
-  writeItem(value, 0, parts);
-  return joinBytes(parts);
+  const writer = new Writer();
+  writer.writeItem(value, 0);
+  return writer.bytes.slice(0, writer.length);
 }
-function encodeBigEndian(value, length) {
-  return decodeHex(value.toString(16).padStart(2 * length, "0"));
-}
-function encodeHead(major, argument) {
-  if (argument < 24) return [major << 5 | Number(argument)];
-  const sizeIndex = [2 ** 8, 2 ** 16, 2 ** 32, Infinity].findIndex((limit) => argument < limit);
-  return [major << 5 | 24 + sizeIndex, ...encodeBigEndian(BigInt(argument), 1 << sizeIndex)];
-}
-function encodeInteger(value) {
-  const magnitude = value < 0n ? -1n - value : value;
-  if (magnitude < 1n << 64n) return encodeHead(value < 0n ? NEGATIVE : UNSIGNED, magnitude);
-  const bytes2 = encodeBigEndian(magnitude, Math.ceil(magnitude.toString(16).length / 2));
-  const tag = value < 0n ? NEGATIVE_BIGNUM : POSITIVE_BIGNUM;
-  return [...encodeHead(TAG, tag), ...encodeHead(BYTES, bytes2.length), ...bytes2];
-}
-function encodeNumber(value) {
-  if (Number.isSafeInteger(value) && !Object.is(value, -0)) return encodeInteger(BigInt(value));
-  const bytes2 = new Uint8Array(9).fill(FLOAT64);
-  new DataView(bytes2.buffer).setFloat64(1, value);
-  return bytes2;
-}
-function writeItem(value, depth, parts) {
-  if (depth > MAX_DEPTH) throw new RangeError(`the value is nested more than ${MAX_DEPTH} levels deep`);
-  if (value === null || value === void 0) {
-    parts.push([NULL]);
-  } else if (typeof value === "boolean") {
-    parts.push([value ? TRUE : FALSE]);
-  } else if (typeof value === "bigint") {
-    parts.push(encodeInteger(value));
-  } else if (typeof value === "number") {
-    parts.push(encodeNumber(value));
-  } else if (typeof value === "string") {
-    const bytes2 = encodeText(value);
-    parts.push(encodeHead(TEXT, bytes2.length), bytes2);
-  } else if (value instanceof Uint8Array) {
-    parts.push(encodeHead(BYTES, value.length), value);
-  } else if (Array.isArray(value)) {
-    parts.push(encodeHead(ARRAY, value.length));
-    for (const element of value) writeItem(element, depth + 1, parts);
-  } else {
-    const entries = listEntries(value);
-    parts.push(encodeHead(MAP, entries.length));
-    for (const item of entries.flat()) writeItem(item, depth + 1, parts);
+var Writer = class {
+  bytes = new Uint8Array(64);
+  length = 0;
+  writeItem(value, depth) {
+    if (depth > MAX_DEPTH) throw new RangeError(`the value is nested more than ${MAX_DEPTH} levels deep`);
+    if (value === null || value === void 0) {
+      this.writeBigEndian(NULL, 1);
+    } else if (typeof value === "boolean") {
+      this.writeBigEndian(value ? TRUE : FALSE, 1);
+    } else if (typeof value === "bigint") {
+      this.writeBigInteger(value);
+    } else if (typeof value === "number") {
+      this.writeNumber(value);
+    } else if (typeof value === "string") {
+      this.writeString(TEXT, encodeText(value));
+    } else if (value instanceof Uint8Array) {
+      this.writeString(BYTES, value);
+    } else if (Array.isArray(value)) {
+      this.writeHead(ARRAY, value.length);
+      for (const element of value) this.writeItem(element, depth + 1);
+    } else {
+      const entries = listEntries(value);
+      this.writeHead(MAP, entries.length);
+      for (const entry of entries) for (const item of entry) this.writeItem(item, depth + 1);
+    }
   }
-}
+  /** Returns the offset of `length` new bytes. It may replace `bytes`. */
+  reserveBytes(length) {
+    if (this.length + length > this.bytes.length) {
+      const bytes2 = new Uint8Array(this.bytes.length + this.length + length);
+      bytes2.set(this.bytes);
+      this.bytes = bytes2;
+    }
+    return (this.length += length) - length;
+  }
+  writeBigEndian(value, length) {
+    const offset = this.reserveBytes(length);
+    for (let index = length - 1; index >= 0; index--, value = Math.floor(value / 256)) {
+      this.bytes[offset + index] = value % 256;
+    }
+  }
+  /** `argument` is a safe integer. */
+  writeHead(major, argument) {
+    if (argument < 24) return this.writeBigEndian(major << 5 | argument, 1);
+    const sizeIndex = argument < 2 ** 8 ? 0 : argument < 2 ** 16 ? 1 : argument < 2 ** 32 ? 2 : 3;
+    this.writeBigEndian(major << 5 | 24 + sizeIndex, 1);
+    this.writeBigEndian(argument, 1 << sizeIndex);
+  }
+  writeString(major, content) {
+    this.writeHead(major, content.length);
+    const offset = this.reserveBytes(content.length);
+    this.bytes.set(content, offset);
+  }
+  writeNumber(value) {
+    if (Number.isSafeInteger(value) && !Object.is(value, -0)) {
+      return value < 0 ? this.writeHead(NEGATIVE, -1 - value) : this.writeHead(UNSIGNED, value);
+    }
+    this.writeBigEndian(FLOAT64, 1);
+    const offset = this.reserveBytes(8);
+    new DataView(this.bytes.buffer).setFloat64(offset, value);
+  }
+  writeBigInteger(value) {
+    if (Number.isSafeInteger(Number(value))) return this.writeNumber(Number(value));
+    const magnitude = value < 0n ? -1n - value : value;
+    if (magnitude < 1n << 64n) {
+      this.writeBigEndian((value < 0n ? NEGATIVE : UNSIGNED) << 5 | 27, 1);
+      this.writeBigEndian(Number(magnitude >> 32n), 4);
+      return this.writeBigEndian(Number(magnitude & 0xffffffffn), 4);
+    }
+    const digits = magnitude.toString(16);
+    this.writeHead(TAG, Number(value < 0n ? NEGATIVE_BIGNUM : POSITIVE_BIGNUM));
+    this.writeString(BYTES, decodeHex(digits.length % 2 === 0 ? digits : `0${digits}`));
+  }
+};
 function listEntries(value) {
   if (value instanceof Map) return [...value];
   const prototype = Object.getPrototypeOf(value);
@@ -162,7 +191,10 @@ function decodeBigEndian(bytes2) {
 }
 function readArgument(reader, info) {
   if (info > 27) throw new DecodeError(`unsupported CBOR length form ${info}`);
-  return info < 24 ? BigInt(info) : decodeBigEndian(reader.readFixed(1 << info - 24));
+  if (info === 27) return readArgument(reader, 26) << 32n | readArgument(reader, 26);
+  let value = info < 24 ? info : 0;
+  for (let length = info < 24 ? 0 : 1 << info - 24; length > 0; length--) value = 256 * value + reader.readByte();
+  return BigInt(value);
 }
 function readItem(reader, depth) {
   if (depth > MAX_DEPTH) throw new DecodeError(`the CBOR item is nested more than ${MAX_DEPTH} levels deep`);

@@ -129,7 +129,7 @@ fn a_json_query_keeps_every_value_and_is_verifiable() {
     )
     .replace("TEXT", &"é".repeat(20_000));
     let route = format!("POST /v1/query/{}/echo", service.name.replace('/', "%2F"));
-    let response = gateway.send_request(&route, "", format!("[{sample}]"));
+    let response = gateway.send_request(&route, "", format!("\u{feff}[{sample}]\r\n"));
     let (text, value) = (String::from_utf8_lossy(&response.body), response.parse_json(200));
     assert!(text.starts_with(&format!(r#"{{"outcome":"replied","reply":{sample},"#)), "{text}");
     assert_eq!(response.find_header("cache-control"), Some("no-store"));

@@ -153,7 +153,7 @@ impl Client {
             RequestOutcome::Unknown(UnknownReason::ExpiryTooLate) => true,
             RequestOutcome::Expired | RequestOutcome::Unknown(UnknownReason::RetentionPassed) => {
                 // Another operation may have corrected the clock since this request was signed.
-                self.get_time().min(local_time) <= reference.expiry
+                (self.get_time().min(local_time)..group_time).contains(&reference.expiry)
             }
             _ => false,
         };

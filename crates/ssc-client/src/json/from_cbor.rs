@@ -20,7 +20,7 @@ pub fn convert_to_json(cbor: &[u8]) -> Box<RawValue> {
 }
 
 fn format_hexadecimal(form: &str, bytes: &[u8]) -> String {
-    format!(r#"{{"{form}":"{}"}}"#, hex::encode(bytes))
+    format!(r#"{{"{form}":"{}"}}"#, const_hex::encode(bytes))
 }
 
 fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {

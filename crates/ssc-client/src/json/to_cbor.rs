@@ -13,10 +13,10 @@ use super::MAX_DEPTH;
 
 type Output = Encoder<Vec<u8>>;
 
-/// Returns the CBOR encoding of the JSON document `text`.
+/// Returns the CBOR encoding of the JSON document `text`, which may start with a byte order mark.
 pub fn convert_to_cbor(text: &str) -> Result<Vec<u8>> {
     let mut output = Encoder::new(Vec::new());
-    encode_value(serde_json::from_str(text)?, 0, &mut output)?;
+    encode_value(serde_json::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?, 0, &mut output)?;
     Ok(output.into_writer())
 }
 
@@ -66,7 +66,7 @@ fn encode_object(entries: &[(String, &RawValue)], depth: usize, output: &mut Out
 
 fn encode_form(form: &str, content: &RawValue, depth: usize, output: &mut Output) -> Result<()> {
     let decode_hexadecimal = || {
-        let bytes = serde_json::from_str::<String>(content.get()).ok().and_then(|text| hex::decode(text).ok());
+        let bytes = serde_json::from_str::<String>(content.get()).ok().and_then(|text| const_hex::decode(text).ok());
         bytes.with_context(|| format!("{form} expects a string with an even number of hexadecimal digits"))
     };
     match form {
