@@ -21,7 +21,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause is the lowest smoothed latency of a busy group divided by this.
 const COALESCING_LATENCY_DIVISOR: u32 = 16;
 
-#[expect(clippy::large_enum_variant, reason = "nearly all commands are the large variant")]
 pub(crate) enum Command {
     Submit(Submission),
     GetStatus(ReplicaId, StatusRequest),

@@ -17,9 +17,11 @@ impl Replica {
             QueueStatus::from_bytes("received_slices", self.exchange.compute_held_bytes()),
             QueueStatus::from_sizes("unverified_batches", unverified_sizes),
             QueueStatus::from_sizes("pooled_batches", pooled_batches.map(|pooled| pooled.batch.encoded.len())),
+            QueueStatus::from_count("consensus_blocks", self.consensus.get_status().uncommitted_block_count as u64),
             QueueStatus::from_sizes("unapplied_blocks", block_sizes),
             QueueStatus::from_count("unsynced_messages", self.held_messages.len() as u64),
             QueueStatus::from_bytes("log_buffer", self.log.log.get_buffered_bytes() as u64),
+            QueueStatus::from_bytes("sync_buffer", self.state.get_sync_buffered_bytes() as u64),
         ];
         if let Some(pipeline) = self.state.get_pipeline() {
             queues.push(QueueStatus::from_count("executed_blocks", pipeline.get_executed_count() as u64));

@@ -90,6 +90,10 @@ impl State {
         if let Self::Syncing(sync) | Self::Repairing { sync, .. } = self { Some(sync) } else { None }
     }
 
+    pub fn get_sync_buffered_bytes(&self) -> usize {
+        if let Self::Syncing(sync) | Self::Repairing { sync, .. } = self { sync.get_buffered_bytes() } else { 0 }
+    }
+
     pub fn get_sync_progress(&self) -> Option<SyncProgress> {
         if let Self::Syncing(sync) = self { Some(sync.get_progress()) } else { None }
     }

@@ -166,6 +166,11 @@ impl StateSync {
         self.phase == Phase::Complete
     }
 
+    /// Returns the size of the received chunks that wait for the disk.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
     /// Returns the progress. Local files count as missing until they are verified.
     pub fn get_progress(&self) -> SyncProgress {
         let tables = self.target.as_ref().map(|target| &target.tables);
