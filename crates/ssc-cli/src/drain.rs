@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
-use ssc_client::{Client, ClientSettings};
+use ssc_client::Client;
 use ssc_node::{HostDirectory, parse_replica_id};
-use ssc_types::{AdminCommand, AdminReply, GroupId, Registry, ReplicaId, ReplicaPhase};
+use ssc_types::{AdminCommand, AdminReply, GroupId, ReplicaId, ReplicaPhase};
 
 use crate::group_status::fetch_group_statuses;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -39,20 +39,19 @@ pub struct DrainArguments {
 }
 
 /// The replicas to drain, each with a client that proves its identity key.
-struct Targets<'a> {
-    registry: &'a Registry,
+struct Targets {
     clients: BTreeMap<ReplicaId, Client>,
 }
 
 pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<ExitStatus> {
     let directory = HostDirectory::open(&arguments.cluster, None)?;
-    let mut targets = Targets { registry: directory.get_registry(), clients: BTreeMap::new() };
+    let (mut targets, mut results) = (Targets { clients: BTreeMap::new() }, BTreeMap::new());
     for &id in arguments.replica.as_ref().map_or(directory.get_replicas(), std::slice::from_ref) {
-        let admin_key = Some(directory.load_identity(id)?);
-        let settings = ClientSettings { max_thread_count: 1, admin_key, ..Default::default() };
-        targets.clients.insert(id, Client::new(directory.get_registry().clone(), settings)?);
+        match directory.create_admin_client(id)? {
+            Some(client) => drop(targets.clients.insert(id, client)),
+            None => drop(results.insert(id.to_string(), "not a member")),
+        }
     }
-    let mut results = BTreeMap::new();
     let mut running_replicas = Vec::new();
     for (id, client) in &targets.clients {
         match client.get_status(*id).await {
@@ -83,7 +82,7 @@ pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<Ex
     Ok(ExitStatus::Success)
 }
 
-impl Targets<'_> {
+impl Targets {
     async fn start_drain(&self, replicas: &[ReplicaId], timeout: Duration) -> Result<()> {
         let (deadline, mut last_cause) = (Instant::now() + timeout, String::new());
         loop {
@@ -130,8 +129,8 @@ impl Targets<'_> {
     }
 
     async fn find_group_quorum_loss(&self, group: GroupId, client: &Client) -> Option<String> {
-        let quorum_size = self.registry.groups[group.to_index()].get_quorum_size();
-        let mut statuses = fetch_group_statuses(client, self.registry, group).await;
+        let quorum_size = client.get_registry().groups[group.to_index()].get_quorum_size();
+        let mut statuses = fetch_group_statuses(client, group).await;
         statuses.retain(|id, _| !self.clients.contains_key(id));
         let is_serving = |member| {
             let status = statuses.get(&ReplicaId { group, member }).and_then(Option::as_ref);
@@ -140,7 +139,7 @@ impl Targets<'_> {
         let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| {
             match status {
                 None => Some(format!("; {id} is unreachable")),
-                Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", json!(status.phase))),
+                Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", status.phase)),
                 Some(status) => (status.connected_peers.iter().filter(|member| is_serving(**member)).count() + 1
                     < quorum_size)
                     .then(|| format!("; {id} has too few serving peers")),

@@ -166,7 +166,7 @@ impl Recovery<'_> {
     async fn assess_group(&self) -> Result<Assessment> {
         let (deadline, group) = (Instant::now() + self.timeout, self.group);
         loop {
-            let statuses = fetch_group_statuses(&self.client, self.registry, group).await;
+            let statuses = fetch_group_statuses(&self.client, group).await;
             let height = statuses.values().flatten().map(|status| status.height).max().unwrap_or(0);
             let (mut assessment, mut lagging) = (Assessment { height, ..Default::default() }, Vec::new());
             for (id, status) in statuses {
@@ -254,7 +254,7 @@ impl Recovery<'_> {
                     .await?;
                 pending.extend((reply != AdminReply::Progress { is_finished: true }).then_some(id));
             }
-            let statuses = fetch_group_statuses(&self.client, self.registry, self.group).await;
+            let statuses = fetch_group_statuses(&self.client, self.group).await;
             if pending.is_empty() && statuses.values().flatten().any(|status| status.height > assessment.height) {
                 return Ok(());
             }

@@ -28,7 +28,7 @@ use tokio::task::JoinSet;
 use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, build_key_path};
 use crate::initialization::build_host_key_path;
 use crate::node::load_replica_keys;
-use crate::{ClusterError, Inventory, parse_replica_id};
+use crate::{ClusterError, Inventory, load_replica_history, parse_replica_id};
 
 const PERMIT_FILE: &str = "keys/uninitialized";
 const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
@@ -127,9 +127,17 @@ impl HostDirectory {
         self.data_path.join(replica.to_string())
     }
 
-    /// Reads the identity key of `replica`.
-    pub fn load_identity(&self, replica: ReplicaId) -> Result<SigningKey, FileError> {
-        Ok(self.load_config(replica)?.keys.identity)
+    /// Returns a client that proves the identity key of `replica`, unless that key is not that of the current member.
+    pub fn create_admin_client(&self, replica: ReplicaId) -> Result<Option<Client>, ClusterError> {
+        let identity = self.load_config(replica)?.keys.identity;
+        let (_, history) = load_replica_history(&self.cluster_path, &build_key_path(&self.path, replica))?;
+        if history.get_registry().get_member(replica).is_none_or(|member| member.key != identity.get_public_key()) {
+            return Ok(None);
+        }
+        let settings = ClientSettings { max_thread_count: 1, admin_key: Some(identity), ..Default::default() };
+        let client = Client::new(self.registry.clone(), settings)?;
+        client.merge_history(&history);
+        Ok(Some(client))
     }
 
     /// Creates the safety records of the replicas, once. It leaves out all replicas if `is_replacement`, and otherwise

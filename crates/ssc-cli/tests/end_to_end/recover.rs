@@ -1,6 +1,8 @@
 //! `ssc cluster recover`, on a group of four that loses more than one disk.
 
 use std::fs;
+use std::io::BufRead;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -132,4 +134,38 @@ fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
     }
     assert_eq!(remote.call("add", json!([1])), 13);
     assert_eq!(local.call("add", json!([1])), 91);
+}
+
+#[test]
+fn drain_recover_and_replay_work_after_a_change_of_members() {
+    let hosts = Hosts::create();
+    let (mut processes, cluster) = (hosts.start_all_hosts(), &hosts.cluster);
+    let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+    fs::create_dir_all(cluster.get_path(".ssc/hosts/h4")).unwrap();
+    fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path(".ssc/hosts/h4/cluster.toml")).unwrap();
+    let mut command = cluster.build_command();
+    command.args(["node", "join", "--json", "--cluster", ".ssc/hosts/h4/cluster.toml", "--replica", "0.3"]);
+    let mut joiner = Process::spawn(command.args(["--address", &hosts.coordinator_address]).stderr(Stdio::null()));
+    let mut lines = joiner.take_stdout().lines();
+    let event: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+    cluster.run_line(&format!("node replace {}", event["member"].as_str().unwrap())).parse_json(0);
+    assert_eq!(counter.call("add", json!([1])), 1);
+
+    assert_eq!(hosts.run_on_host(4, &["node", "drain"]).parse_json(0)["replicas"], json!({ "0.3": "drained" }));
+    joiner.stop(Signal::TERM);
+    wait_until("the replaced member knows its successor", || {
+        let output = hosts.run_on_host(3, &["node", "drain", "--cancel"]);
+        output.stdout.contains(r#"{"0.3":"not a member","1.3":"resumed"}"#)
+    });
+    let report = hosts.run_on_host(4, &["replay", "--replica", "0.3"]).parse_json(0);
+    assert!(report["checkpoint_height"] == 0 && report["verified_height"].as_u64() > Some(3), "{report}");
+
+    processes[3] = None;
+    lose_disks(&hosts, &mut processes, &[0, 1], &[0, 1, 2], || ());
+    let _new_member = hosts.start_host(4);
+    wait_until("the new member answers", || !cluster.fetch_statuses(0)[3].is_null());
+    let _ = fs::remove_file(cluster.get_path(".ssc/cluster.toml.history"));
+    let report = run_recover(&hosts, &["--confirm", "--json"]).parse_json(0);
+    assert_eq!(get_fields(&report, ["survivors", "can_lose_updates"]), json!([["0.2", "0.3"], false]));
+    assert_eq!(counter.call("add", json!([1])), 2);
 }
