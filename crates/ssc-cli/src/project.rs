@@ -8,6 +8,7 @@ use clap::Args;
 use serde_json::json;
 use ssc_client::Client;
 use ssc_types::MAX_MODULE_BYTES;
+use wasmparser::{Parser, Payload};
 
 use crate::output::{ExitStatus, Printer};
 use crate::request::read_bounded;
@@ -68,17 +69,34 @@ pub fn run_new(NewArguments { directory }: NewArguments, printer: Printer) -> Re
     Ok(ExitStatus::Success)
 }
 
-/// Reads the module `path`. If that is a directory, it first compiles the crate in it.
-pub fn load_module(path: &Path) -> Result<Vec<u8>> {
-    let path = if path.is_dir() { &ssc_build::build_module(path, false)? } else { path };
+fn read_module(path: &Path) -> Result<Vec<u8>> {
     (File::open(path).map_err(Into::into).and_then(|file| read_bounded(file, MAX_MODULE_BYTES)))
         .with_context(|| format!("cannot read the module {}", path.display()))
 }
 
-pub fn run_build(BuildArguments { directory }: BuildArguments, printer: Printer) -> Result<ExitStatus> {
-    let path = ssc_build::build_module(&directory, false)?;
-    let wasm = load_module(&path)?;
+/// Compiles the crate in `directory`, and returns the path and the content of its valid module.
+fn build_service(directory: &Path) -> Result<(PathBuf, Vec<u8>)> {
+    let path = ssc_build::build_module(directory, false)?;
+    let wasm = read_module(&path)?;
     ssc_runtime::validate_module(&wasm).with_context(|| format!("a group would reject {}", path.display()))?;
+    // Any library compiles to a valid module, which would leave a running service without methods.
+    let is_service = Parser::new(0).parse_all(&wasm).any(|payload| match payload {
+        Ok(Payload::ExportSection(exports)) => {
+            exports.into_iter().flatten().any(|export| export.name.starts_with("ssc_"))
+        }
+        _ => false,
+    });
+    ensure!(is_service, "the crate in {} has no impl block with #[ssc_sdk::service]", directory.display());
+    Ok((path, wasm))
+}
+
+/// Reads the module `path`. If that is a directory, it compiles the crate in it.
+pub fn load_module(path: &Path) -> Result<Vec<u8>> {
+    if path.is_dir() { Ok(build_service(path)?.1) } else { read_module(path) }
+}
+
+pub fn run_build(BuildArguments { directory }: BuildArguments, printer: Printer) -> Result<ExitStatus> {
+    let (path, wasm) = build_service(&directory)?;
     let (digest, size_bytes) = (Client::compute_module_digest(&wasm), wasm.len());
     printer.print_result(
         &json!({ "path": path.to_string_lossy(), "size_bytes": size_bytes, "module": digest.to_string() }),

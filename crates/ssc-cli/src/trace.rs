@@ -22,9 +22,14 @@ use crate::output::{ExitStatus, Printer};
 }))]
 pub struct TraceArguments {
     /// The ID that `ssc call`, `ssc lookup` or `ssc invocation list` printed
+    #[arg(value_parser = parse_request_id)]
     request_id: RequestId,
     #[command(flatten)]
     request: RequestArguments,
+}
+
+fn parse_request_id(text: &str) -> Result<RequestId, &'static str> {
+    text.parse().map_err(|_| "expected 64 hexadecimal digits; for a reference, `ssc lookup` prints the ID")
 }
 
 /// What the group of a request or call says about it.

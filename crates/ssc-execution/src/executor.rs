@@ -236,6 +236,12 @@ impl Executor {
         self.modules.handle_compile_result(result);
     }
 
+    /// Exchanges the loaded modules with `cache`, so that several executors can share one. This changes no result.
+    pub fn swap_module_cache(&mut self, cache: &mut ModuleCache) {
+        std::mem::swap(&mut self.modules, cache);
+        self.modules.clear_ids();
+    }
+
     /// Applies `injections` to the calls of this group, until a rollback.
     #[cfg(feature = "injection")]
     pub fn set_injections(&mut self, injections: crate::Injections) {

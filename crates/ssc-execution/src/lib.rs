@@ -66,5 +66,5 @@ pub use executor::{Executor, compute_genesis_header};
 pub use injection::{Injection, Injections};
 pub use key_generation::KeyGenerationAttempt;
 pub use key_owner::{KeyOwner, find_key_owner};
-pub use modules::{CompileJob, CompileResult};
+pub use modules::{CompileJob, CompileResult, ModuleCache};
 pub use requests::validate_request;

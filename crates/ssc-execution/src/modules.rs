@@ -86,11 +86,16 @@ pub struct ModuleCache {
 }
 
 impl ModuleCache {
+    /// Creates an empty cache.
     pub fn new() -> Result<Self, ExecutionError> {
         Ok(Self { runtime: Runtime::new()?, modules: Vec::new(), use_count: 0, is_compiling: false })
     }
 
-    pub fn load_module(&mut self, state: &impl StateRead, id: u64) -> Result<(&Runtime, &mut Module), ExecutionError> {
+    pub(crate) fn load_module(
+        &mut self,
+        state: &impl StateRead,
+        id: u64,
+    ) -> Result<(&Runtime, &mut Module), ExecutionError> {
         let index = match self.modules.iter().position(|cached| cached.id == Some(id)) {
             Some(index) => index,
             None => self.read_module(state, id)?,
@@ -101,11 +106,11 @@ impl ModuleCache {
         Ok((&self.runtime, &mut cached.module))
     }
 
-    pub fn clear_ids(&mut self) {
+    pub(crate) fn clear_ids(&mut self) {
         self.modules.iter_mut().for_each(|cached| cached.id = None);
     }
 
-    pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
+    pub(crate) fn poll_compile_job(&mut self) -> Option<CompileJob> {
         if self.is_compiling {
             return None;
         }
@@ -115,7 +120,7 @@ impl ModuleCache {
             .inspect(|_| self.is_compiling = true)
     }
 
-    pub fn handle_compile_result(&mut self, result: CompileResult) {
+    pub(crate) fn handle_compile_result(&mut self, result: CompileResult) {
         self.is_compiling = false;
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == result.digest) {
             cached.module.install(result.result);

@@ -3,9 +3,9 @@
 use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use ssc_execution::{BlockInput, ExecutedBlock, Executor, Injections, Payload};
+use ssc_execution::{BlockInput, ExecutedBlock, Executor, Injections, ModuleCache, Payload};
 use ssc_messaging::{CertifiedStreams, Slice};
 use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
 use ssc_types::{
@@ -20,6 +20,20 @@ const BLOCK_LOG_BYTES: u64 = 1 << 10;
 
 /// Receives the outcome of a request.
 pub type OutcomeCell = Rc<OnceCell<RequestOutcome>>;
+
+/// Executes with compiled modules that all groups and tests share, because compiling takes longer than most tests.
+fn execute_block(executor: &mut Executor, input: &BlockInput) -> ExecutedBlock {
+    /// At most one per thread that has run a block at the same time.
+    static IDLE_CACHES: Mutex<Vec<ModuleCache>> = Mutex::new(Vec::new());
+    let lock_caches = || IDLE_CACHES.lock().expect("no holder of the lock panics");
+    let idle_cache = lock_caches().pop();
+    let mut cache = idle_cache.unwrap_or_else(|| ModuleCache::new().expect("each executor has started an engine"));
+    executor.swap_module_cache(&mut cache);
+    let result = executor.execute_block(input);
+    executor.swap_module_cache(&mut cache);
+    lock_caches().push(cache);
+    result.unwrap_or_else(|error| panic!("cannot execute a block: {error}"))
+}
 
 pub struct Group {
     executor: Executor,
@@ -142,8 +156,7 @@ impl Groups {
             executes_nothing: false,
             payloads: &[&payload],
         };
-        let ExecutedBlock { header, replies, streams, logs, .. } =
-            executor.execute_block(&input).unwrap_or_else(|error| panic!("group {id} cannot execute a block: {error}"));
+        let ExecutedBlock { header, replies, streams, logs, .. } = execute_block(executor, &input);
         executor.commit_block(&header);
         while let Some(job) = executor.get_tree_mut().poll_job() {
             executor.get_tree_mut().handle_job_result(job.run()).expect("a state in memory is writable");

@@ -98,6 +98,16 @@ fn callers_upgrades_and_deletion_work_as_on_a_replica() {
 }
 
 #[test]
+fn groups_do_not_confuse_modules_that_have_the_same_id() {
+    let counter = Module::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/counter.wasm"));
+    let cluster = TestCluster::new(2);
+    let service = cluster.deploy(&cluster.find_name("dev/service", GroupId(0)), &read_module(), ());
+    let counter = cluster.deploy(&cluster.find_name("dev/counter", GroupId(1)), &counter, (7,));
+    assert_eq!(service.call::<u64>("append", ("text",)).get_reply(), 1);
+    assert_eq!(counter.call::<u64>("add", (1,)).get_reply(), 8);
+}
+
+#[test]
 #[should_panic(expected = "dev/a: the call failed: panicked at test-service/src/lib.rs:")]
 fn panic_of_a_service_fails_the_test_with_its_location() {
     TestCluster::new(1)

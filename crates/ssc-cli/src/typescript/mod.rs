@@ -15,11 +15,12 @@ use self::description::{Method, read_description};
 use self::syntax::{convert_name, format_comment, is_identifier, quote_text};
 use self::types::TypeMapper;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::project::load_module;
 
 #[derive(Args)]
 pub struct TypescriptArguments {
-    /// The Wasm module
-    #[arg(value_name = "MODULE.wasm")]
+    /// The Wasm module, or a crate directory to build
+    #[arg(value_name = "MODULE")]
     module: PathBuf,
     /// The file to write
     #[arg(long, value_name = "FILE.ts")]
@@ -30,7 +31,7 @@ pub fn run_generate(
     TypescriptArguments { module, output }: TypescriptArguments,
     printer: Printer,
 ) -> Result<ExitStatus> {
-    let (source, unknown_types) = (fs::read(&module).map_err(Into::into).and_then(|wasm| generate_bindings(&wasm)))
+    let (source, unknown_types) = generate_bindings(&load_module(&module)?)
         .with_context(|| format!("cannot generate bindings for {}", module.display()))?;
     fs::write(&output, source).with_context(|| format!("cannot write {}", output.display()))?;
     for name in &unknown_types {

@@ -33,6 +33,21 @@ fn new_project_resolves_without_the_checkout_and_overwrites_nothing() {
 }
 
 #[test]
+#[ignore = "needs a Wasm toolchain; scripts/test runs it"]
+fn crate_that_is_no_service_or_does_not_compile_is_not_deployed() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("src")).unwrap();
+    let manifest = "\u{feff}[package]\r\nname = 'library'\r\nedition = '2024'\r\n[workspace]\r\n";
+    fs::write(directory.path().join("Cargo.toml"), manifest).unwrap();
+    for (source, expected_error) in [("", "has no impl block with #[ssc_sdk::service]"), ("fn", "src/lib.rs:1")] {
+        fs::write(directory.path().join("src/lib.rs"), source).unwrap();
+        let mut deploy = build_command(SSC, directory.path());
+        deploy.args(["deploy", "dev/a", "."]).env_remove("CARGO_TARGET_DIR");
+        Output::from(deploy.output().unwrap()).assert_error(1, expected_error);
+    }
+}
+
+#[test]
 #[ignore = "needs clang and lld; scripts/test runs it"]
 fn service_in_c_stores_data_and_awaits_a_call_across_a_restart() {
     let mut cluster = Cluster::start(2, 1);
