@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use ssc_runtime::{End, Entry, MethodKind};
 use ssc_types::{
     Action, Bytes, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
-    ServiceName, StateError, StateRead, StateWrite, UnknownReason,
+    ServiceName, StateError, StateRead, StateWrite, SubscriptionRequest, UnknownReason,
 };
 
 use crate::ExecutionError;
@@ -45,8 +45,8 @@ struct QueryUsage {
 struct QueryPass<'a> {
     is_first: bool,
     has_run_deferred_query: bool,
-    /// The size of the replies to subscriptions.
-    grant_bytes: u64,
+    /// What the backlogs of all subscriptions have used.
+    grant_usage: QueryUsage,
     usages: HashMap<&'a ServiceName, QueryUsage>,
     /// The outcomes of public queries, which identical queries share.
     outcomes: HashMap<&'a MethodCall, (CallOutcome, Digest)>,
@@ -132,17 +132,10 @@ impl BlockContext<'_> {
                 let Some((outcome, digest)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
                 self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
             }
-            // A backlog is large, so queries go first.
-            Action::Subscribe(_)
-                if pass.is_first && pass.grant_bytes > self.limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR =>
-            {
-                return Ok(false);
-            }
             Action::Subscribe(subscription) => {
-                let call = &subscription.authorization;
-                let Some((authorization, _)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
-                let outcome = self.decide_subscription(origin.id, request, subscription, authorization)?;
-                pass.grant_bytes += measure_outcome(&outcome);
+                let Some(outcome) = self.evaluate_subscription(origin, request, subscription, pass)? else {
+                    return Ok(false);
+                };
                 self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
             }
             _ if pass.is_first => return Ok(false),
@@ -169,6 +162,32 @@ impl BlockContext<'_> {
             self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
         }
         Ok(true)
+    }
+
+    /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the
+    /// fuel in the second.
+    fn evaluate_subscription<'a>(
+        &mut self,
+        origin: &RequestOrigin,
+        request: &Request,
+        subscription: &'a SubscriptionRequest,
+        pass: &mut QueryPass<'a>,
+    ) -> Result<Option<CallOutcome>, ExecutionError> {
+        let (limits, usage) = (self.limits, &pass.grant_usage);
+        if usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
+            || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR)
+        {
+            return Ok(None);
+        }
+        let Some((authorization, _)) = self.evaluate_query(request, &subscription.authorization, pass)? else {
+            return Ok(None);
+        };
+        let start_fuel = self.output.statistics.query_fuel_used;
+        let outcome = self.decide_subscription(origin.id, request, subscription, authorization)?;
+        self.output.statistics.query_fuel_used += measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
+        pass.grant_usage.fuel += self.output.statistics.query_fuel_used - start_fuel;
+        pass.grant_usage.reply_bytes += measure_outcome(&outcome);
+        Ok(Some(outcome))
     }
 
     fn evaluate_query<'a>(

@@ -5,7 +5,10 @@ use std::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ssc_sdk::{CallError, Delivery, PublicKey, cbor};
-use ssc_types::{Action, CallOutcome, MethodCall, RequestOutcome, ServiceName};
+use ssc_types::{
+    AUTHORIZATION_METHOD, Action, CallOutcome, Grant, MethodCall, RequestOutcome, ServiceName, SubscriptionRequest,
+    codec,
+};
 
 use crate::cluster::parse_name;
 use crate::groups::OutcomeCell;
@@ -45,6 +48,27 @@ impl TestService {
     #[track_caller]
     pub fn query<T>(&self, method: &str, arguments: impl Serialize) -> Response<T> {
         self.deliver_query(method, &cbor::encode(&arguments))
+    }
+
+    /// Subscribes as the caller, and returns the retained events from `start_index` on, or why the service refuses.
+    #[track_caller]
+    pub fn list_events<T: DeserializeOwned>(&self, mut start_index: u64) -> Result<Vec<T>, CallError> {
+        let mut events = Vec::new();
+        loop {
+            let authorization = self.build_call(AUTHORIZATION_METHOD, &cbor::encode(&()));
+            let action = Action::Subscribe(SubscriptionRequest { authorization, start_index: Some(start_index) });
+            let grant: Grant = match self.cluster.run_request::<()>(&self.name, self.caller, action).get_raw_outcome() {
+                CallOutcome::Replied(value) => codec::decode(&value).expect("the reply to a subscription is a grant"),
+                refusal => return decode_outcome(refusal),
+            };
+            start_index = grant.backlog.get_end_index();
+            for event in grant.backlog.events {
+                events.push(decode_outcome(CallOutcome::Replied(event.value))?);
+            }
+            if grant.lease_end.is_some() {
+                return Ok(events);
+            }
+        }
     }
 
     #[track_caller]

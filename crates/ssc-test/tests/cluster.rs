@@ -115,3 +115,13 @@ fn panic_of_a_service_fails_the_test_with_its_location() {
         .call::<()>("append_and_fail", ("", false, true))
         .get_reply();
 }
+
+#[test]
+fn events_are_listed_for_an_admitted_caller() {
+    let service = TestCluster::new(1).deploy("dev/events", &read_module(), ());
+    service.call::<u64>("emit_events", ("a", 1, 2000)).get_reply();
+    service.call::<()>("deny_subscribers", ([Caller::Anonymous], "secret")).get_reply();
+    assert_eq!(service.list_events::<String>(0).unwrap().len(), 2001);
+    assert_eq!(service.list_events::<String>(1999).unwrap(), ["a", "secret"]);
+    assert!(matches!(service.with_anonymous_caller().list_events::<String>(0), Err(CallError::Rejected(_))));
+}

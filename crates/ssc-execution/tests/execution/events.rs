@@ -141,3 +141,16 @@ fn lease_ends_with_the_delegation_and_needs_the_authorization_method() {
     }
     cluster.finish_test();
 }
+
+#[test]
+fn many_backlogs_stay_within_the_fuel_of_a_block_and_leave_room_for_queries() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    cluster.run_update(&service, "emit_events", ("", 1, 1000));
+    let ids =
+        Vec::from_iter((0..200).map(|_| cluster.submit_action(GROUP, None, build_subscription(&service, Some(0)))));
+    assert_eq!(cluster.call_query::<u64>(&service, "get_line_count", ()), 1);
+    assert!(cluster.groups[0].statistics.query_fuel_used < build_limits().max_block_fuel);
+    assert_eq!(decode_grant(&cluster.wait_for_outcome(ids[0])).backlog.events.len(), 1000);
+    assert_eq!(cluster.wait_for_outcome(ids[199]), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    cluster.finish_test();
+}
