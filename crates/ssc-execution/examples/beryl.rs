@@ -1,6 +1,7 @@
 //! Measures the CPU time of `execute_block` on Beryl's services, without signatures, consensus, network or background jobs.
 //!
-//! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE]]`
+//! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE]]`, where `CASE` is one of
+//! [`CASES`], `extremes` or `growth`.
 
 #[path = "../tests/execution/harness.rs"]
 #[expect(dead_code, reason = "the tests use more of the harness")]
@@ -9,7 +10,7 @@ mod harness;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use harness::{Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
+use harness::{BLOCK_INTERVAL_MS, Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,11 +47,15 @@ struct Benchmark {
     cluster: Cluster,
     random: ChaCha8Rng,
     service_count: u32,
+    /// The pages per profile service that the operations use.
+    page_count: u32,
 }
 
 #[derive(Default)]
 struct Totals {
     elapsed: Duration,
+    /// The CPU time of commits, flushes and merges.
+    commit_time: Duration,
     operation_count: u64,
     transaction_count: u64,
     fuel: u64,
@@ -64,10 +69,10 @@ fn measure_cpu_time() -> Duration {
 }
 
 impl Benchmark {
-    fn new(group_count: u32) -> Self {
+    fn new(group_count: u32, service_factor: u32) -> Self {
         let mut cluster = Cluster::new(group_count as usize, Limits::default());
         cluster.is_recording = false;
-        let service_count = SERVICE_COUNT_PER_ROLE_AND_GROUP * group_count;
+        let service_count = SERVICE_COUNT_PER_ROLE_AND_GROUP * group_count * service_factor;
         let list_names = |role, count| (0..count).map(|index| format!("beryl/{role}/{index}")).collect::<Vec<_>>();
         let start = Instant::now();
         cluster.deploy_services(&list_names("profile", service_count), PROFILE, ());
@@ -75,11 +80,28 @@ impl Benchmark {
         cluster.deploy_services(&list_names("room", service_count), ROOM, (64,));
         cluster.deploy_services(&list_names("payments", 1), PAYMENTS, (64,));
         println!("{} services deployed in {:.2?}, compilation included", 3 * service_count + 1, start.elapsed());
-        for name in list_names("profile", service_count) {
+        for (index, name) in list_names("profile", service_count).into_iter().enumerate() {
             let call = build_call(&name, "mint", ([Bytes::copy_from_slice(&USER.0)], 1u64 << 40));
             cluster.submit_action(cluster.route_name(&name), Some(OWNER), Action::Update(call));
+            cluster.run_rounds((index % 1000 == 999).into());
         }
-        Self { cluster, random: ChaCha8Rng::seed_from_u64(1), service_count }
+        Self { cluster, random: ChaCha8Rng::seed_from_u64(1), service_count, page_count: 64 }
+    }
+
+    /// Stores `page_count` pages in each profile service, and spreads the operations over them.
+    fn import_pages(&mut self, page_count: u32) {
+        self.page_count = page_count;
+        let (user, data) = (Bytes::copy_from_slice(&USER.0), Bytes::from(vec![b'x'; 300]));
+        for (index, first_page) in
+            (0..self.service_count).flat_map(|index| (0..page_count).step_by(640).map(move |page| (index, page)))
+        {
+            let pages =
+                Vec::from_iter((first_page..page_count.min(first_page + 640)).map(|page| (&user, page, 0, &data)));
+            let name = format!("beryl/profile/{index}");
+            let action = Action::Update(build_call(&name, "import_pages", (pages,)));
+            self.cluster.submit_action(self.cluster.route_name(&name), Some(OWNER), action);
+            self.run_round(&mut Totals::default());
+        }
     }
 
     fn draw_log_uniform(&mut self, minimum: f64, maximum: f64) -> usize {
@@ -89,7 +111,11 @@ impl Benchmark {
     fn submit_operation(&mut self, case: &str) -> RequestId {
         let [index, other] = [(); 2].map(|()| self.random.random_range(0..self.service_count));
         let [profile, feed, room] = ["profile", "feed", "room"].map(|role| format!("beryl/{role}/{index}"));
-        let (id, page, user) = (self.random.random::<u64>(), other % 64, Bytes::copy_from_slice(&USER.0));
+        let (id, page, user) = (
+            self.random.random::<u64>(),
+            self.random.random_range(0..self.page_count),
+            Bytes::copy_from_slice(&USER.0),
+        );
         let max_bytes = if matches!(case, "post" | "hot_room") { 280.0 } else { 1024.0 };
         let text = Bytes::from(vec![b'x'; self.draw_log_uniform(32.0, max_bytes)]);
         match case {
@@ -131,7 +157,9 @@ impl Benchmark {
             while let Some(job) = group.replica.executor.poll_compile_job() {
                 group.replica.executor.handle_compile_result(job.run());
             }
+            let start_time = measure_cpu_time();
             self.cluster.certify_block(index, None, block);
+            totals.commit_time += measure_cpu_time() - start_time;
         }
         for (_, outcomes) in self.cluster.outcomes.drain() {
             decode_reply::<serde::de::IgnoredAny>(&outcomes[0]);
@@ -209,12 +237,50 @@ impl Benchmark {
     }
 }
 
+/// Compares the mix `peak` on clusters that each differ in one respect from the first. They take turns, so the load
+/// of the host affects all alike.
+fn measure_growth(group_count: u32) {
+    // Request records expire after at most 600 s.
+    let variants = [(1, 64, 0), (10, 64, 0), (100, 64, 0), (1, 640, 0), (1, 6400, 0), (1, 64, 120), (1, 64, 900)];
+    let mut benchmarks = variants.map(|(service_factor, page_count, uptime_s)| {
+        let mut benchmark = Benchmark::new(group_count, service_factor);
+        benchmark.import_pages(if service_factor == 1 { page_count } else { 1 });
+        benchmark.page_count = page_count;
+        for _ in 0..uptime_s * 1000 / (u64::from(ROUND_COUNT) * BLOCK_INTERVAL_MS) {
+            benchmark.run_case("peak", 100);
+        }
+        (0..4).for_each(|_| _ = benchmark.run_case("peak", 375));
+        (benchmark, Duration::ZERO, 0)
+    });
+    for _ in 0..10 {
+        for (benchmark, time, operation_count) in &mut benchmarks {
+            let totals = benchmark.run_case("peak", 375);
+            *time += totals.elapsed + totals.commit_time;
+            *operation_count += totals.operation_count;
+        }
+    }
+    println!("services  uptime s  state MB  us/operation, with flushes and merges");
+    for (benchmark, time, operation_count) in benchmarks {
+        let executor = &benchmark.cluster.groups[0].replica.executor;
+        println!(
+            "{:8} {:9} {:9} {:13.2}",
+            3 * benchmark.service_count + 1,
+            executor.get_header().height * BLOCK_INTERVAL_MS / 1000,
+            executor.get_tree().get_statistics().table_bytes / 1_000_000,
+            time.as_secs_f64() * 1e6 / operation_count as f64,
+        );
+    }
+}
+
 fn main() {
     let _cache = ssc_allocator::ThreadCache::enable();
     let mut arguments = std::env::args().skip(1);
-    let mut benchmark =
-        Benchmark::new(arguments.next().map_or(4, |text| text.parse().expect("GROUP_COUNT is a number")));
+    let group_count = arguments.next().map_or(4, |text| text.parse().expect("GROUP_COUNT is a number"));
     let selected_case = arguments.next();
+    if selected_case.as_deref() == Some("growth") {
+        return measure_growth(group_count);
+    }
+    let mut benchmark = Benchmark::new(group_count, 1);
     (0..2).for_each(|_| _ = benchmark.run_case("peak", 375));
     println!("case          us/operation  us/transaction  fuel/transaction  slice bytes/message");
     for (case, operation_count, _) in CASES {
