@@ -146,14 +146,29 @@ impl ThreadCache {
 
 impl Drop for ThreadCache {
     fn drop(&mut self) {
+        free_cached_blocks();
         FREE_BLOCKS.set(ptr::null_mut());
         // SAFETY: the pointer is that of a leaked box. This value is not `Send`, so its only other copy is cleared.
-        let free_blocks = unsafe { Box::from_raw(self.0.as_ptr()) };
-        for (class, blocks) in free_blocks.iter().enumerate() {
+        drop(unsafe { Box::from_raw(self.0.as_ptr()) });
+    }
+}
+
+fn free_cached_blocks() {
+    for layout in (0..CLASS_COUNT).map(get_class_layout) {
+        // SAFETY: a pop does not allocate.
+        while let Some(block) = unsafe { access_free_blocks(layout, Vec::pop) } {
             // SAFETY: a cached block is unused, and comes from mimalloc with the layout of its class.
-            blocks.iter().for_each(|block| unsafe { MiMalloc.dealloc(*block, get_class_layout(class)) });
+            unsafe { MiMalloc.dealloc(block, layout) };
         }
     }
+}
+
+/// Returns the free memory of the current thread to the operating system. mimalloc does so only during later
+/// allocations, so an idle process would keep the garbage of its last burst of work.
+pub fn release_free_memory() {
+    free_cached_blocks();
+    // SAFETY: the function has no precondition.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 #[cfg(test)]
@@ -193,6 +208,8 @@ mod tests {
             }
             assert!(blocks.iter().enumerate().all(|(index, block)| *block == vec![index as u8; block.len()]));
         }
+        drop(blocks.split_off(10_000));
+        release_free_memory();
         drop(blocks.split_off(5000));
         drop(cache);
         assert!(blocks.iter().enumerate().all(|(index, block)| *block == vec![index as u8; block.len()]));

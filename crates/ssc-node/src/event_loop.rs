@@ -18,6 +18,7 @@ use ssc_types::{
 
 use crate::NodeError;
 use crate::contention::ContentionMeter;
+use crate::idle_detector::IdleDetector;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
 use crate::peers::{PeerChange, Peers};
@@ -72,6 +73,7 @@ pub(crate) struct EventLoop {
     details_requests: Option<DetailsRequests>,
     round_durations: DurationHistogram,
     stop_deadline: Option<Duration>,
+    idle_detector: IdleDetector,
 }
 
 impl EventLoop {
@@ -102,6 +104,7 @@ impl EventLoop {
             details_requests,
             round_durations: DurationHistogram::default(),
             stop_deadline: None,
+            idle_detector: IdleDetector::default(),
         }
     }
 
@@ -195,6 +198,9 @@ impl EventLoop {
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
         self.replica.observe_round(duration);
+        if self.idle_detector.observe_round(now.monotonic, duration) {
+            ssc_allocator::release_free_memory();
+        }
         if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
             let cpu_ms = (measure_thread_cpu_time() - start_cpu_time).as_millis();
             tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms, {cpu_ms} ms on the CPU");

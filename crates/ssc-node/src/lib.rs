@@ -11,6 +11,7 @@ mod contention;
 mod error;
 mod event_loop;
 mod host_directory;
+mod idle_detector;
 mod initialization;
 mod inventory;
 mod key_file;
