@@ -217,7 +217,9 @@ impl Connection {
                     return Err(self.verify_claim(context).err().unwrap_or(TransportError::MalformedHello));
                 }
                 (Some(Frame::Message(hello)), None) => {
-                    let (replica, position) = decode_hello(context.history.get_registry().cluster, &hello)?;
+                    let registry = context.history.get_registry();
+                    let (replica, mut position) = decode_hello(registry.cluster, &hello)?;
+                    position.epochs.retain(|group, _| registry.get_group(*group).is_some());
                     let claim = Claim { replica, proved_key: get_proved_key(session) };
                     self.hello = Some((claim, RecordCursor { position, index: 0, is_ignored: false }));
                     let Some(remote) = self.authenticate(context)? else { continue };

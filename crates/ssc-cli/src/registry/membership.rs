@@ -116,6 +116,11 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
         key_path.display()
     );
     let member = format!("{id}={key}@{address}");
+    if history.get_registry().find_peer(&key) == Some(id) {
+        let text = format!("replica {id} has joined already; to replace it again, use another directory or --key-file");
+        printer.print_result(&json!({ "event": "joined", "member": member }), text);
+        return Ok(node);
+    }
     printer.print_result(
         &json!({ "event": "waiting", "member": member }),
         format_args!("waiting until an operator runs: ssc node replace {member}"),

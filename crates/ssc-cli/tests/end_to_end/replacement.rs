@@ -174,6 +174,8 @@ fn f_members_are_replaced_at_once_after_a_cancelled_replacement() {
     cluster.run_line("registry cancel-replacement 0").parse_json(0);
 
     cluster.kill_replicas(0..2);
+    // The second new machine takes over the address of the dead one.
+    let addresses = [addresses[0].clone(), cluster.load_registry().groups[0].members[1].address.clone()];
     let machines =
         [0, 1].map(|index| start_machine(&cluster, &format!("new{index}"), &format!("0.{index}"), &addresses[index]));
     let replace = format!("node replace {} {}", machines[0].member, machines[1].member);
