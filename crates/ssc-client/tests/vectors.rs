@@ -1,4 +1,4 @@
-//! Pins the test vectors that the TypeScript client shares. `SSC_UPDATE_VECTORS=1` rewrites the file.
+//! Pins the test vectors that the TypeScript client shares. `scripts/update-fixtures` rewrites the file.
 
 use serde_json::{Value, json};
 use ssc_client::json::convert_to_cbor;
@@ -173,10 +173,7 @@ fn build_vectors() -> Vec<Value> {
 }
 
 #[test]
-fn the_shared_vectors_are_current() {
-    let expected = String::from_iter(build_vectors().iter().map(|vector| format!("{vector}\n")));
-    if std::env::var_os("SSC_UPDATE_VECTORS").is_some() {
-        std::fs::write(VECTORS_PATH, &expected).unwrap();
-    }
-    assert_eq!(std::fs::read_to_string(VECTORS_PATH).unwrap(), expected);
+fn the_shared_vectors_are_unchanged() {
+    let vectors = String::from_iter(build_vectors().iter().map(|vector| format!("{vector}\n")));
+    expect_test::expect_file![VECTORS_PATH].assert_eq(&vectors);
 }

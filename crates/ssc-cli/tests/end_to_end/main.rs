@@ -20,5 +20,6 @@ mod replacement;
 mod replay;
 mod restart;
 mod storage;
+mod stored_cluster;
 mod systemd;
 mod tutorial;

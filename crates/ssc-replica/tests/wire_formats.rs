@@ -1,0 +1,38 @@
+//! Pins the layout of every message, and of the log records that hold parts of messages.
+//!
+//! The encoding has no names or tags, so the order and the types of fields and variants are the format. The fixture is
+//! traced from the `Deserialize` implementations; `scripts/update-fixtures` rewrites it.
+
+use serde_reflection::{Samples, Tracer, TracerConfig};
+use ssc_types::*;
+
+#[test]
+fn message_layouts_are_unchanged() {
+    let config = TracerConfig::default().record_samples_for_structs(true);
+    let mut tracer = Tracer::new(config.default_borrowed_str_value("a/b").default_string_value("a/b".into()));
+    // The default string is a valid service name, and no valid method name.
+    let call = MethodCall { service: "a/b".parse().unwrap(), method: "a".parse().unwrap(), argument: Bytes::new() };
+    let mut samples = Samples::new();
+    tracer.trace_value(&mut samples, &call).unwrap();
+    let timer = StateEntry::Timer { due_time: Timestamp(0), method: call.method, argument: Bytes::new() };
+    tracer.trace_value(&mut samples, &[timer, StateEntry::Value { key: Bytes::new(), value: Bytes::new() }]).unwrap();
+    macro_rules! trace_types {
+        ($($name:ty),* $(,)?) => { $(tracer.trace_type::<$name>(&samples).expect(stringify!($name));)* };
+    }
+    // Tracing finds all structures by itself, and names any enumeration that is missing here.
+    trace_types! {
+        ClientMessage, Action, Command, Inspection, DiagnosticQuery, InvocationOrigin, Caller, AdminCommand,
+        ServerMessage, DeclineReason, RequestOutcome, CallOutcome, RejectionReason, FailureReason, UnknownReason,
+        ReplicaPhase, AdminReply, AdminError, AdminRole, Result<AdminReply, AdminError>,
+        RegistryRecord, RegistryChange, RegistryPosition,
+        ssc_replica::PeerMessage, ssc_replica::BatchList, ssc_messaging::StreamMessage, ssc_store::BlobPart,
+        ssc_consensus::Message, ssc_consensus::Lock, ssc_consensus::SafetyRecord, ssc_crypto::KeyGenerationMessage,
+    }
+    // This enumeration is private, so each of its variants is reached through the message.
+    while tracer.check_incomplete_enum("Body").is_some() {
+        trace_types! { ssc_crypto::KeyGenerationMessage }
+    }
+    let layouts = tracer.registry().unwrap();
+    let lines = layouts.iter().map(|(name, layout)| format!("{name} {}\n", serde_json::to_string(layout).unwrap()));
+    expect_test::expect_file!["wire_formats.txt"].assert_eq(&String::from_iter(lines));
+}
