@@ -6,6 +6,7 @@ import { after, test } from "node:test";
 import * as ssc from "ssc-client";
 
 import { CounterCalls } from "./bindings/counter.js";
+import { TestServiceCalls } from "./bindings/test-service.js";
 import { Cluster, ROOT, startProxy } from "./harness.js";
 
 const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=4");
@@ -39,4 +40,18 @@ test("the client follows several handovers, and then refuses the old key", async
   [errors.length, isReplaying] = [0, true];
   assert.equal((await client.submit(request)).kind, "replied");
   assert.deepEqual(errors, [new ssc.EpochError(0, 3)]);
+});
+
+test("a subscription delivers every event across handovers", async () => {
+  const [clusterKeys, signer] = [await cluster.exportKeys(), await ssc.SigningKey.generateKey()];
+  await cluster.runCommand("deploy", "dev/events", `${ROOT}/examples/modules/test-service.wasm`);
+  const createClient = () => new ssc.Client({ clusterKeys, gateways: [cluster.ready.gateway], signer });
+  const [subscription, writer] = [await createClient().subscribe("dev/events", ssc.codec.text), createClient()];
+  const [expected, actual] = [["a", "b", "c"], [] as string[]];
+  for (const text of expected) {
+    await writer.update(new TestServiceCalls("dev/events").emitEvents(text, 1, 1));
+    await cluster.runCommand("registry", "rotate-key", "0");
+  }
+  for await (const { value } of subscription) if (actual.push(value) === expected.length) break;
+  assert.deepEqual(actual, expected);
 });

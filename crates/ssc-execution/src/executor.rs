@@ -10,7 +10,7 @@ use ssc_store::{BlockInfo, StateTree};
 use ssc_types::{Digest, Domain, GroupId, Header, Registry, ServiceName, Timestamp, codec};
 
 use crate::context::{BlockContext, BlockOutput};
-use crate::group_state::{FORMAT_VERSION, GroupState};
+use crate::group_state::GroupState;
 use crate::keys::decode_record;
 use crate::modules::ModuleCache;
 use crate::service_load::LoadTable;
@@ -23,7 +23,7 @@ const MAX_REQUEST_DELAY_MS: u64 = 500;
 pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
     let groups: Vec<_> = registry.groups.iter().map(|group| (group.first_slot, group.epoch, group.key)).collect();
     let content = (
-        FORMAT_VERSION,
+        registry.protocol_version,
         registry.cluster,
         group,
         &registry.operators,

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, Limits, Registry, StateError, StateRead, StateWrite, Timestamp, codec};
+use ssc_types::{
+    GroupId, Limits, Registry, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp, codec,
+};
 
 use crate::cost::MIN_DEBT_DIVISOR;
 use crate::invocation::SlotState;
@@ -22,9 +24,6 @@ use crate::storage::SpareWrites;
 use crate::task::InvocationKey;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
-
-/// The version of the keys, records, stream messages and costs of this crate.
-pub const FORMAT_VERSION: u32 = ssc_types::PROTOCOL_VERSION;
 
 /// The query cache gets this fraction of the capacity that the state tree reserves, and the row cache the rest.
 const QUERY_CACHE_DIVISOR: u64 = 4;
@@ -65,9 +64,11 @@ impl Counters {
 /// Checks the version first, because another version may have another layout.
 fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
     match postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))? {
-        (FORMAT_VERSION, content) => decode_record(key, content),
+        (version, content) if SUPPORTED_PROTOCOL_VERSIONS.contains(&version) => decode_record(key, content),
         (version, _) => Err(StateError::Io(format!(
-            "it has protocol version {version}, but this build supports only version {FORMAT_VERSION}"
+            "it has protocol version {version}, but this build supports only versions {} to {}",
+            SUPPORTED_PROTOCOL_VERSIONS.start(),
+            SUPPORTED_PROTOCOL_VERSIONS.end()
         ))),
     }
 }
@@ -142,7 +143,9 @@ impl GroupState {
         self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
         self.invocations.finish_block(tree);
         self.services.finish_block(tree);
-        tree.put(&Table::Counters.build_key(&[]), codec::encode(&(FORMAT_VERSION, &self.counters)));
+        // It is the activated version, so that installing a newer build changes no write.
+        let version = self.history.get_registry().protocol_version;
+        tree.put(&Table::Counters.build_key(&[]), codec::encode(&(version, &self.counters)));
     }
 
     /// Marks the groups that have left a message unacknowledged for too long, and clears the others.
@@ -201,7 +204,7 @@ mod tests {
     fn state_of_another_version_is_refused_by_name_whatever_its_layout() {
         assert_eq!(
             decode_counters(&[], &[2, 0xff]).unwrap_err().to_string(),
-            "cannot read the state: it has protocol version 2, but this build supports only version 1"
+            "cannot read the state: it has protocol version 2, but this build supports only versions 1 to 1"
         );
     }
 }

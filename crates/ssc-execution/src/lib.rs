@@ -2,7 +2,7 @@
 //!
 //! # Phases of a block
 //!
-//! 1. Induct the slices: responses go to their invocations, calls to the scheduler.
+//! 1. Apply the registry records, and induct the slices: responses go to their invocations, calls to the scheduler.
 //! 2. Grant or expire waits for credit, fire due timers, and reclaim part of the deleted services.
 //! 3. Deduplicate the requests and queue the new ones.
 //! 4. Run transactions in the scheduler's order until the block's fuel is used.

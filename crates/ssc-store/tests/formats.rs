@@ -22,7 +22,8 @@ fn log_format_is_unchanged() {
         let job = log.take_write_job(true).unwrap();
         log.handle_job_result(job.run()).unwrap();
     }
-    expect!["3c9d62813623688371454cdab593f55e0c06d029f3a5a7e61b58ee9159f1ef19"].assert_eq(&hash_file(&file_system, "log-0000000000000000"));
+    expect!["3c9d62813623688371454cdab593f55e0c06d029f3a5a7e61b58ee9159f1ef19"]
+        .assert_eq(&hash_file(&file_system, "log-0000000000000000"));
 }
 
 #[test]
@@ -44,7 +45,10 @@ fn state_digest_and_checkpoint_root_are_unchanged() {
         }
     }
     let summary = summary.unwrap();
-    expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"].assert_eq(&summary.state_digest.to_string());
-    expect!["7dba8cde08f8d7ee490d2fc5a390bfbfdb4caaad2abe85f38e2c67024c87c782"].assert_eq(&summary.checkpoint.root.to_string());
-    expect!["61538a4e555746f198381f4e795ac5efd0f6d01aaaf9aec9290096642aa2d41c"].assert_eq(&hash_file(&file_system, "checkpoint"));
+    expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"]
+        .assert_eq(&summary.state_digest.to_string());
+    expect!["7dba8cde08f8d7ee490d2fc5a390bfbfdb4caaad2abe85f38e2c67024c87c782"]
+        .assert_eq(&summary.checkpoint.root.to_string());
+    expect!["61538a4e555746f198381f4e795ac5efd0f6d01aaaf9aec9290096642aa2d41c"]
+        .assert_eq(&hash_file(&file_system, "checkpoint"));
 }

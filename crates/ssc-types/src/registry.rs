@@ -13,8 +13,8 @@ use crate::{
 pub const GROUP_SIZES: [usize; 5] = [1, 4, 7, 10, 13];
 /// The maximum number of groups of a cluster.
 pub const MAX_GROUP_COUNT: usize = 1024;
-/// The version of all that determines a header: the fuel table, the limits of modules, the records of the state, the
-/// file formats and the merge plan. This build supports no other.
+/// The newest version of all that determines a header: the fuel table, the limits of modules, the records of the state,
+/// the file formats and the merge plan. New clusters start with it. Execution follows [`Registry::protocol_version`].
 pub const PROTOCOL_VERSION: u32 = 1;
 
 /// The protocol versions that this build can execute. An update activates one in all groups.

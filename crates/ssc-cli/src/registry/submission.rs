@@ -19,7 +19,7 @@ use ssc_types::{
 };
 use tokio::task::JoinSet;
 
-use super::proposal::{describe_update, save_proposal, sign_update};
+use super::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 
@@ -311,6 +311,10 @@ impl UpdateOptions {
             self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_node::OPERATOR_KEY_FILE));
         }
         self.check_keys(&registry)?;
+        if let Some(path) = self.propose.as_ref().filter(|path| path.exists()) {
+            let existing = load_proposal(path).ok().filter(|existing| existing.update == signed.update);
+            signed = existing.with_context(|| format!("{} exists and is not this proposal", path.display()))?;
+        }
         sign_update(&mut signed, &self.operator_key)?;
         describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));
         let Some(path) = &self.propose else {

@@ -101,6 +101,8 @@ fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
     cluster.run_line(&format!("registry set-monitors {shop} --propose rival.toml --operator-key c.key")).parse_json(0);
     assert!(cluster.run(&["registry", "sign", "grant.toml"]).stdout.contains("set the keys of namespace \"shop\""));
     cluster.run_line("registry sign grant.toml --operator-key a.key").parse_json(0);
+    assert_eq!(cluster.run_line(&format!("{grant} --propose grant.toml")).parse_json(0)["signature_count"], 1);
+    cluster.run_line(&format!("{grant} --propose a.key")).assert_error(1, "exists and is not this proposal");
     cluster.run_line("registry submit grant.toml").assert_error(1, "1 of the 2");
     for _ in 0..2 {
         cluster.run_line("registry sign grant.toml --operator-key b.key").parse_json(0);

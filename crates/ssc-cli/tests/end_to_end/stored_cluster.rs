@@ -61,7 +61,8 @@ fn disk_formats_and_execution_are_unchanged() {
     let replay = cluster.run_line("replay --replica 0.0");
     assert_eq!(replay.exit_code, Some(0), "after a deliberate change, run scripts/update-fixtures: {replay:#?}");
     let report = replay.parse_json(0);
-    let [checkpoint_height, height] = ["checkpoint_height", "verified_height"].map(|name| report[name].as_u64().unwrap());
+    let [checkpoint_height, height] =
+        ["checkpoint_height", "verified_height"].map(|name| report[name].as_u64().unwrap());
     assert!(0 < checkpoint_height && checkpoint_height + 3 < height, "{report}");
 
     let (_process, mut status) = (cluster.restart_replica("0.0"), Value::Null);
