@@ -44,7 +44,9 @@ and each side writes the missing records before any queued frame. A command deli
 
 - A connection holds only an index into the history, and records are encoded when the socket has room. So an
   unauthenticated connection that claims to have nothing costs no copy of the history.
-- Idle groups have no connections, so each replica probes a random one every 5 to 10 s, without a key.
+- Each replica also probes a random one every 5 to 10 s, without a key. The guess was that a group that was down needs
+  this, but its test passed without probes: the subscriptions of its streams bring the records. Probes serve replicas that
+  have no connection: one whose group lacks a quorum, or a replaced member that comes back.
 - A test with three missed epochs found a wrong guess: a hello was verified after each record. After the update that named
   the new member it passed as a *joining* member, and the next record, the handover, closed the connection. A joining ID
   now waits for all announced records.

@@ -16,7 +16,7 @@ use ssc_types::{Now, PublicKey, Registry, ReplicaId};
 
 use crate::peers::Peers;
 
-/// The longest interval between two probes, by which a group that was cut off finds the records that it has missed.
+/// The longest interval between two probes, by which a replica that no peer accepts finds the records that it has missed.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a replaced member stays up, so that its last messages reach their recipients.
 const REMOVAL_DELAY: Duration = Duration::from_secs(2);

@@ -154,9 +154,10 @@ fn backup_keeps_pulling_when_the_first_puller_resends_an_inducted_slice() {
 
 #[test]
 fn streams_lose_and_repeat_nothing_across_handovers_and_need_no_timeout() {
+    // Each run is shorter than the induction timeout.
     for interval in 7..12 {
         let mut network = Network::new(&[4, 7], ExchangeSettings::default());
-        let messages = Vec::from_iter((0..100u32).map(u32::to_le_bytes));
+        let messages = Vec::from_iter((0..50u32).map(u32::to_le_bytes));
         for (index, message) in messages.iter().enumerate() {
             network.push_message(0, 1, message);
             network.push_message(1, 0, message);
