@@ -8,7 +8,7 @@ use ssc_types::{Height, MemberIndex, MonotonicTime};
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// After a slower answer the next peer is asked, so a faulty peer cannot hold the rate below that of new blocks.
 const MAX_ANSWER_DURATION: Duration = Duration::from_millis(50);
-/// How long a peer that left a request for batches unanswered gets no first requests.
+/// How long a peer that left a request unanswered gets no first requests.
 const SILENCE_PENALTY: Duration = Duration::from_secs(5);
 /// How long a replica without progress believes fewer than f + 1 peers that their log is trimmed.
 const TRIMMED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,6 +19,8 @@ pub(crate) struct CatchUp {
     rotation: usize,
     /// The recipient and the start of the open request for blocks.
     request: Option<(MemberIndex, MonotonicTime)>,
+    /// The peer that has sent the newest certificate after it committed that block. The others may still lack it.
+    pub holder: Option<MemberIndex>,
     /// By peer, the end of its penalty for an unanswered request.
     penalty_ends: BTreeMap<MemberIndex, MonotonicTime>,
     /// The peers that have trimmed a needed block since the last progress, and when the first one said so.
@@ -28,12 +30,17 @@ pub(crate) struct CatchUp {
 impl CatchUp {
     /// Returns the peer to ask for blocks now, unless a request is open.
     pub fn start_request(&mut self, now: MonotonicTime, peers: &[MemberIndex]) -> Option<MemberIndex> {
-        match self.get_next_deadline() {
-            Some(deadline) if now < deadline => return None,
-            Some(_) => self.rotation += 1,
-            None => {}
+        if self.get_next_deadline().is_some_and(|deadline| now < deadline) {
+            return None;
         }
-        self.request = self.rotation.checked_rem(peers.len()).map(|index| (peers[index], now));
+        if let Some((silent_peer, _)) = self.request {
+            self.rotation += 1;
+            self.penalize_peer(now, silent_peer);
+        }
+        let holder = self.holder.take().filter(|holder| peers.contains(holder));
+        let holder = self.choose_responsive_peer(now, holder.as_slice(), 0);
+        let peer = holder.or_else(|| self.rotation.checked_rem(peers.len()).map(|index| peers[index]));
+        self.request = peer.map(|peer| (peer, now));
         self.request.map(|(peer, _)| peer)
     }
 
@@ -48,7 +55,7 @@ impl CatchUp {
         self.request.map(|(_, start_time)| start_time + REQUEST_TIMEOUT)
     }
 
-    /// Records that `peer` did not answer a request for batches in time.
+    /// Records that `peer` did not answer a request in time.
     pub fn penalize_peer(&mut self, now: MonotonicTime, peer: MemberIndex) {
         self.penalty_ends.insert(peer, now + SILENCE_PENALTY);
     }
@@ -109,6 +116,15 @@ mod tests {
             assert_eq!(catch_up.start_request(now, &peers), None);
             now += Duration::from_millis(duration_ms);
             catch_up.finish_request(now, expected_peer, false);
+        }
+    }
+
+    #[test]
+    fn the_holder_is_asked_first_until_it_stays_silent() {
+        let (mut catch_up, peers) = (CatchUp::default(), [1, 2, 3]);
+        for (now, expected_peer) in [(Duration::ZERO, 3), (REQUEST_TIMEOUT, 2)] {
+            catch_up.holder = Some(3);
+            assert_eq!(catch_up.start_request(now, &peers), Some(expected_peer));
         }
     }
 }

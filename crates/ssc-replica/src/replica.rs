@@ -256,6 +256,7 @@ impl Replica {
         }
         self.outbox.set_connected(peer.member, false);
         self.consensus.handle_peer_disconnected(now, peer.member);
+        self.catch_up.finish_request(now.monotonic, peer.member, true);
         if let Some(sync) = self.state.get_sync_mut() {
             sync.handle_peer_disconnected(peer.member);
         }
@@ -278,7 +279,7 @@ impl Replica {
             | PeerMessage::Ping(_)
                 if !self.serve_budgets[usize::from(member)].admit_request(now.monotonic) => {}
             PeerMessage::Epoch(epoch) => self.handle_peer_epoch(now, member, epoch),
-            PeerMessage::Certificate(certificate) => self.consensus.observe_certificate(now, *certificate)?,
+            PeerMessage::Certificate(certificate) => self.handle_forwarded_certificate(now, member, *certificate)?,
             PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
             PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,

@@ -160,11 +160,11 @@ impl Simulation {
         self.queue.schedule_after(OPERATOR_INTERVAL, Event::PollRegistry);
     }
 
-    /// Passes the records of `sender` to `recipient`, as the transport does even before it authenticates either.
-    pub fn gossip_records(&mut self, sender: ProcessIndex, recipient: ProcessIndex) {
-        let (source, known) = (&self.processes[sender], self.processes[recipient].history.get_position());
-        if source.adversary.is_none() && !known.covers(source.history.get_position()) {
-            self.push_input(recipient, Input::History(source.history.clone()));
+    /// Passes on the `history` of an honest `sender`, as the transport does even before it authenticates either side.
+    pub fn gossip_records(&mut self, sender: ProcessIndex, recipient: ProcessIndex, history: RegistryHistory) {
+        let known = self.processes[recipient].history.get_position();
+        if self.processes[sender].adversary.is_none() && !known.covers(history.get_position()) {
+            self.push_input(recipient, Input::History(history));
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ssc_crypto::RegistryHistory;
 use ssc_replica::Priority;
 use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, ReplicaId};
 
@@ -25,6 +26,8 @@ struct Direction {
     /// The arrival time of the last message of each priority.
     arrival_times: [Duration; 2],
     held_messages: Vec<Bytes>,
+    /// The registry records of the sender at its last message, which arrive before the messages that need them.
+    history: Option<RegistryHistory>,
 }
 
 struct Connection {
@@ -91,6 +94,7 @@ impl Simulation {
         let time = self.queue.get_time() + self.draw_network_delay(sender);
         let connection = &mut self.network.connections[id];
         let recipient = connection.get_other_end(sender);
+        connection.get_direction(sender).history = Some(self.processes[sender].history.clone());
         let [high_time, bulk_time] = &mut connection.get_direction(sender).arrival_times;
         // A high-priority message may overtake a bulk one, but not the reverse.
         let arrival_time = time.max(*high_time).max(if priority == Priority::Bulk { *bulk_time } else { time });
@@ -109,9 +113,14 @@ impl Simulation {
         if is_blocked || !held_messages.is_empty() {
             held_messages.push(message);
         } else {
-            self.gossip_records(sender, recipient);
-            self.push_input(recipient, Input::PeerMessage { connection: id, sender, message });
+            self.receive_peer_message(id, [sender, recipient], message);
         }
+    }
+
+    fn receive_peer_message(&mut self, id: ConnectionId, [sender, recipient]: [ProcessIndex; 2], message: Bytes) {
+        let history = self.network.connections[id].get_direction(sender).history.clone();
+        self.gossip_records(sender, recipient, history.expect("the sender has sent the message"));
+        self.push_input(recipient, Input::PeerMessage { connection: id, sender, message });
     }
 
     pub fn deliver_disconnect(&mut self, id: ConnectionId, recipient: ProcessIndex) {
@@ -152,8 +161,9 @@ impl Simulation {
             if !self.is_path_clear(pair) || !self.is_connection_requested(pair) {
                 continue;
             }
-            self.gossip_records(pair[0], pair[1]);
-            self.gossip_records(pair[1], pair[0]);
+            for [sender, recipient] in [pair, [pair[1], pair[0]]] {
+                self.gossip_records(sender, recipient, self.processes[sender].history.clone());
+            }
             let [low, high] = pair.map(|index| &self.processes[index]);
             if !self.network.open_connections.contains_key(&pair)
                 && let Some(ids) = high.authenticate_peer(low).zip(low.authenticate_peer(high))
@@ -199,7 +209,7 @@ impl Simulation {
         for [sender, recipient] in [processes, [processes[1], processes[0]]] {
             if !self.network.is_blocked(sender, recipient) {
                 for message in std::mem::take(&mut self.network.connections[id].get_direction(sender).held_messages) {
-                    self.push_input(recipient, Input::PeerMessage { connection: id, sender, message });
+                    self.receive_peer_message(id, [sender, recipient], message);
                 }
             }
         }

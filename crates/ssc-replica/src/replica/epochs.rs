@@ -13,7 +13,7 @@ use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, Member
 use super::Replica;
 use crate::action::Action;
 use crate::config::ReplicaConfig;
-use crate::error::ReplicaError;
+use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
 
 /// The epoch that each connected member or joining member has announced, or else that of the genesis.
@@ -146,6 +146,20 @@ impl Replica {
                 self.consensus.handle_peer_connected(now, peer);
             }
         }
+    }
+
+    pub(super) fn handle_forwarded_certificate(
+        &mut self,
+        now: Now,
+        peer: MemberIndex,
+        certificate: Certificate,
+    ) -> Result<(), PeerError> {
+        let certified_height = self.consensus.get_certified_height();
+        self.consensus.observe_certificate(now, certificate)?;
+        if self.consensus.get_certified_height() > certified_height {
+            self.catch_up.holder = Some(peer);
+        }
+        Ok(())
     }
 
     /// Sends `certificate` to the peers that take no part in consensus.
