@@ -133,14 +133,14 @@ fn describe_assessment(assessment: &Assessment, quorum_size: usize) -> Vec<Strin
     }
     if !assessment.can_lose_updates {
         lines.push(format!(
-            "Nothing is lost, and all streams continue: any {lossless_count} disks hold every certified block, and \
-             {survivor_count} remain. This assumes that none of those is a restored backup or was tampered with."
+            "Nothing is lost, and all streams continue: any {lossless_count} disks hold every certified block, and the group \
+             has {survivor_count}. This assumes that none of those is a restored backup or was tampered with."
         ));
         return lines;
     }
     lines.push(format!(
-        "ACKNOWLEDGED UPDATES CAN BE LOST: {survivor_count} disks remain, and only {lossless_count} are sure to hold \
-         every certified block. The newest block that remains has height {height}. The writes, deployments and \
+        "ACKNOWLEDGED UPDATES CAN BE LOST: it takes {lossless_count} of the disks to be sure of every certified block, \
+         and the group has {survivor_count}. The newest block that remains has height {height}. The writes, deployments and \
          replies of later blocks can be lost. A client that sends one of those requests again can get another outcome."
     ));
     if !unavailable.is_empty() {
@@ -230,11 +230,13 @@ impl Recovery<'_> {
             }
             let own = find_stream(&own_streams, peer);
             if let count @ 1.. = inducted_count.saturating_sub(own.map_or(0, |own| own.sent_count)) {
-                texts.push(format!("group {peer} has received {count} messages from lost blocks of group {group}"));
+                texts.push(format!(
+                    "group {peer} has received messages from lost blocks of group {group} (count: {count})"
+                ));
             }
             if let count @ 1.. = acknowledged_count.saturating_sub(own.map_or(0, |own| own.inducted_count)) {
                 texts.push(format!(
-                    "group {peer} has deleted {count} messages that only lost blocks of group {group} received"
+                    "group {peer} has deleted messages that only lost blocks of group {group} received (count: {count})"
                 ));
             }
         }

@@ -119,7 +119,10 @@ fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
         if breaks_streams {
             let output = run_recover(&hosts, &options);
             output.assert_error(1, "--accept-broken-streams");
-            assert!(output.stdout.contains("group 1 has received 2 messages from lost blocks"), "{output:?}");
+            assert!(
+                output.stdout.contains("group 1 has received messages from lost blocks of group 0 (count: 2)"),
+                "{output:?}"
+            );
             options.push("--accept-broken-streams");
         }
         let output = run_recover(&hosts, &options);

@@ -90,7 +90,11 @@ pub async fn coordinate_initialization(
 
 fn describe_awaited_hosts(names: &[&str]) -> String {
     let suffix = if names.len() > MAX_NAMED_HOST_COUNT { ", ..." } else { "" };
-    format!("waiting for {} hosts: {}{suffix}", names.len(), names[..names.len().min(MAX_NAMED_HOST_COUNT)].join(", "))
+    format!(
+        "waiting for {} of the hosts: {}{suffix}",
+        names.len(),
+        names[..names.len().min(MAX_NAMED_HOST_COUNT)].join(", ")
+    )
 }
 
 struct Relay<'a> {
