@@ -54,6 +54,10 @@ and each side writes the missing records before any queued frame. A command deli
 Connections follow the verified records and not the certified state, which would be too late: a group whose addresses
 have changed has no quorum with which to order the change. Only execution waits for a block.
 
+A replaced member first exited 2 s after it learned of the handover. A faulty leader can give that certificate to it alone,
+and it then erases its share, so a partition of 2 s could have halted the group for good. It now runs, also after a restart,
+until f + 1 members name the new epoch in a hello.
+
 ## Streams
 
 Keeping old keys valid for slices in flight would save one round trip per handover, but a removed quorum could then forge

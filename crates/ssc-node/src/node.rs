@@ -166,10 +166,12 @@ fn create_event_loop(
     let follower = RegistryFollower::new(id, key, &key_path, replica.get_history().get_registry().clone());
 
     // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
-    let address = &choose_listen_address(arguments, follower.get_own_address()?);
-    let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
-        .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
-    tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
+    if let Some(public_address) = follower.find_own_address() {
+        let address = &choose_listen_address(arguments, public_address);
+        let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
+            .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
+        tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
+    }
 
     let start_server = |port| {
         let address = (arguments.metrics_ip, port).into();

@@ -16,10 +16,8 @@ use ssc_types::{Now, PublicKey, Registry, ReplicaId};
 
 use crate::peers::Peers;
 
-/// The longest interval between two probes, by which a replica that no peer accepts finds the records that it has missed.
+/// The longest interval between two probes, by which a replica without connections finds the records that it lacks.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// How long a replaced member stays up, so that its last messages reach their recipients.
-const REMOVAL_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns the genesis registry in `cluster_path`, and its history with the records beside that file and `key_path`.
 pub fn load_replica_history(
@@ -52,13 +50,17 @@ pub(crate) struct RegistryFollower {
     /// The registry of the replica when the three were last made equal.
     registry: Arc<Registry>,
     next_probe_time: Instant,
-    stop_time: Option<Instant>,
+    /// Whether the registry has lacked the key at any time since the start.
+    is_unlisted: bool,
 }
 
 impl RegistryFollower {
     /// `registry` is the one that the replica has after its history file was read.
     pub(crate) fn new(id: ReplicaId, key: PublicKey, key_path: &Path, registry: Arc<Registry>) -> Self {
-        Self { id, key, key_path: key_path.into(), registry, next_probe_time: Instant::now(), stop_time: None }
+        let mut follower =
+            Self { id, key, key_path: key_path.into(), registry, next_probe_time: Instant::now(), is_unlisted: false };
+        follower.update_membership();
+        follower
     }
 
     /// Returns peers that keep the own group connected. Member indices never change, and a joining member dials.
@@ -96,7 +98,7 @@ impl RegistryFollower {
         // Each replica that learns a record passes it to two more, beside those to which it is connected.
         endpoint.probe_registry(self.id);
         self.next_probe_time = instant;
-        self.stop_time = self.registry.find_peer(&self.key).is_none().then(|| instant + REMOVAL_DELAY);
+        self.update_membership();
         true
     }
 
@@ -108,20 +110,34 @@ impl RegistryFollower {
         }
     }
 
-    /// Returns the address of the replica, or an error if the registry does not list its key.
-    pub(crate) fn get_own_address(&self) -> Result<&str, FileError> {
-        let id = self.registry.find_peer(&self.key).filter(|id| id.strip_offset() == self.id);
-        id.and_then(|id| self.registry.get_peer(id)).map(|member| member.address.as_str()).ok_or_else(|| {
-            let cause = "it was replaced, so delete this file; or it is new, so start it with `ssc node join`";
-            FileError::new(
-                &self.key_path,
-                format_args!("the registry has no replica {} with this key: {cause}", self.id),
-            )
-        })
+    /// Returns the address of the replica, if the registry lists its key.
+    pub(crate) fn find_own_address(&self) -> Option<&str> {
+        let id = self.registry.find_peer(&self.key).filter(|id| id.strip_offset() == self.id)?;
+        self.registry.get_peer(id).map(|member| member.address.as_str())
     }
 
-    /// Fails once the process must stop, because the registry no longer lists its key.
-    pub(crate) fn check_membership(&self, now: Instant) -> Result<(), FileError> {
-        if self.stop_time.is_some_and(|time| now >= time) { self.get_own_address().map(drop) } else { Ok(()) }
+    fn update_membership(&mut self) {
+        if !self.is_unlisted && self.find_own_address().is_none() {
+            tracing::warn!("the registry does not list this key; the replica stops once its group knows that too");
+            self.is_unlisted = true;
+        }
+    }
+
+    /// Fails once the process must stop, because the registry does not list its key.
+    ///
+    /// A faulty leader may have given the handover to this member alone, which then erased its share. So it keeps
+    /// dialing until f + 1 members, of which one is honest, have the handover.
+    pub(crate) fn check_membership(&self, endpoint: &Endpoint) -> Result<(), FileError> {
+        let group = &self.registry.groups[self.id.group.to_index()];
+        if !self.is_unlisted
+            || (group.epoch > 0 && endpoint.count_informed_members(group) <= group.get_fault_tolerance())
+        {
+            return Ok(());
+        }
+        let remedy = "it was replaced, so delete this file; or it is new, so start it with `ssc node join`";
+        Err(FileError::new(
+            &self.key_path,
+            format_args!("the registry has no replica {} with this key: {remedy}", self.id),
+        ))
     }
 }

@@ -1,6 +1,6 @@
 //! One non-blocking socket with its TLS session and framing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,7 +10,10 @@ use mio::net::TcpStream;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 use ssc_crypto::RegistryHistory;
-use ssc_types::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES, PublicKey, RegistryPosition, RegistryRecord, ReplicaId, codec};
+use ssc_types::{
+    Epoch, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, MemberIndex, PublicKey, RegistryPosition, RegistryRecord, ReplicaId,
+    codec,
+};
 
 use crate::endpoint::Probe;
 use crate::frame::{Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
@@ -30,6 +33,8 @@ pub(crate) struct Context {
     /// The ID and the key of the local replica.
     pub(crate) identity: Option<(ReplicaId, PublicKey)>,
     pub(crate) probes: Vec<Probe>,
+    /// By member of the local group, its key and the epoch of that group in its last verified hello.
+    pub(crate) member_epochs: BTreeMap<MemberIndex, (PublicKey, Epoch)>,
     /// The configuration without a key.
     pub(crate) probe_config: Arc<ClientConfig>,
     pub(crate) client_config: Arc<ClientConfig>,
@@ -268,7 +273,7 @@ impl Connection {
     }
 
     /// Verifies the hello. Returns `None` instead of an error while records that it announced are missing.
-    fn authenticate(&mut self, context: &Context) -> Result<Option<Remote>, TransportError> {
+    fn authenticate(&mut self, context: &mut Context) -> Result<Option<Remote>, TransportError> {
         let expects_records = |(_, cursor): &(_, RecordCursor)| {
             !cursor.is_ignored && !context.history.get_position().covers(&cursor.position)
         };
@@ -279,6 +284,12 @@ impl Connection {
             Ok(remote) => self.remote = Some(remote),
             Err(_) if expects_records => {}
             Err(error) => return Err(error),
+        }
+        if let (Some(Remote::Replica(id)), Some((Claim { proved_key: Some(key), .. }, cursor))) =
+            (self.remote, &self.hello)
+            && context.identity.is_some_and(|(local, _)| local.group == id.group)
+        {
+            context.member_epochs.insert(id.member, (*key, cursor.position.get_epoch(id.group)));
         }
         Ok(self.remote)
     }

@@ -92,6 +92,7 @@ impl Endpoint {
             history: registry.clone().into(),
             identity: identity.map(|(id, key)| (id, key.get_public_key())),
             probes: Vec::new(),
+            member_epochs: Default::default(),
             probe_config: build_client_config(None)?,
             client_config: build_client_config(key.or(settings.client_key.as_ref()))?,
             server_configs: key.map(ServerConfigs::new).transpose()?,

@@ -121,7 +121,8 @@ pub struct RegistryPosition {
 }
 
 impl RegistryPosition {
-    fn get_epoch(&self, group: GroupId) -> Epoch {
+    /// Returns the epoch of `group`.
+    pub fn get_epoch(&self, group: GroupId) -> Epoch {
         self.epochs.get(&group).copied().unwrap_or(0)
     }
 

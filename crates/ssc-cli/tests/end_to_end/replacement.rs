@@ -168,6 +168,30 @@ fn a_group_that_was_down_follows_a_group_whose_members_are_all_new() {
 }
 
 #[test]
+fn a_replaced_member_runs_until_the_others_have_its_handover() {
+    let cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    let machine = start_machine(&cluster, "new", "0.0", &addresses[0]);
+    cluster.run_line(&format!("node replace {}", machine.member)).parse_json(0);
+    let has_stopped = |name: &str| {
+        std::fs::read_to_string(cluster.get_path(&format!(".ssc/logs/{name}.log"))).unwrap().contains("it was replaced")
+    };
+    wait_until("the replaced member stops", || has_stopped("0.0"));
+
+    // It can then dial only member 1, which may be the faulty one.
+    cluster.kill_replicas(2..4);
+    let metrics_port = addresses[1].rsplit_once(':').unwrap().1;
+    let arguments = format!("run --cluster .ssc/cluster.toml --replica 0.0 --metrics-port {metrics_port}");
+    let _replaced = cluster.spawn_node("replaced", &arguments);
+    wait_until("the replaced member runs", || std::net::TcpStream::connect(&addresses[1]).is_ok());
+    // This command takes a second, in which it has dialed that member.
+    cluster.run_line("registry rotate-key 0 --timeout-s 1").assert_error(6, "no group has applied");
+    assert!(!has_stopped("replaced"));
+    let _member = cluster.restart_replica("0.2");
+    wait_until("the replaced member stops again", || has_stopped("replaced"));
+}
+
+#[test]
 fn f_members_are_replaced_at_once_after_a_cancelled_replacement() {
     let cluster = Cluster::start_with_limits(&[7, 1], Default::default());
     let ((_reservation, addresses), counters) = (cluster.reserve_addresses(), deploy_counters(&cluster));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use ssc_crypto::RegistryHistory;
-use ssc_types::{Registry, ReplicaId};
+use ssc_types::{Group, Member, Registry, ReplicaId};
 
 use super::{Endpoint, schedule_flush};
 use crate::{ConnectionId, Event, EventKind, TransportError};
@@ -37,6 +37,14 @@ impl Endpoint {
         if self.context.history.merge(other) {
             self.follow_history();
         }
+    }
+
+    /// Returns how many current members of the local `group` have named its current epoch, or a later one, in a hello.
+    pub fn count_informed_members(&self, group: &Group) -> usize {
+        let is_informed = |(index, member): &(u8, &Member)| {
+            self.context.member_epochs.get(index).is_some_and(|&(key, epoch)| key == member.key && epoch >= group.epoch)
+        };
+        (0..).zip(&group.members).filter(is_informed).count()
     }
 
     /// Exchanges records with a random replica, of another group than that of `local` if there is one.
