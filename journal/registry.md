@@ -24,7 +24,7 @@ broke that in the first draft:
 - An update that does not fit would be refused by some groups and accepted by others, which ends their agreement on the
   version. Now a signed update always takes its version and such a change is a no-op. The command checks before it signs.
 
-`every_order_of_the_records_gives_the_same_registry` applies 10 records in 100 random orders.
+`every_order_of_the_records_gives_the_same_registry` applies its records in 100 random orders.
 
 One case remains. If a replacement is cancelled, hands over nevertheless, and the new member's address is changed by an
 operator who knows of neither, groups can differ in that address until it is set again.
