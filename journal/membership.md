@@ -44,6 +44,9 @@ the log and catch-up needed no notion of epochs beyond verifying a certificate w
 - A joining member lost 300 ms twice per handover. It asked a peer for a block that only another peer had committed yet,
   and it waited for an answer on a connection that the handover had closed. It now asks the sender of the certificate, and
   a disconnect ends the request.
+- A replaced member first exited 2 s after it saw the handover. A faulty leader can give the certificate to it alone, and
+  with its share erased the old epoch has no correct quorum, so a short partition could halt the group. It now runs
+  until f + 1 members have the handover. This was found by reading, because the simulator never stopped it.
 - Random faults hit the moment of the handover too rarely: 13 of 490 handovers were proved by a descendant. Cutting the
   power of the leader that has just formed the certificate raised that to 54 of 524.
 - The one violation in the first 1,300 seeds was the checker's: it charged a joining member's wipe to the member with the

@@ -190,7 +190,7 @@ impl EventLoop {
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.follower.start_due_probe(start_time, &mut self.endpoint);
         self.endpoint.flush();
-        self.follower.check_membership(&self.endpoint)?;
+        self.follower.check_membership(&self.endpoint, &self.replica)?;
         if let Some(result) = self.lanes.run_inline_job() {
             self.replica.handle_job_result(self.clock.read_time(), result);
             self.has_input = true;

@@ -127,9 +127,11 @@ impl RegistryFollower {
     ///
     /// A faulty leader may have given the handover to this member alone, which then erased its share. So it keeps
     /// dialing until f + 1 members, of which one is honest, have the handover.
-    pub(crate) fn check_membership(&self, endpoint: &Endpoint) -> Result<(), FileError> {
+    pub(crate) fn check_membership(&self, endpoint: &Endpoint, replica: &Replica) -> Result<(), FileError> {
         let group = &self.registry.groups[self.id.group.to_index()];
+        // The replica erases its share when it enters the next epoch.
         if !self.is_unlisted
+            || replica.get_epoch() < group.epoch
             || (group.epoch > 0 && endpoint.count_informed_members(group) <= group.get_fault_tolerance())
         {
             return Ok(());

@@ -247,12 +247,9 @@ impl Adversary {
 
     /// Alters each slice so that its signature is valid and only induction can refuse it.
     fn forge_batch(&self, batch: &[u8]) -> Bytes {
-        let (serial_number, requests, mut slices, rest): (
-            u64,
-            Vec<Request>,
-            Vec<Slice>,
-            (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>),
-        ) = codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
+        type ControlMessages = (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>);
+        let (serial_number, requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
+            codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
         for slice in &mut slices {
             if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
                 let mut messages = slice.messages.0.to_vec();

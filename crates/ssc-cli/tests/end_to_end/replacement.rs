@@ -120,6 +120,10 @@ fn a_dead_and_a_running_member_are_replaced_under_load() {
         let path = cluster.get_path(&format!(".ssc/logs/{log_name}.log"));
         wait_until("the replaced member stops", || std::fs::read_to_string(&path).unwrap().contains("it was replaced"));
     }
+    for replica in ["0.0", "0.1"] {
+        let keys = std::fs::read_to_string(cluster.get_path(&format!(".ssc/keys/{replica}.key"))).unwrap();
+        assert!(!keys.contains("group_share"), "replica {replica} has kept its share");
+    }
     cluster.run_line("node run --cluster .ssc/cluster.toml --replica 0.0").assert_error(1, "it was replaced");
 
     // From here on, every certificate needs both new members, one of them restarted.
