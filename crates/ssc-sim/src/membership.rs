@@ -20,6 +20,8 @@ use crate::simulation::Simulation;
 const OPERATOR_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the operator lets a key generation wait for a faulty member before it replaces that member.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a handover without other faults may pause commits.
+const MAX_HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Operator {
     /// All records that the operator has signed or seen.
@@ -270,6 +272,29 @@ impl Simulation {
         let ReplicaConfig { id, keys, .. } = &self.processes[index].config;
         let key = keys.identity.get_public_key();
         self.operator.get_group(id.group).iter_peers().all(|(_, member)| member.key != key)
+    }
+
+    /// Replaces the leader of a healthy group, and checks how long the new epoch takes to certify its first block.
+    pub fn check_handover_pause(&mut self) -> Result<(), Violation> {
+        let group = GroupId(self.random.draw_index(self.scenario.registry.groups.len()) as u16);
+        let (entry, processes) = (self.operator.get_group(group).clone(), self.list_group_processes(group));
+        if !self.operator.is_polling || entry.members.len() == 1 || !self.list_faulty_members(group).is_empty() {
+            return Ok(());
+        }
+        self.count_occurrence("handover_pause_check");
+        let leader = self.get_status(processes[0]).expect("all members run").leader;
+        self.replace_members(group, &[leader]);
+        self.wait_until(Property::Membership, "the replacement of a leader", |simulation| {
+            simulation.operator.get_group(group).epoch > entry.epoch
+        })?;
+        let certificate = self.operator.history.iter_handovers(group).next_back();
+        let (height, start_time) = (certificate.expect("the epoch has ended").header.height, self.queue.get_time());
+        self.wait_until(Property::Membership, "the first certificate of an epoch", |simulation| {
+            simulation.replica_checker.get_certified_height(group) > height
+        })?;
+        let pause = self.queue.get_time() - start_time;
+        require!(pause < MAX_HANDOVER_PAUSE, Property::Membership, "the handover of group {group} took {pause:?}");
+        self.wait_for_convergence()
     }
 
     /// Waits for the open replacements, which only a faulty next member may block. Then it replaces the faulty members

@@ -100,6 +100,7 @@ impl Simulation {
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_stream_delay()?;
+        self.check_handover_pause()?;
         check_history(&self.collect_history()?)
     }
 
