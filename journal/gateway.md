@@ -11,4 +11,14 @@ for users or vouched for replies, it would be one machine that can steal every b
 | Rate counters | A map by address; a fixed table | A table with a secret hash key. Its memory does not depend on the number of addresses |
 | Types for bindings | A schema trait on every parameter; an attribute per type | The attribute. A trait would break every service with a foreign type in a signature. The linker concatenates the sections of all crates, which was checked with `beryl-common` under the examples' LTO profile |
 
-None of these choices was made by measurement, and the gateway's throughput has not been measured.
+None of these choices was made by measurement.
+
+**Timing.** `clients/typescript/test/measure.ts` found two gaps, both in hexadecimal conversions. The runs are single,
+on a loaded host, and the second also has a new pacer, which moved the unaffected rows by up to a third.
+
+| Case | Before | After | Change |
+|---|---|---|---|
+| Encoding 100,000 integers in TypeScript | 172 ms | 4.2 ms | One growing buffer; each integer had become a hexadecimal string and an array |
+| Decoding them | 113 ms | 16 ms | Arithmetic instead of parsing a string |
+| Echo of a map of 5,000 entries | 24 ms | 10 ms | Both |
+| JSON echo of 1 MB | 77 ms | 44 ms | `const-hex`. The response still holds the value three times: as the reply, in the request and in the proof |

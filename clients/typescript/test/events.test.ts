@@ -86,6 +86,24 @@ for (const [index, [fault, [handleFrame, expectedError]]] of Object.entries(faul
   });
 }
 
+test("a subscription follows the group to a new key without blaming the gateway", async () => {
+  const [{ emitText }, errors] = [await deployService("dev/rotation"), [] as Error[]];
+  const subscriber = new ssc.Client({
+    clusterKeys,
+    gateways: [gateway],
+    onAttemptError: (error) => errors.push(error),
+  });
+  const values = collectValues(await subscriber.subscribe("dev/rotation", TEXT), 2);
+  await emitText("before");
+  await cluster.runCommand("registry", "rotate-key", "0");
+  await emitText("after");
+  assert.deepEqual(await values, ["before", "after"]);
+  assert.deepEqual(
+    errors.filter((error) => error instanceof ssc.VerificationError),
+    [],
+  );
+});
+
 test("every event arrives once and in order while the leader is killed", async () => {
   const { emitText } = await deployService("dev/leader");
   const texts = Array.from({ length: 40 }, (_, index) => String(index));

@@ -57,7 +57,7 @@ async fn receive_messages(
             latencies.push(send_times[latencies.len()].get().expect("the message was sent").elapsed());
         }
         if let Some(registry) = verifier.as_ref().map(Client::get_registry) {
-            verify_events(&registry, registry.route_service(&events.service), &events)?;
+            verify_events(registry, registry.route_service(&events.service), &events)?;
         }
     }
     Ok(latencies)

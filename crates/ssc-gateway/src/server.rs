@@ -75,6 +75,7 @@ impl Gateway {
     pub async fn serve_connections(self) -> Infallible {
         let router = build_router(self.context.clone());
         let settings = &self.context.settings;
+        let lease_duration = Duration::from_millis(self.context.client.get_registry().limits.subscription_lease_ms);
         let capacity = Arc::new(Semaphore::new(settings.max_connection_count));
         loop {
             let permit = capacity.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -89,7 +90,7 @@ impl Gateway {
             let is_proxy = settings.trusted_proxies.contains(&peer);
             let max_count = if is_proxy { u32::MAX } else { settings.max_client_connection_count };
             let Some(client_permit) = self.context.clients.admit_connection(peer, max_count) else { continue };
-            let connection = Connection { router: router.clone(), peer, timeout: settings.timeout };
+            let connection = Connection { router: router.clone(), peer, timeout: settings.timeout, lease_duration };
             let tls_acceptor = self.tls_acceptor.clone();
             tokio::spawn(async move {
                 connection.serve_stream(stream, tls_acceptor).await;
@@ -104,6 +105,7 @@ struct Connection {
     router: Router,
     peer: IpAddr,
     timeout: Duration,
+    lease_duration: Duration,
 }
 
 impl Connection {
@@ -125,8 +127,8 @@ impl Connection {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         if timeout(MAX_CONNECTION_AGE, connection.as_mut()).await.is_err() {
             connection.as_mut().graceful_shutdown();
-            // The request in progress gets time for its body, its outcome and its response.
-            let _ = timeout(3 * self.timeout, connection).await;
+            // The request in progress gets time for its body, its outcome, its response and its lease.
+            let _ = timeout(3 * self.timeout + self.lease_duration, connection).await;
         }
     }
 }

@@ -39,7 +39,7 @@ fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError
 /// Relays a subscription request, and streams its certified outcome and the certified events of its lease.
 pub(crate) async fn relay_subscription(State(context): State<Arc<Context>>, body: Body) -> Result<Response, HttpError> {
     let body = read_body(body, &context.settings, &context.body_budget).await?;
-    let request = decode_request(&context.client.get_registry(), None, &body.bytes)?;
+    let request = decode_request(context.client.get_registry(), None, &body.bytes)?;
     if !matches!(request.get_request().action, Action::Subscribe(_)) {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }

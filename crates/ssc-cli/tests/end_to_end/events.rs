@@ -29,7 +29,7 @@ async fn receive_text(subscription: &mut Subscription) -> Result<(u64, String), 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_event_arrives_once_and_in_order_while_leases_end_and_the_leader_is_killed() {
+async fn every_event_arrives_once_and_in_order_while_leases_end_the_key_rotates_and_the_leader_is_killed() {
     const EVENT_COUNT: u64 = 60;
     let limits = Limits { subscription_lease_ms: 500, max_retained_event_count: 50, ..Limits::default() };
     let cluster = Cluster::start_with_limits(&[4], limits);
@@ -44,6 +44,9 @@ async fn every_event_arrives_once_and_in_order_while_leases_end_and_the_leader_i
         });
     }
     for index in 0..EVENT_COUNT {
+        if index == EVENT_COUNT / 4 {
+            cluster.run_line("registry rotate-key 0").parse_json(0);
+        }
         if index == EVENT_COUNT / 2 {
             let leader = cluster.fetch_statuses(0).iter().find_map(|status| status["leader"].as_u64()).unwrap();
             kill_process(cluster.replica_pids[leader as usize], Signal::KILL).unwrap();

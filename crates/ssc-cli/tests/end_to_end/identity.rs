@@ -89,7 +89,7 @@ async fn forged_and_expired_delegations_do_not_run() {
     let error = expired_client.update(&device, call.clone()).await.unwrap_err();
     assert!(error.to_string().contains("the delegation expired"), "{error}");
     let request = expired_client.prepare_update(&device, call);
-    assert_eq!(gateway.relay_request(&client.get_registry(), &request), RequestOutcome::Expired);
+    assert_eq!(gateway.relay_request(client.get_registry(), &request), RequestOutcome::Expired);
     assert_eq!(service.query("get_count", json!([])), 1);
 }
 
