@@ -1,6 +1,6 @@
 //! Coordinates generators through the cluster itself, in the pages of one extra profile service.
 //!
-//! Shard 0 finishes the setup and publishes a run ID. Every other shard answers with that ID and a fresh nonce, and
+//! Shard 0 deploys, all shards preload, and shard 0 then publishes a run ID. Every other shard answers with that ID and a fresh nonce, and
 //! starts when shard 0 publishes the list of nonces. Records of earlier, aborted runs therefore start nothing.
 
 use std::time::{Duration, Instant};
@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SETUP_PAGE: u32 = 0;
 const RUN_ID_PAGE: u32 = 1;
 const START_PAGE: u32 = 2;
+/// Holds, at an offset of its index, the shard count with which a shard has preloaded its part.
+const FIRST_PRELOAD_PAGE: u32 = 1 << 16;
 
 /// The steps of the setup that are finished.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -81,6 +83,28 @@ impl<'a> Control<'a> {
         self.write_page(SETUP_PAGE, setup).await
     }
 
+    /// Waits until shard 0 has deployed the modules of this build.
+    pub async fn wait_for_deployment(&self) -> Result<SetupRecord> {
+        let is_deployed = |setup: &SetupRecord| setup.modules == Deployment::compute_module_digests();
+        let setup = self.wait_for_page(SETUP_PAGE, Instant::now() + JOIN_TIMEOUT, is_deployed).await?;
+        setup.with_context(|| describe_missing_shard(0))
+    }
+
+    /// Preloads the part of this shard, unless an earlier run has. Shard 0 then waits for the other parts.
+    pub async fn preload_part(&self, preload: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        let own_page = FIRST_PRELOAD_PAGE + self.shard_index;
+        if self.read_page(own_page).await? != Some(self.shard_count) {
+            preload().await?;
+            self.write_page(own_page, &self.shard_count).await?;
+        }
+        let deadline = Instant::now() + JOIN_TIMEOUT;
+        for index in (1..self.shard_count).filter(|_| self.shard_index == 0) {
+            let part = self.wait_for_page(FIRST_PRELOAD_PAGE + index, deadline, |count: &u32| *count == self.shard_count);
+            part.await?.with_context(|| describe_missing_shard(index))?;
+        }
+        Ok(())
+    }
+
     /// As shard 0: announces the run, waits for all other shards, and lets them start.
     pub async fn start_run(&self) -> Result<()> {
         if self.shard_count == 1 {
@@ -134,12 +158,16 @@ impl<'a> Control<'a> {
         is_finished: bool,
         deadline: Instant,
     ) -> Result<Option<ShardRecord>> {
+        let is_expected = |record: &ShardRecord| record.run_id == self.record.run_id && record.is_finished == is_finished;
+        self.wait_for_page(get_shard_page(shard_index), deadline, is_expected).await
+    }
+
+    /// Returns `None` if the page has no expected value at `deadline`.
+    async fn wait_for_page<T: DeserializeOwned>(&self, page: u32, deadline: Instant, is_expected: impl Fn(&T) -> bool) -> Result<Option<T>> {
         loop {
-            let record: Option<ShardRecord> = self.read_page(get_shard_page(shard_index)).await?;
-            let record =
-                record.filter(|record| record.run_id == self.record.run_id && record.is_finished == is_finished);
-            if record.is_some() || Instant::now() >= deadline {
-                return Ok(record);
+            let value = self.read_page(page).await?.filter(&is_expected);
+            if value.is_some() || Instant::now() >= deadline {
+                return Ok(value);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -47,7 +47,7 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    /// Derives the keys, and as shard 0 sets up whatever an earlier run has not.
+    /// Derives the keys, and does its part of the setup that an earlier run has not done.
     pub async fn open(arguments: &'a BenchArguments, workload: Workload, cluster: &'a Cluster) -> Result<Self> {
         let registry = &cluster.registry;
         let workload = scale_workload(workload, arguments, registry.groups.len());
@@ -77,15 +77,19 @@ impl<'a> Session<'a> {
         tokio::task::spawn_blocking(move || deployment.user_keys.derive_cached_keys()).await?;
         session.setup_times.key_derivation_s = start.elapsed().as_secs_f64();
         drop(progress);
-        if arguments.shard.index == 0 {
-            session.set_up_services().await?;
-        }
+        session.set_up_services().await?;
         Ok(session)
     }
 
     async fn set_up_services(&mut self) -> Result<()> {
         let (deployment, start) = (&self.deployment, Instant::now());
-        let control = Control::new(deployment, 0, 1, [0; 32])?;
+        let shard = self.arguments.shard;
+        let control = Control::new(deployment, shard.index, shard.count, [0; 32])?;
+        let preload = async || deployment.preload_services(shard.index, shard.count, &start_progress("preloading")).await;
+        if shard.index > 0 {
+            let is_preloaded = control.wait_for_deployment().await?.is_preloaded;
+            return if is_preloaded { Ok(()) } else { control.preload_part(preload).await };
+        }
         let population = deployment.population;
         let mut setup = control.read_setup().await?.unwrap_or(SetupRecord { population, ..SetupRecord::default() });
         ensure!(
@@ -99,10 +103,11 @@ impl<'a> Session<'a> {
             control.deploy_service().await?;
             deployment.deploy_services(&progress).await?;
             setup.modules = Deployment::compute_module_digests();
+            control.write_setup(&setup).await?;
         }
         let deployed = Instant::now();
         if !std::mem::replace(&mut setup.is_preloaded, true) {
-            deployment.preload_services(&start_progress("preloading")).await?;
+            control.preload_part(preload).await?;
         }
         let mut classes = self.workload.phases.iter().flat_map(|phase| &phase.classes);
         if classes.any(|class| class.kind == OperationKind::Transfer) && !std::mem::replace(&mut setup.is_minted, true)
