@@ -189,6 +189,9 @@ impl EventLoop {
         self.key_error.take().map_or(Ok(()), Err)?;
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.follower.start_due_probe(start_time, &mut self.endpoint);
+        if let Some(connection) = self.peers.get_connection(self.replica.get_leader()) {
+            self.endpoint.prioritize_connection(connection);
+        }
         self.endpoint.flush();
         self.follower.check_membership(&self.endpoint, &self.replica)?;
         if let Some(result) = self.lanes.run_inline_job() {

@@ -16,12 +16,13 @@ use ssc_types::{MemberIndex, MonotonicTime};
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A member that has not reported during this many own measurements is on standby.
 const MAX_MISSED_REPORT_COUNT: u32 = 3;
-/// A measurement is slow above this margin plus this multiple of the median of the peers.
-const STANDBY_THRESHOLD: (u32, u32) = (500, 3);
-/// The same for the leader, whose replacement costs a view change.
-const RESIGNATION_THRESHOLD: (u32, u32) = (2000, 4);
+/// A delay is slow above this margin plus a multiple of the median of the peers.
+const SLOW_MARGIN_US: f64 = 150.0;
+const STANDBY_MULTIPLE: f64 = 2.5;
+/// It is lower because the leader delays every block, and has less work than its peers.
+const RESIGNATION_MULTIPLE: f64 = 1.5;
 /// How many of the last 8 measurements must be slow.
-const MIN_SLOW_COUNT: u32 = 4;
+const MIN_SLOW_COUNT: u32 = 6;
 /// How many consecutive measurements end a standby for slowness.
 const RECOVERY_COUNT: u32 = 64;
 
@@ -51,8 +52,8 @@ pub(crate) struct LoadBalancer {
     squared_duration_sum: u128,
     response_delay_us: u32,
     /// One bit per measurement, the newest lowest, for each of the two thresholds.
-    slow_history: u8,
-    very_slow_history: u8,
+    standby_history: u8,
+    resignation_history: u8,
     /// The number of measurements until the own standby ends.
     standby_count: u32,
 }
@@ -65,8 +66,8 @@ impl LoadBalancer {
             interval_start_time: now,
             squared_duration_sum: 0,
             response_delay_us: 0,
-            slow_history: 0,
-            very_slow_history: 0,
+            standby_history: 0,
+            resignation_history: 0,
             standby_count: 0,
         }
     }
@@ -98,12 +99,15 @@ impl LoadBalancer {
         self.response_delay_us = (self.response_delay_us + sample_us) / 2;
 
         let median_us = self.compute_median_delay_us();
-        let exceeds = |(margin_us, multiple): (u32, u32)| {
-            median_us.is_some_and(|median_us| sample_us > median_us.saturating_mul(multiple).saturating_add(margin_us))
+        let exceeds = |multiple: f64| {
+            median_us.is_some_and(|median_us| {
+                f64::from(self.response_delay_us) > multiple * f64::from(median_us) + SLOW_MARGIN_US
+            })
         };
-        self.slow_history = self.slow_history << 1 | u8::from(exceeds(STANDBY_THRESHOLD));
-        self.very_slow_history = self.very_slow_history << 1 | u8::from(exceeds(RESIGNATION_THRESHOLD));
-        let is_slow = self.slow_history.count_ones() >= MIN_SLOW_COUNT;
+        let [needs_standby, needs_resignation] = [STANDBY_MULTIPLE, RESIGNATION_MULTIPLE].map(exceeds);
+        self.standby_history = self.standby_history << 1 | u8::from(needs_standby);
+        self.resignation_history = self.resignation_history << 1 | u8::from(needs_resignation);
+        let is_slow = self.standby_history.count_ones() >= MIN_SLOW_COUNT;
         self.standby_count = if is_slow { RECOVERY_COUNT } else { self.standby_count.saturating_sub(1) };
         for peer in &mut self.peers {
             peer.missed_report_count = peer.missed_report_count.saturating_add(1);
@@ -121,7 +125,7 @@ impl LoadBalancer {
 
     /// Returns whether this replica is so slow that it should not lead.
     pub fn should_resign(&self) -> bool {
-        self.very_slow_history.count_ones() >= MIN_SLOW_COUNT
+        self.resignation_history.count_ones() >= MIN_SLOW_COUNT
     }
 
     pub fn build_report(&self, pause: Duration) -> LoadReport {
@@ -167,13 +171,13 @@ mod tests {
     #[test]
     fn member_that_stays_slower_than_its_peers_is_on_standby_until_it_recovers() {
         let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
-        run_intervals(&mut balancer, 3, 50, &[500; 6]);
+        run_intervals(&mut balancer, 5, 50, &[500; 6]);
         assert!(!balancer.is_standby(0, 1) && !balancer.should_resign());
         run_intervals(&mut balancer, 1, 50, &[500; 6]);
         assert!(balancer.is_standby(0, 1) && balancer.should_resign());
         run_intervals(&mut balancer, 60, 1, &[500; 6]);
         assert!(balancer.is_standby(0, 1) && !balancer.should_resign());
-        run_intervals(&mut balancer, 10, 1, &[500; 6]);
+        run_intervals(&mut balancer, 15, 1, &[500; 6]);
         assert!(!balancer.is_standby(0, 1));
     }
 

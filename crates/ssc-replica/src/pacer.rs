@@ -128,6 +128,10 @@ impl Pacer {
         self.cpu_contention = contention.clamp(0.0, 1.0);
     }
 
+    pub fn is_contended(&self) -> bool {
+        self.cpu_contention > 0.5
+    }
+
     pub fn get_pause(&self) -> Duration {
         self.pause
     }

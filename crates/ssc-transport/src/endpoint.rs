@@ -251,6 +251,13 @@ impl Endpoint {
         ]
     }
 
+    /// Makes the next [`Self::flush`] write to connection `id` first.
+    pub fn prioritize_connection(&mut self, id: ConnectionId) {
+        if let Some(index) = self.flush_list.iter().position(|listed| *listed == id) {
+            self.flush_list[..=index].rotate_right(1);
+        }
+    }
+
     /// Writes what is queued, to replicas first, as far as the sockets accept it.
     pub fn flush(&mut self) {
         let mut flush_list = std::mem::take(&mut self.flush_list);

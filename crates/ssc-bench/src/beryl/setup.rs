@@ -90,7 +90,12 @@ impl Deployment {
     }
 
     /// Stores `preload_bytes_per_service` in every service whose index is `shard_index` modulo `shard_count`.
-    pub async fn preload_services(self: &Arc<Self>, shard_index: u32, shard_count: u32, progress: &ProgressBar) -> Result<()> {
+    pub async fn preload_services(
+        self: &Arc<Self>,
+        shard_index: u32,
+        shard_count: u32,
+        progress: &ProgressBar,
+    ) -> Result<()> {
         let population = self.population;
         let count_records = |service| match population.locate_service(service) {
             _ if population.preload_bytes_per_service == 0 || service % shard_count != shard_index => 0,
@@ -103,7 +108,9 @@ impl Deployment {
         let batches = list_batches(0..population.get_service_count(), count_records);
         progress.set_length(batches.len() as u64);
         let batch_bytes = population.preload_bytes_per_service.clamp(4096, BATCH_SIZE * 512);
-        let concurrency = (PRELOAD_BYTES_PER_GROUP * self.group_count as u64 / u64::from(shard_count)).min(MAX_PRELOAD_BYTES).div_ceil(batch_bytes);
+        let concurrency = (PRELOAD_BYTES_PER_GROUP * self.group_count as u64 / u64::from(shard_count))
+            .min(MAX_PRELOAD_BYTES)
+            .div_ceil(batch_bytes);
         let imports = batches.into_iter().map(|(service, records)| self.clone().import_records(service, records));
         run_concurrently(imports, concurrency as usize, progress).await.map(drop)
     }

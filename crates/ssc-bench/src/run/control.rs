@@ -99,7 +99,8 @@ impl<'a> Control<'a> {
         }
         let deadline = Instant::now() + JOIN_TIMEOUT;
         for index in (1..self.shard_count).filter(|_| self.shard_index == 0) {
-            let part = self.wait_for_page(FIRST_PRELOAD_PAGE + index, deadline, |count: &u32| *count == self.shard_count);
+            let part =
+                self.wait_for_page(FIRST_PRELOAD_PAGE + index, deadline, |count: &u32| *count == self.shard_count);
             part.await?.with_context(|| describe_missing_shard(index))?;
         }
         Ok(())
@@ -158,12 +159,18 @@ impl<'a> Control<'a> {
         is_finished: bool,
         deadline: Instant,
     ) -> Result<Option<ShardRecord>> {
-        let is_expected = |record: &ShardRecord| record.run_id == self.record.run_id && record.is_finished == is_finished;
+        let is_expected =
+            |record: &ShardRecord| record.run_id == self.record.run_id && record.is_finished == is_finished;
         self.wait_for_page(get_shard_page(shard_index), deadline, is_expected).await
     }
 
     /// Returns `None` if the page has no expected value at `deadline`.
-    async fn wait_for_page<T: DeserializeOwned>(&self, page: u32, deadline: Instant, is_expected: impl Fn(&T) -> bool) -> Result<Option<T>> {
+    async fn wait_for_page<T: DeserializeOwned>(
+        &self,
+        page: u32,
+        deadline: Instant,
+        is_expected: impl Fn(&T) -> bool,
+    ) -> Result<Option<T>> {
         loop {
             let value = self.read_page(page).await?.filter(&is_expected);
             if value.is_some() || Instant::now() >= deadline {

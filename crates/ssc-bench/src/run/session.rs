@@ -85,7 +85,8 @@ impl<'a> Session<'a> {
         let (deployment, start) = (&self.deployment, Instant::now());
         let shard = self.arguments.shard;
         let control = Control::new(deployment, shard.index, shard.count, [0; 32])?;
-        let preload = async || deployment.preload_services(shard.index, shard.count, &start_progress("preloading")).await;
+        let preload =
+            async || deployment.preload_services(shard.index, shard.count, &start_progress("preloading")).await;
         if shard.index > 0 {
             let is_preloaded = control.wait_for_deployment().await?.is_preloaded;
             return if is_preloaded { Ok(()) } else { control.preload_part(preload).await };

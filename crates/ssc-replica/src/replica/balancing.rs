@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ssc_types::{Height, MemberIndex, Now};
+use ssc_types::{Height, MemberIndex, Now, ReplicaId};
 
 use super::Replica;
 use crate::load_balancer::LoadReport;
@@ -21,6 +21,11 @@ impl Replica {
     /// Sets how much the driver's thread waits for a core: 0 if it has one of its own, and 1 if it waits most of the time.
     pub fn set_cpu_contention(&mut self, contention: f64) {
         self.pacer.set_cpu_contention(contention);
+    }
+
+    /// Returns the leader. The next block waits for it, so the driver writes to it first.
+    pub fn get_leader(&self) -> ReplicaId {
+        ReplicaId { member: self.consensus.get_status().leader, ..self.config.id }
     }
 
     /// A quorum does not wait for its slowest members, and their replies and slices would be late by their lag.
@@ -54,7 +59,8 @@ impl Replica {
         }
         if self.consensus.get_status().leader == self.config.id.member {
             self.pacer.update_pause();
-            if self.load_balancer.should_resign() {
+            // On shared cores, delays vary with the scheduler more than with the machine.
+            if self.load_balancer.should_resign() && !self.pacer.is_contended() {
                 tracing::info!("resigning, because this replica responds much slower than its peers");
                 self.consensus.resign(now);
             }
