@@ -97,8 +97,10 @@ pub struct Replica {
     /// When a block was last applied, or there was last no work.
     last_progress_time: MonotonicTime,
 
-    /// Batches of peers, with their senders, whose signatures the next [`Self::advance`] verifies together.
+    /// Batches of peers, with their senders, whose signatures are verified together.
     unverified_batches: Vec<(MemberIndex, Batch)>,
+    /// When they are verified at the latest.
+    verification_deadline: Option<MonotonicTime>,
     pool: BatchPool,
     pacer: Pacer,
     load_balancer: LoadBalancer,
@@ -194,6 +196,7 @@ impl Replica {
             drain_deadline: None,
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
+            verification_deadline: None,
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
@@ -373,7 +376,7 @@ impl Replica {
     /// Verifies batches or executes a block, alternately if both wait. Votes, replies and batches are on the path of
     /// other replicas, so the driver first gets one chance to send them.
     fn run_slow_step(&mut self, now: Now, has_new_actions: bool) -> Result<(), ReplicaError> {
-        let (can_verify, executable_block) = (!self.unverified_batches.is_empty(), self.find_executable_block());
+        let (can_verify, executable_block) = (self.is_verification_due(now), self.find_executable_block());
         let is_busy = can_verify || executable_block.is_some();
         if is_busy || self.has_block_to_apply() {
             self.wake_at(now.monotonic);

@@ -1,6 +1,7 @@
 //! Admission of requests, own batches, and the verification of the batches of peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use ssc_crypto::{find_invalid_signatures, verify_signatures};
@@ -23,6 +24,9 @@ use crate::waiters::Waiter;
 const RETRY_AFTER_MS: u32 = 50;
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
+/// How long, and up to which total cost, batches wait for others with which they can be verified.
+const MAX_VERIFICATION_DELAY: Duration = Duration::from_millis(20);
+const MAX_UNVERIFIED_COST_US: u64 = 2000;
 
 impl Replica {
     /// Handles a message of an anonymous client.
@@ -230,10 +234,24 @@ impl Replica {
         self.pool.suspend_sender(now.monotonic, sender);
     }
 
+    /// A verification has a fixed cost, so a follower collects the small batches of a block until they are needed.
+    pub(super) fn is_verification_due(&mut self, now: Now) -> bool {
+        if self.unverified_batches.is_empty() {
+            return false;
+        }
+        let deadline = *self.verification_deadline.get_or_insert(now.monotonic + MAX_VERIFICATION_DELAY);
+        self.get_leader() == self.config.id
+            || self.unverified_batches.len() + 1 >= self.outbox.get_connected_peers().len()
+            || self.unverified_batches.iter().map(|(_, batch)| batch.cost_us).sum::<u64>() >= MAX_UNVERIFIED_COST_US
+            || self.unverified_batches.iter().any(|(_, batch)| self.window.find_demand(&batch.digest).is_some())
+            || self.check_due(now, deadline)
+    }
+
     /// Verifies the signatures of all received batches together.
     pub(super) fn verify_batches(&mut self, now: Now) {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         let batches = std::mem::take(&mut self.unverified_batches);
+        self.verification_deadline = None;
         let verify = |batches: &[(MemberIndex, Batch)]| {
             let mut statements = Vec::new();
             batches.iter().all(|(_, batch)| collect_statements(&batch.payload, cluster, group, &mut statements))
