@@ -1,4 +1,5 @@
-//! Random workloads under random small limits, with outages, deletions, pauses, upgrades, snapshots, forks and restarts.
+//! Random workloads under random small limits, with outages, deletions, pauses, upgrades, snapshots, aborts, forks
+//! and restarts.
 //!
 //! `SSC_EXECUTION_SEEDS=A..B` selects the seeds.
 
@@ -51,6 +52,8 @@ struct Workload {
     names: [String; 6],
     ids: Vec<RequestId>,
     traced_calls: Vec<TracedCall>,
+    /// The queries for suspended invocations that have no answer yet.
+    listing_ids: Vec<RequestId>,
 }
 
 impl Workload {
@@ -92,6 +95,39 @@ impl Workload {
         self.ids.push(id);
     }
 
+    /// Aborts the oldest invocation of each answered listing, twice, and submits a new listing and a trace.
+    fn submit_diagnostics(&mut self, round: usize) {
+        let Self { cluster, names, ids, listing_ids, .. } = self;
+        let mut reports = Vec::new();
+        listing_ids.retain(|id| {
+            if let Some([RequestOutcome::Completed(CallOutcome::Replied(page))]) =
+                cluster.outcomes.get(id).map(Vec::as_slice)
+            {
+                reports.extend(codec::decode::<InvocationPage>(page).unwrap().reports.into_iter().take(1));
+            }
+            !cluster.outcomes.contains_key(id)
+        });
+        let mut submit_action = |name: &str, action| {
+            ids.push(cluster.submit_action(cluster.route_name(name), Some(OWNER), action));
+            ids[ids.len() - 1]
+        };
+        for InvocationReport { service, progress, origin, .. } in reports {
+            let InvocationProgress::Suspended { id: invocation, .. } = progress else { panic!("{progress:?}") };
+            (0..2).for_each(|_| {
+                _ = submit_action(service.as_str(), Action::Abort { service: service.clone(), invocation })
+            });
+            submit_action(
+                service.as_str(),
+                Action::Diagnose(DiagnosticQuery::Trace { origins: vec![origin], cursor: Bytes::new() }),
+            );
+        }
+        if round.is_multiple_of(5) {
+            let name = &names[round % names.len()];
+            let query = DiagnosticQuery::Invocations { service: name.parse().unwrap(), cursor: Bytes::new() };
+            listing_ids.push(submit_action(name, Action::Diagnose(query)));
+        }
+    }
+
     /// Checks that each traced call had exactly the effects that its outcome claims.
     fn verify_traced_calls(&mut self) {
         let mut line_counts = HashMap::<String, u32>::new();
@@ -127,8 +163,10 @@ fn run_seed(seed: u64) {
     println!("seed {seed}");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (cluster, names) = Cluster::with_services(draw_limits(&mut random), [0, 0, 1, 2, 0, 1]);
-    let mut workload = Workload { cluster, random, names, ids: Vec::new(), traced_calls: Vec::new() };
-    for _ in 0..120 {
+    let mut workload =
+        Workload { cluster, random, names, ids: Vec::new(), traced_calls: Vec::new(), listing_ids: Vec::new() };
+    for round in 0..120 {
+        workload.submit_diagnostics(round);
         (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
         let Workload { cluster, random, .. } = &mut workload;
         cluster.max_slice_bytes = *[1, usize::MAX].choose(random).unwrap();
