@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::json;
-use ssc_client::{Client, DiagnosticError, SigningKey};
+use ssc_client::{Client, ManagementError, SigningKey};
 use ssc_types::{
     Action, Bytes, Caller, DiagnosticQuery, GroupId, InvocationOrigin, InvocationPage, InvocationProgress,
     InvocationReport, InvocationWait, MethodName, ServiceName, Timestamp,
@@ -187,7 +187,7 @@ pub async fn search_group(
     group: GroupId,
     min_count: usize,
     build_query: impl Fn(Bytes) -> DiagnosticQuery,
-) -> Result<SearchResult, DiagnosticError> {
+) -> Result<SearchResult, ManagementError> {
     let (mut result, mut next_cursor) = (SearchResult::default(), Some(Bytes::new()));
     while let Some(cursor) = next_cursor
         && result.invocations.len() + result.unauthorized_origins.len() < min_count

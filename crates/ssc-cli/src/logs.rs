@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use ssc_client::{ClientError, DiagnosticError};
+use ssc_client::{ClientError, ManagementError};
 use ssc_types::{DiagnosticQuery, LogEntry, LogPage, ServiceName};
 
 use crate::cluster::RequestArguments;
@@ -51,7 +51,7 @@ pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, pr
                 (page.start_index..).zip(&page.entries).for_each(|(index, entry)| print_entry(printer, index, entry));
                 start_index = page.start_index + page.entries.len() as u64;
             }
-            Err(DiagnosticError::Client(
+            Err(ManagementError::Client(
                 error @ (ClientError::Expired { .. } | ClientError::Unknown { .. } | ClientError::Unavailable { .. }),
             )) if follow => print_diagnostic(format_args!("retrying after an error: {error}")),
             Err(error) => return Err(error.into()),

@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use serde::Serialize;
 use serde_json::{Value, json};
-use ssc_client::{Client, ClientError, DiagnosticError, SigningKey};
+use ssc_client::{Client, ClientError, ManagementError, SigningKey};
 use ssc_types::{DiagnosticQuery, GroupId, InvocationOrigin, MAX_REPORTED_INVOCATION_COUNT, RequestId};
 use tokio::task::JoinSet;
 
@@ -83,13 +83,13 @@ impl Tracer {
                 }
                 (
                     group,
-                    Err(DiagnosticError::Client(
+                    Err(ManagementError::Client(
                         ClientError::Unavailable { cause, .. } | ClientError::Unknown { cause, .. },
                     )),
                 ) => {
                     self.unavailable_groups.insert(group, cause);
                 }
-                (group, Err(DiagnosticError::Client(error @ ClientError::Expired { .. }))) => {
+                (group, Err(ManagementError::Client(error @ ClientError::Expired { .. }))) => {
                     self.unavailable_groups.insert(group, error.to_string());
                 }
                 (_, Err(error)) => return Err(error.into()),

@@ -4,21 +4,7 @@ use serde::de::DeserializeOwned;
 use ssc_crypto::SigningKey;
 use ssc_types::{Action, DiagnosticQuery, GroupId, codec};
 
-use crate::{CertifiedOutcome, Client, ClientError, ReplyError};
-
-/// Why a [`DiagnosticQuery`] has no result.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DiagnosticError {
-    /// The group certified no outcome.
-    #[error(transparent)]
-    Client(#[from] ClientError),
-    /// The group rejected the query.
-    #[error(transparent)]
-    Reply(#[from] ReplyError),
-    /// The reply has another type than expected.
-    #[error(transparent)]
-    Undecodable(#[from] codec::DecodeError),
-}
+use crate::{CertifiedOutcome, Client, ClientError, ManagementError};
 
 impl Client {
     /// Runs `query` in `group` as a certified read. `T` is the type of page that its variant names.
@@ -27,13 +13,10 @@ impl Client {
         key: &SigningKey,
         group: GroupId,
         query: DiagnosticQuery,
-    ) -> Result<CertifiedOutcome<T>, DiagnosticError> {
+    ) -> Result<CertifiedOutcome<T>, ManagementError> {
         let reply = self.run_read(Some(key), group, Action::Diagnose(query)).await?;
-        Ok(CertifiedOutcome {
-            outcome: codec::decode(reply.get_reply()?)?,
-            group,
-            height: reply.height,
-            time: reply.time,
-        })
+        let outcome = codec::decode(reply.get_reply()?)
+            .map_err(|error| ClientError::Internal(format!("the reply of group {group} has another type: {error}")))?;
+        Ok(CertifiedOutcome { outcome, group, height: reply.height, time: reply.time })
     }
 }

@@ -40,7 +40,6 @@ pub use client::Client;
 pub use client::signing::sign_delegation;
 pub use client::subscription::*;
 pub use delegation_file::{DelegationFile, load_delegation};
-pub use diagnostics::DiagnosticError;
 pub use error::{ClientError, ReplyError};
 pub use export::ImportOptions;
 pub use export_file::ExportHeader;
