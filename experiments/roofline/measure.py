@@ -31,8 +31,8 @@ POST = 'kind = "post", payload_bytes = [128, 128], fanout = [20, 20]'
 CASES = [
     ("block", 1, 7, 400, 0, UPDATE),
     ("update", 1, 7, 25_000, 1, UPDATE),
-    ("read_profile", 1, 7, 60_000, 1, 'kind = "read_profile"'),
-    ("read_feed", 1, 7, 60_000, 1, 'kind = "read_feed"'),
+    ("read_profile", 1, 7, 40_000, 1, 'kind = "read_profile"'),
+    ("read_feed", 1, 7, 40_000, 1, 'kind = "read_feed"'),
     ("call", 1, 7, 2_000, 20, POST),
     ("block", 2, 4, 400, 0, UPDATE),
     ("call", 2, 4, 2_000, 20, POST),

@@ -123,6 +123,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn read_without_waiting_succeeds_only_with_all_bytes() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = OsFileSystem::open(directory.path()).unwrap().create_file("table").unwrap();
+        file.write_at(0, b"content").unwrap();
+        file.prefetch_range(0, 100);
+        let mut buffer = [0; 4];
+        assert!(file.try_read_at(3, &mut buffer) != Some(true) || buffer == *b"tent");
+        assert_ne!(file.try_read_at(4, &mut buffer), Some(true));
+    }
+
+    #[test]
     fn directory_is_locked_until_dropped() {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("data/0.1");
