@@ -226,7 +226,12 @@ impl Executor {
         self.load_state()
     }
 
-    /// Returns a module to compile in the background, which makes its services faster.
+    /// Returns whether an uploaded module is being loaded, for which a block that deploys it would have to wait.
+    pub fn is_preloading(&self) -> bool {
+        self.modules.is_preloading()
+    }
+
+    /// Returns a module to compile in the background, which makes its deployment or its services faster.
     pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
         self.modules.poll_compile_job()
     }

@@ -42,6 +42,7 @@ mod lane;
 mod management;
 mod modules;
 mod prefetch;
+mod preload;
 mod query_cache;
 mod reads;
 mod reclaim;

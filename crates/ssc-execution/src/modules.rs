@@ -5,11 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{Module, Runtime};
-use ssc_types::{Digest, StateRead};
+use ssc_types::{Bytes, Digest, StateRead};
 
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::keys::{Table, decode_record, read_required};
+use crate::preload::{PreloadJob, Preloads};
 
 /// The total [`ssc_runtime::LoadCost::memory_bytes`] of the loaded modules. It is part of the protocol.
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
@@ -49,22 +50,33 @@ impl BlockContext<'_> {
     }
 }
 
-/// The optimizing compilation of a frequently used module. It may run on any thread, at any time or never.
-pub struct CompileJob {
-    digest: Digest,
-    job: ssc_runtime::CompileJob,
+/// The load of an uploaded module, or the optimizing compilation of a frequently used one. It may run on any thread,
+/// at any time or never.
+pub struct CompileJob(Compilation);
+
+enum Compilation {
+    Preload(PreloadJob),
+    Optimize(Digest, ssc_runtime::CompileJob),
 }
 
-/// The result of a [`CompileJob`].
-pub struct CompileResult {
-    digest: Digest,
-    result: ssc_runtime::CompileResult,
-}
+/// The result of a [`CompileJob`]. That of a preload is empty.
+pub struct CompileResult(Option<(Digest, ssc_runtime::CompileResult)>);
 
 impl CompileJob {
+    /// Returns whether a deployment may wait for this job, which must then not run in idle time.
+    pub fn is_preload(&self) -> bool {
+        matches!(self.0, Compilation::Preload(_))
+    }
+
     /// Compiles the module.
     pub fn run(self) -> CompileResult {
-        CompileResult { digest: self.digest, result: self.job.run() }
+        match self.0 {
+            Compilation::Preload(job) => {
+                job.run();
+                CompileResult(None)
+            }
+            Compilation::Optimize(digest, job) => CompileResult(Some((digest, job.run()))),
+        }
     }
 }
 
@@ -83,12 +95,19 @@ pub struct ModuleCache {
     use_count: u64,
     /// A compilation cannot be cancelled, so no other one queues behind it.
     is_compiling: bool,
+    preloads: Preloads,
 }
 
 impl ModuleCache {
     /// Creates an empty cache.
     pub fn new() -> Result<Self, ExecutionError> {
-        Ok(Self { runtime: Runtime::new()?, modules: Vec::new(), use_count: 0, is_compiling: false })
+        Ok(Self {
+            runtime: Runtime::new()?,
+            modules: Vec::new(),
+            use_count: 0,
+            is_compiling: false,
+            preloads: Preloads::default(),
+        })
     }
 
     pub(crate) fn load_module(
@@ -110,20 +129,36 @@ impl ModuleCache {
         self.modules.iter_mut().for_each(|cached| cached.id = None);
     }
 
+    pub(crate) fn preload_module(&mut self, digest: Digest, wasm: Bytes) {
+        if self.modules.iter().all(|cached| cached.digest != digest) {
+            self.preloads.add_module(&self.runtime, digest, wasm);
+        }
+    }
+
+    pub(crate) fn is_preloading(&self) -> bool {
+        self.preloads.is_busy()
+    }
+
     pub(crate) fn poll_compile_job(&mut self) -> Option<CompileJob> {
+        if let Some(job) = self.preloads.poll_job() {
+            return Some(CompileJob(Compilation::Preload(job)));
+        }
         if self.is_compiling {
             return None;
         }
         self.modules
             .iter_mut()
-            .find_map(|cached| Some(CompileJob { digest: cached.digest, job: cached.module.take_compile_job()? }))
+            .find_map(|cached| {
+                Some(CompileJob(Compilation::Optimize(cached.digest, cached.module.take_compile_job()?)))
+            })
             .inspect(|_| self.is_compiling = true)
     }
 
     pub(crate) fn handle_compile_result(&mut self, result: CompileResult) {
+        let Some((digest, result)) = result.0 else { return self.preloads.handle_job_finished() };
         self.is_compiling = false;
-        if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == result.digest) {
-            cached.module.install(result.result);
+        if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
+            cached.module.install(result);
         }
     }
 
@@ -134,8 +169,10 @@ impl ModuleCache {
             self.modules[index].id = Some(id);
             return Ok(index);
         }
-        let wasm = read_required(state, &Table::ModuleCode.build_key(&[id]))?;
-        let module = Box::new(self.runtime.load_module(&wasm)?);
+        let module = Box::new(match self.preloads.take_module(digest) {
+            Some(result) => result?,
+            None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
+        });
         self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
         let mut total_bytes = module.get_load_cost().memory_bytes;
         self.modules.retain(|cached| {

@@ -80,6 +80,10 @@ impl Lanes {
                     if has_panicked || is_stopping {
                         return;
                     }
+                    // Its jobs are rare, and the load of a module leaves several MiB of garbage.
+                    if lane == Lane::Background {
+                        ssc_allocator::release_free_memory();
+                    }
                 }
             })?;
             Ok((job_sender, thread))

@@ -57,7 +57,7 @@ pub enum Lane {
     Log,
     /// Flushes of the state tree, manifests and the preparation of log segments.
     Flush,
-    /// Compactions.
+    /// Compactions, and loads of uploaded modules.
     Background,
     /// Reads and writes of state sync.
     Sync,
@@ -102,6 +102,7 @@ impl Job {
             Work::LogMaintenance(_) => Lane::Flush,
             Work::Tree(job) if job.is_urgent() => Lane::Flush,
             Work::Tree(_) => Lane::Background,
+            Work::Compile(job) if job.is_preload() => Lane::Background,
             Work::Compile(_) => Lane::Compile,
             Work::Sync(_) | Work::Serve(..) => Lane::Sync,
         }

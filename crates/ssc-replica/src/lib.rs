@@ -18,6 +18,7 @@ mod block_window;
 mod catch_up;
 mod config;
 mod error;
+mod held_deployments;
 mod leader_monitor;
 mod load_balancer;
 mod member_keys;

@@ -39,6 +39,7 @@ use crate::block_window::BlockWindow;
 use crate::catch_up::CatchUp;
 use crate::config::ReplicaConfig;
 use crate::error::{PeerError, ReplicaError};
+use crate::held_deployments::HeldDeployments;
 use crate::leader_monitor::LeaderMonitor;
 use crate::load_balancer::LoadBalancer;
 use crate::message::PeerMessage;
@@ -88,6 +89,7 @@ pub struct Replica {
     participation: key_generation::Participation,
     admission: Admission,
     request_queue: RequestQueue,
+    held_deployments: HeldDeployments,
     waiters: Waiters,
     subscribers: Subscribers,
     exchange: StreamExchange,
@@ -189,6 +191,7 @@ impl Replica {
             participation,
             admission: Admission::new(settings),
             request_queue: RequestQueue::default(),
+            held_deployments: HeldDeployments::default(),
             waiters: Waiters::default(),
             subscribers: Subscribers::default(),
             exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),

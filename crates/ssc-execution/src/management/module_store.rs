@@ -65,7 +65,9 @@ impl BlockContext<'_> {
         let id = counters.last_module_id;
         self.tree.put_new(&id_key, codec::encode(&id));
         self.tree.put_new(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
-        self.tree.put_new(&Table::ModuleCode.build_key(&[id]), Bytes::copy_from_slice(wasm));
+        let wasm = Bytes::copy_from_slice(wasm);
+        self.modules.preload_module(digest, wasm.clone());
+        self.tree.put_new(&Table::ModuleCode.build_key(&[id]), wasm);
         self.write_changed_module(id, ModuleRecord { bytes, ..ModuleRecord::default() });
         Ok(SUCCESS)
     }

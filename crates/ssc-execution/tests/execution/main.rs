@@ -11,6 +11,7 @@ mod lifecycle;
 mod management;
 mod module_loads;
 mod prefetch;
+mod preload;
 mod query_cache;
 mod random;
 mod read_errors;

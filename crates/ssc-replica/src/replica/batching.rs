@@ -41,8 +41,18 @@ impl Replica {
                 return self.outbox.send_client(client, &ServerMessage::Admin(result));
             }
         };
-        let waiter = Waiter { client, tag };
+        self.submit_request(now, Waiter { client, tag }, request);
+    }
+
+    fn is_preloading(&self) -> bool {
+        self.state.get_pipeline().is_some_and(|pipeline| pipeline.executor.is_preloading())
+    }
+
+    fn submit_request(&mut self, now: Now, waiter: Waiter, request: Request) {
         match self.admit_request(&request) {
+            Ok(()) if self.held_deployments.can_hold(&request) && self.is_preloading() => {
+                self.held_deployments.push_request(waiter, request);
+            }
             Ok(()) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
                 self.request_queue.push(QueuedRequest::new(
@@ -92,6 +102,9 @@ impl Replica {
     pub(super) fn decline_all_requests(&mut self) {
         self.subscribers.end_all_leases(&mut self.outbox);
         self.decline_waiters(MonotonicTime::MAX, DeclineReason::Unavailable);
+        for (waiter, _) in self.held_deployments.take_requests() {
+            self.decline_request(waiter, DeclineReason::Unavailable);
+        }
         for queued in self.request_queue.take_requests(u64::MAX, usize::MAX) {
             self.decline_request(queued.waiter, DeclineReason::Unavailable);
         }
@@ -102,6 +115,11 @@ impl Replica {
     /// Each kind has its own limit, so slices, whose calls are accepted already, never wait for requests. While slices
     /// are large, requests get a batch of their own, which a block can contain before those slices.
     pub(super) fn send_own_batch(&mut self, now: Now) {
+        if !self.is_preloading() {
+            for (waiter, request) in self.held_deployments.take_requests() {
+                self.submit_request(now, waiter, request);
+            }
+        }
         self.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
         while let Some(queued) = self.request_queue.pop_excess(self.admission.get_queue_cost_us()) {
             self.decline_request(queued.waiter, DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
