@@ -35,10 +35,19 @@ pub enum DelegationError {
     NeedsAccountKey,
 }
 
+/// Returns whether another key than the device of its delegation has signed `request`.
+///
+/// The ID covers the device but not the signer, so anybody can make such a copy of a delegated request. An outcome for the
+/// copy would be certified as that of the original.
+pub fn has_wrong_signer(request: &Request) -> bool {
+    let signed_terms = request.authentication.as_ref().zip(request.get_delegation());
+    signed_terms.is_some_and(|(authentication, delegation)| authentication.signer != delegation.terms.device)
+}
+
 /// Checks all but the signatures. The request's own expiry then enforces that of the delegation.
 pub fn check_delegation(request: &Request, signer: PublicKey, delegation: &Delegation) -> Result<(), DelegationError> {
     let terms = &delegation.terms;
-    if terms.device != signer {
+    if has_wrong_signer(request) {
         return Err(DelegationError::WrongDevice { device: terms.device, signer });
     }
     if request.expiry > terms.expiry {

@@ -43,7 +43,7 @@ pub struct NewCall {
 #[derive(Debug)]
 pub struct Effects {
     pub storage: StorageBuffer,
-    /// Whether the guest has read the time or a credit, or has logged. A query must then run again in later blocks.
+    /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
     pub log: LogBuffer,
@@ -268,6 +268,7 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_one_way_failure_count(&self) -> u64 {
+        self.transaction.effects.depends_on_block.set(true);
         self.transaction.service.one_way_failure_count
     }
 

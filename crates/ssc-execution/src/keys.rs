@@ -4,7 +4,7 @@
 
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
-use ssc_types::{Bytes, Digest, RequestId, ServiceName, StateError, StateRead, Timestamp, codec};
+use ssc_types::{Bytes, Digest, PublicKey, RequestId, ServiceName, StateError, StateRead, Timestamp, codec};
 
 /// A key that usually needs no allocation.
 pub type Key = SmallVec<[u8; 64]>;
@@ -81,6 +81,8 @@ pub enum Table {
     Preimage = 0x55,
     /// Name → an unfinished import.
     Import = 0x56,
+    /// Public key, name → nothing, for each service of which that key is a controller.
+    Controlled = 0x57,
 }
 
 impl Table {
@@ -126,6 +128,11 @@ pub fn join_key(prefix: &[u8], suffix: &[u8]) -> Key {
 /// Returns the number at `index` of a key from [`Table::build_key`].
 pub fn read_key_number(key: &[u8], index: usize) -> u64 {
     u64::from_be_bytes(*key[1 + 8 * index..].first_chunk().expect("the key was built from numbers"))
+}
+
+/// Returns the prefix of the names of the services that `key` controls.
+pub fn build_controller_prefix(key: &PublicKey) -> Key {
+    join_key(&[Table::Controlled as u8], &key.0)
 }
 
 /// Returns the prefix of all storage keys of a service.

@@ -21,7 +21,7 @@ use self::deployment::Deployment;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
-use crate::keys::{Table, decode_record, read_required};
+use crate::keys::{Table, build_controller_prefix, decode_record, join_key, read_required};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::Origin;
@@ -190,8 +190,9 @@ impl BlockContext<'_> {
         let service = self.require_service(name)?;
         let mut metadata = self.read_metadata(&service)?;
         metadata.controllers.retain(|other| *other != controller);
-        metadata.controllers.extend(is_controller.then_some(controller));
+        metadata.controllers.extend(is_controller.then(|| controller.clone()));
         check_controllers(&metadata.controllers)?;
+        self.index_controllers(name, &[controller], is_controller);
         self.write_metadata(&service, &metadata);
         Ok(SUCCESS)
     }
@@ -199,7 +200,8 @@ impl BlockContext<'_> {
     /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
     fn delete_service(&mut self, name: &ServiceName) -> CommandResult {
         let service = self.require_service(name)?;
-        let previous_module_id = self.read_metadata(&service)?.previous_module_id;
+        let Metadata { controllers, previous_module_id, .. } = self.read_metadata(&service)?;
+        self.index_controllers(name, &controllers, false);
         for module_id in [service.module_id].into_iter().chain(previous_module_id) {
             self.release_module(module_id)?;
         }
@@ -225,6 +227,15 @@ impl BlockContext<'_> {
     fn allocate_service(&mut self, module_id: u64) -> Service {
         self.state.counters.last_service_id += 1;
         Service { id: self.state.counters.last_service_id, module_id, ..Service::default() }
+    }
+
+    /// Adds the service `name` to the listings of the keys among `controllers`, or removes it.
+    fn index_controllers(&mut self, name: &ServiceName, controllers: &[Caller], is_controller: bool) {
+        for controller in controllers {
+            let Caller::User(key) = controller else { continue };
+            let key = join_key(&build_controller_prefix(key), name.as_str().as_bytes());
+            if is_controller { self.tree.put(&key, Bytes::new()) } else { self.tree.delete(&key) }
+        }
     }
 
     fn read_metadata(&self, service: &Service) -> Result<Metadata, StateError> {

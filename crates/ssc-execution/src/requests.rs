@@ -13,7 +13,7 @@ use ssc_types::{
 };
 
 use crate::context::BlockContext;
-use crate::delegation::{build_caller, check_delegation};
+use crate::delegation::{build_caller, check_delegation, has_wrong_signer};
 use crate::idempotency::KeyStatus;
 use crate::keys::{Table, decode_record, read_record, read_required};
 use crate::management::reject_unauthorized;
@@ -144,6 +144,9 @@ impl BlockContext<'_> {
         replies.leaves.reserve(request_count);
         let mut admission = Admission::default();
         for (id, request) in payloads.iter().flat_map(|payload| &payload.requests) {
+            if has_wrong_signer(request) {
+                continue;
+            }
             let std::collections::hash_map::Entry::Vacant(entry) = self.output.replies.is_completed.entry(*id) else {
                 continue;
             };

@@ -40,13 +40,15 @@ impl BlockContext<'_> {
         argument: &[u8],
         controllers: Vec<Caller>,
     ) -> CommandResult<()> {
-        self.require_free_name(deployment.name)?;
+        let name = deployment.name;
+        self.require_free_name(name)?;
         check_controllers(&controllers)?;
         let module_id = self.require_module(module)?;
-        let formats = self.load_schema(deployment.name, module_id)?.formats;
+        let formats = self.load_schema(name, module_id)?.formats;
         let service = self.allocate_service(module_id);
         if self.run_deployment(deployment, service, Entry::Init, argument)? {
             self.acquire_module(module_id)?;
+            self.index_controllers(name, &controllers, true);
             let metadata = Metadata { controllers, deployed_time: self.time, formats, ..Metadata::default() };
             self.write_metadata(&service, &metadata);
         }

@@ -26,6 +26,8 @@ const MIN_LIFETIME_MS: u64 = 600_000;
 const BYTES_PER_LIFETIME_MS: u64 = 1 << 10;
 /// The preimages may exceed twice the storage by this much. Beyond that the snapshot is dropped, never a write.
 const MIN_PREIMAGE_BYTES: u64 = 64 << 20;
+/// The preimages of one transaction. A deletion costs the same fuel for any size, so fuel does not bound them.
+const MAX_TRANSACTION_PREIMAGE_BYTES: u64 = 32 << 20;
 /// A page ends with the entry that reaches this size. With the largest entry it still fits a request.
 const PAGE_BYTES: usize = 768 << 10;
 /// What an entry counts beside its key and value, against both limits.
@@ -89,6 +91,7 @@ impl BlockContext<'_> {
             service.snapshot_id = 0;
             return Ok(());
         };
+        let min_free_bytes = snapshot.free_bytes.saturating_sub(MAX_TRANSACTION_PREIMAGE_BYTES);
         for key in keys {
             self.charge_fuel(STATE_ENTRY_FUEL);
             let preimage_key = build_preimage_key(service.snapshot_id, &key);
@@ -98,7 +101,8 @@ impl BlockContext<'_> {
             let value = self.tree.get(&key)?;
             let bytes = measure_entry(&key, value.as_ref()) as u64;
             self.charge_fuel(bytes * DATA_BYTE_FUEL);
-            let Some(free_bytes) = snapshot.free_bytes.checked_sub(bytes) else {
+            let Some(free_bytes) = snapshot.free_bytes.checked_sub(bytes).filter(|bytes| *bytes >= min_free_bytes)
+            else {
                 service.snapshot_id = 0;
                 return Ok(());
             };

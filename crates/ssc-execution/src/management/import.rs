@@ -51,7 +51,10 @@ impl BlockContext<'_> {
             self.require_free_name(name)?;
         }
         let earlier_import = self.find_import(name)?;
-        if let Some(import) = earlier_import.as_ref().filter(|import| import.plan.checksum == plan.checksum) {
+        // The checksum does not bind the module or the formats, which another key may have chosen.
+        if let Some(import) = &earlier_import
+            && import.plan == (ImportPlan { may_replace: import.plan.may_replace, ..plan.clone() })
+        {
             return Ok(build_reply(&ImportProgress::Staged(import.page_count)));
         }
         super::schema::check_formats(&plan.formats).map_err(|cause| reject(RejectionReason::InvalidRequest, cause))?;
@@ -155,6 +158,7 @@ impl BlockContext<'_> {
         self.state.services.set_service(name, Some(service));
         self.state.scheduler.set_paused(name, is_paused);
         let (formats, deployed_time, import_checksum) = (import.plan.formats, self.time, Some(*checksum));
+        self.index_controllers(name, &controllers, true);
         self.write_metadata(
             &service,
             &Metadata { controllers, previous_module_id: None, deployed_time, formats, import_checksum },

@@ -1,5 +1,7 @@
 //! The certified reads of management. They change no state.
 
+use std::collections::BTreeSet;
+
 use ssc_types::{
     CallOutcome, Caller, Digest, Inspection, ModuleDescription, PublicKey, RejectionReason, ServiceDescription,
     ServiceName, ServicePage,
@@ -9,7 +11,9 @@ use super::{CommandError, CommandResult, build_reply, convert_result, reject, re
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DESCRIPTION_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
-use crate::keys::{Table, build_record_error, decode_record, join_key, read_required, scan_records};
+use crate::keys::{
+    Table, build_controller_prefix, build_record_error, decode_record, join_key, read_required, scan_records,
+};
 use crate::requests::measure_outcome;
 
 /// The number of services or modules that one page examines.
@@ -36,7 +40,7 @@ impl BlockContext<'_> {
         }
         Ok(match inspection {
             Inspection::ListServices { prefix, start } => {
-                build_reply(&self.list_services(&caller, prefix, start.as_ref())?)
+                build_reply(&self.list_services(sender, prefix, start.as_ref())?)
             }
             Inspection::DescribeService(name) => build_reply(&self.describe_service(name)?),
             Inspection::ReadModule(name, module) => {
@@ -55,30 +59,40 @@ impl BlockContext<'_> {
         })
     }
 
-    /// The names are those at the start of the block, which includes every acknowledged change.
+    /// Visits only names that `sender` may manage, so that the cursor reveals no other. The names of its namespaces are
+    /// those at the start of the block, which includes every acknowledged change.
     fn list_services(
         &mut self,
-        caller: &Caller,
+        sender: &PublicKey,
         prefix: &str,
         start: Option<&ServiceName>,
     ) -> CommandResult<ServicePage> {
-        let first_key = join_key(&Table::Service.build_key(&[]), prefix.as_bytes());
-        let end = join_key(&first_key, &[0xff]);
-        let start = start.map(|name| Table::Service.build_name_key(name)).unwrap_or_default().max(first_key);
-        let mut names = Vec::<ServiceName>::new();
-        scan_records(self.tree, &start, &end.max(start.clone()), |key, _| {
-            names.push(String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?);
-            Ok(names.len() <= PAGE_ENTRY_COUNT)
-        })?;
-        let next = if names.len() > PAGE_ENTRY_COUNT { names.pop() } else { None };
-        self.output.statistics.query_fuel_used += names.len() as u64 * DESCRIPTION_FUEL;
-        let mut services = Vec::new();
-        for name in &names {
-            if self.state.services.find_service(self.tree, name)?.is_some() && self.may_manage(caller, name)? {
-                services.push(self.describe_service(name)?);
+        let owned_namespaces = self.registry.namespaces.iter().filter(|(_, owners)| owners.contains(sender));
+        let owned_ranges =
+            owned_namespaces.map(|(namespace, _)| (Table::Service.build_key(&[]), format!("{namespace}/")));
+        let mut names = BTreeSet::<ServiceName>::new();
+        for (table_prefix, scope) in owned_ranges.chain([(build_controller_prefix(sender), String::new())]) {
+            let build_key = |text: &str| join_key(&table_prefix, text.as_bytes());
+            let build_end_key = |text: &str| join_key(&build_key(text), &[0xff]);
+            let start_key = build_key(prefix.max(&scope).max(start.map_or("", ServiceName::as_str)));
+            let end_key = build_end_key(prefix).min(build_end_key(&scope)).max(start_key.clone());
+            let mut visited_count = 0;
+            scan_records(self.tree, &start_key, &end_key, |key, _| {
+                let name = String::from_utf8_lossy(&key[table_prefix.len()..]);
+                names.insert(name.parse().map_err(|error| build_record_error(key, error))?);
+                visited_count += 1;
+                Ok(visited_count <= PAGE_ENTRY_COUNT)
+            })?;
+            self.output.statistics.query_fuel_used += (1 + visited_count as u64) * STATE_ENTRY_FUEL;
+        }
+        let (mut names, mut services) = (names.into_iter(), Vec::new());
+        for name in names.by_ref().take(PAGE_ENTRY_COUNT) {
+            self.output.statistics.query_fuel_used += DESCRIPTION_FUEL;
+            if self.state.services.find_service(self.tree, &name)?.is_some() {
+                services.push(self.describe_service(&name)?);
             }
         }
-        Ok(ServicePage { services, next })
+        Ok(ServicePage { services, next: names.next() })
     }
 
     fn describe_service(&mut self, name: &ServiceName) -> CommandResult<ServiceDescription> {
@@ -100,7 +114,7 @@ impl BlockContext<'_> {
     }
 
     fn list_modules(&mut self, sender: &PublicKey, after: Option<&Digest>) -> CommandResult<Vec<ModuleDescription>> {
-        if !self.registry.namespaces.values().any(|owners| owners.contains(sender)) {
+        if !self.owns_any_namespace(sender) {
             return Err(reject(RejectionReason::NotAuthorized, format!("key {sender} owns no namespace")));
         }
         let start = after

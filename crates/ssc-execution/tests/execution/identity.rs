@@ -66,7 +66,6 @@ fn device_acts_as_its_account_only_within_the_terms() {
         (terms.clone(), Action::UploadModule(TEST_SERVICE.into()), "account key"),
         (DelegationTerms { is_read_only: true, ..terms.clone() }, update.clone(), "read-only"),
         (DelegationTerms { scope: "dev/s".parse().unwrap(), ..terms.clone() }, query, "does not contain"),
-        (DelegationTerms { device: USER, ..terms.clone() }, update.clone(), "is for the device"),
         (with_expiry(9_000), update.clone(), "before the request"),
         (with_expiry(2 * MAX_DELEGATION_LIFETIME_MS), update, "after the request"),
     ] {
@@ -76,6 +75,29 @@ fn device_acts_as_its_account_only_within_the_terms() {
         assert!(format!("{outcome:?}").contains(expected), "{expected}: {outcome:?}");
     }
     assert_eq!(cluster.list_lines(&service), ["x"]);
+    cluster.finish_test();
+}
+
+/// The ID does not cover the signer, so a faulty replica can sign the ID of a delegated request with a key of its own.
+#[test]
+fn copy_with_another_signer_gets_no_outcome_under_the_id_of_a_delegated_request() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let terms = build_terms(&cluster, USER);
+    let request = build_delegated(&mut cluster, &terms, Action::Update(build_call(&service, "append", ("pay",))));
+    let mut copy = request.clone();
+    copy.authentication.as_mut().unwrap().signer = OWNER;
+    let error = ssc_execution::validate_request(&cluster.registry, GROUP, &copy).unwrap_err();
+    assert!(error.to_string().contains("is for the device"), "{error}");
+
+    let id = cluster.submit_request(GROUP, &copy);
+    assert_eq!(cluster.list_lines(&service), [""; 0]);
+    assert_eq!(cluster.outcomes.get(&id), None);
+    cluster.submit_request(GROUP, &copy);
+    assert_eq!(cluster.submit_request(GROUP, &request), id);
+    assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
+    cluster.submit_request(GROUP, &copy);
+    assert_eq!(cluster.list_lines(&service), ["pay"]);
+    assert_eq!(cluster.outcomes.get(&id), None);
     cluster.finish_test();
 }
 

@@ -43,3 +43,15 @@ fn repeated_query_follows_writes_time_deployments_and_deletion() {
     assert_eq!(decode_reply::<u64>(&repeat_query(&mut cluster, "get_line_count")), 1);
     cluster.finish_test();
 }
+
+#[test]
+fn repeated_query_follows_the_count_of_failed_one_way_calls() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    for expected_count in 0..2 {
+        for _ in 0..3 {
+            assert_eq!(cluster.call_query::<u64>(&service, "get_one_way_failure_count", ()), expected_count);
+        }
+        cluster.run_update(&service, "send_one_way", (&service, "missing"));
+    }
+    cluster.finish_test();
+}

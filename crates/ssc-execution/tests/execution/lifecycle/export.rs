@@ -171,3 +171,56 @@ fn invalid_cancelled_and_abandoned_imports_leave_nothing() {
     assert_eq!(expect_rejection(&cluster.run_command("dev/abandoned", build_finish(&plan))), RejectionReason::Conflict);
     cluster.finish_test();
 }
+
+#[test]
+fn import_does_not_continue_one_that_was_staged_with_another_module() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let (snapshot, pages) = export_pages(&mut cluster, &service);
+    let plan = build_plan(&snapshot, &pages, true);
+    let other_plan = ImportPlan { module: cluster.upload_module(NOTEBOOK_V1), ..plan.clone() };
+    cluster.call_command::<ImportProgress>(&service, Command::StartImport(other_plan));
+    cluster.call_command::<ImportProgress>(&service, Command::StartImport(plan.clone()));
+    (0..pages.len()).for_each(|index| cluster.call_command(&service, build_page(&plan, &pages, index)));
+    cluster.call_command::<()>(&service, build_finish(&plan));
+    assert_eq!(cluster.describe_service(&service).module, snapshot.module);
+    cluster.finish_test();
+}
+
+#[test]
+fn transaction_that_deletes_many_large_values_ends_the_snapshot_and_not_the_memory_bound() {
+    const VALUE_COUNT: u64 = 48;
+    let text = format!(
+        r#"(module
+            (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+            (import "ssc" "storage_delete" (func $delete (param i32 i32)))
+            (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
+            (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+            (memory (export "memory") 17)
+            (func (export "ssc_update_put") (local $length i32)
+                (local.set $length (call $get_argument (i32.const 0) (i32.const 8)))
+                (call $put (i32.sub (local.get $length) (i32.const 1)) (i32.const 1) (i32.const 0) (i32.const 1048576))
+                (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
+            (func (export "ssc_update_clear") (local $key i32)
+                (loop $next
+                    (i32.store8 (i32.const 0) (local.get $key))
+                    (call $delete (i32.const 0) (i32.const 1))
+                    (local.tee $key (i32.add (local.get $key) (i32.const 1)))
+                    (br_if $next (i32.lt_u (i32.const {VALUE_COUNT}))))
+                (call $reply (i32.const 0) (i32.const 0) (i32.const 0))))"#
+    );
+    let mut cluster = Cluster::new(1, Limits::default());
+    let service = "dev/large";
+    cluster.deploy_services(&[service.into()], wat::parse_str(text).unwrap().leak(), ());
+    (0..VALUE_COUNT).for_each(|key| _ = cluster.run_update(service, "put", (key,)));
+    assert!(cluster.describe_service(service).storage_bytes > VALUE_COUNT << 20);
+    let snapshot = start_export(&mut cluster, service);
+    cluster.run_update(service, "clear", ());
+    // Each saved byte costs one unit of fuel.
+    let saved_bytes = cluster.groups[0].statistics.fuel_used;
+    assert!(saved_bytes < 34 << 20, "{saved_bytes}");
+    assert_eq!(cluster.describe_service(service).storage_bytes, 0);
+    assert_eq!(
+        expect_rejection(&read_page(&mut cluster, service, snapshot.id, Bytes::new())),
+        RejectionReason::Conflict
+    );
+}

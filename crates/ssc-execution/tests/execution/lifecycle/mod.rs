@@ -106,6 +106,30 @@ fn listing_returns_each_name_under_the_prefix_once() {
 }
 
 #[test]
+fn listing_neither_names_nor_visits_the_services_of_other_keys() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..600).map(|index| format!("dev/a/{index:03}")));
+    cluster.deploy_services(&names, NOTEBOOK_V1, ());
+    let list_page = |cluster: &mut Cluster, start: Option<&str>| {
+        let inspection = Inspection::ListServices { prefix: "".into(), start: start.map(|name| name.parse().unwrap()) };
+        let page: ServicePage = decode_reply(&cluster.run_inspection(USER, inspection));
+        (Vec::from_iter(page.services.iter().map(|service| service.name.to_string())), page.next)
+    };
+    assert_eq!(list_page(&mut cluster, None), (vec![], None));
+    assert!(cluster.groups[0].statistics.query_fuel_used < 20_000);
+
+    let set_controller = |is_controller| Command::SetController { controller: Caller::User(USER), is_controller };
+    names.iter().step_by(2).for_each(|name| _ = cluster.submit_command(OWNER, name, set_controller(true)));
+    cluster.submit_command(OWNER, &names[512], set_controller(false));
+    cluster.submit_delete(&names[514]);
+    cluster.deploy_services(&names[514..515], NOTEBOOK_V1, ());
+    let (first_names, next) = list_page(&mut cluster, None);
+    assert_eq!((first_names.len(), next.unwrap().as_str()), (256, &*names[516]));
+    assert_eq!(list_page(&mut cluster, Some(&names[595])), (vec![names[596].clone(), names[598].clone()], None));
+    cluster.finish_test();
+}
+
+#[test]
 fn pause_holds_calls_in_order_and_refuses_further_ones_at_the_sender() {
     let limits = Limits { callee_credit_count: 100, ..build_limits() };
     let (mut cluster, [remote, service, local]) = Cluster::with_services(limits, [0, 1, 1]);
