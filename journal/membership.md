@@ -49,5 +49,8 @@ the log and catch-up needed no notion of epochs beyond verifying a certificate w
   until f + 1 members have the handover. This was found by reading, because the simulator never stopped it.
 - Random faults hit the moment of the handover too rarely: 13 of 490 handovers were proved by a descendant. Cutting the
   power of the leader that has just formed the certificate raised that to 54 of 524.
+- With more handovers and faults per seed, one seed restarted a group of one several hundred times, and each view added an
+  uncertified block. That found an older bug: a certificate evicted the blocks more than 256 heights below it before they
+  were committed, and no peer could supply them. Only an incomplete chain is evicted now.
 - The one violation in the first 1,300 seeds was the checker's: it charged a joining member's wipe to the member with the
   same index.

@@ -1,4 +1,4 @@
-//! What one replica accepts from the epoch that has ended (M1, M2, M4).
+//! Which blocks one replica commits, above all around a handover (M1, M2, M4).
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use ssc_consensus::{
 use ssc_crypto::{RandomSource, ReplicaKeys, deal_cluster, deal_group_key, sign_with_shares};
 use ssc_types::{Certificate, Group, GroupId, Handover, Header, Now, Purpose, Registry, Scope};
 
-/// Three blocks of epoch 0 in a group of 4. The second one is the handover block.
+/// A chain of blocks of epoch 0 in a group of 4. The second one is the handover block.
 struct Fixture {
     registry: Registry,
     keys: Vec<ReplicaKeys>,
@@ -18,9 +18,13 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_block_count(3)
+    }
+
+    fn with_block_count(block_count: u64) -> Self {
         let (registry, mut keys) = deal_cluster(&[4], |_| String::new(), [1; 32]);
         let mut blocks: Vec<Arc<Block>> = Vec::new();
-        for height in 1..=3 {
+        for height in 1..=block_count {
             let parent_digest = blocks.last().map(|parent| parent.get_digest()).unwrap_or_default();
             blocks.push(Arc::new(Block::new(BlockContent { height, parent_digest, ..BlockContent::default() })));
         }
@@ -87,6 +91,14 @@ fn a_descendant_ends_the_epoch_and_only_the_handover_block_commits() {
     let expected = Action::Commit { blocks: fixture.blocks[..2].to_vec(), certificate: None };
     assert_eq!(take_commits_and_handovers(&mut consensus), [expected]);
     assert_eq!(consensus.get_status().uncommitted_block_count, 0);
+}
+
+#[test]
+fn a_long_uncertified_chain_commits_without_a_peer() {
+    let fixture = Fixture::with_block_count(300);
+    let mut consensus = start_consensus(fixture.build_first_config(), None, fixture.blocks.clone());
+    consensus.observe_certificate(Now::default(), fixture.sign_certificate(300, None)).unwrap();
+    assert_eq!(consensus.get_status().committed_height, 300);
 }
 
 #[test]

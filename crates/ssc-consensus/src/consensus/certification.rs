@@ -253,7 +253,6 @@ impl Consensus {
         self.view_timer.handle_certificate(self.now.monotonic, block.rank.view > previous_view);
         self.last_certificate_time = self.now.monotonic;
         self.coordinator.remove_targets(block.rank.height);
-        self.tree.evict_certified_blocks(block.rank.height);
         self.highest_certificate = Some(certificate.clone());
         if block.rank > self.safety.lock.get_rank() {
             self.adopt_lock(Lock::Certified(Box::new(certificate)));
@@ -270,6 +269,8 @@ impl Consensus {
             Ok(blocks) => self.commit_blocks(blocks, Some(certificate)),
             Err(ChainError::Missing(_)) if certificate.header.height > self.catch_up_height => {
                 self.catch_up_height = certificate.header.height;
+                // A complete chain is never evicted, because no peer may have committed it yet.
+                self.tree.evict_certified_blocks(certificate.header.height);
                 self.actions.push_back(Action::CatchUp(certificate));
             }
             Err(ChainError::Missing(_)) => {}

@@ -10,6 +10,7 @@ use ssc_types::{Certificate, Digest, Header, Height, MemberIndex};
 use crate::byzantine::Behaviour;
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "a test log holds few records")]
 pub enum Record {
     Safety(SafetyRecord),
     Block(Arc<Block>),
