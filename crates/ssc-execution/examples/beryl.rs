@@ -209,13 +209,16 @@ impl Benchmark {
 
     /// Measures the blocks that take longest, and a rollback with many suspended invocations.
     fn run_extremes(&mut self) {
+        let names = Vec::from_iter((self.service_count..10_000).map(|index| format!("beryl/feed/{index}")));
+        self.cluster.deploy_services(&names, FEED, (64,));
+        self.cluster.outcomes.clear();
         let mut totals = Totals::default();
-        let targets: Vec<_> = (0..10_000).map(|index| index % self.service_count).collect();
-        self.cluster.submit_update("beryl/feed/0", "post", (0, targets, Bytes::from(vec![b'x'; 280])));
-        self.run_round(&mut totals);
-        println!("first block of a post to 10,000 feeds: {:.1?}, {} fuel", totals.elapsed, totals.fuel);
-        (0..8).for_each(|_| self.run_round(&mut totals));
-        println!("all its blocks: {:.1?}, {} transactions", totals.elapsed, totals.transaction_count);
+        for _ in 0..20 {
+            let arguments = (0, Vec::from_iter(0..10_000), Bytes::from(vec![b'x'; 280]));
+            self.cluster.submit_update("beryl/feed/0", "post", arguments);
+            (0..9).for_each(|_| self.run_round(&mut totals));
+        }
+        println!("post to 10,000 feeds: {:.1?}, {} fuel", totals.elapsed / 20, totals.fuel / 20);
 
         let burner = self.cluster.find_name(0, "dev/burner");
         self.cluster.deploy_services(std::slice::from_ref(&burner), TEST_SERVICE, ());
