@@ -2,7 +2,7 @@
 
 ## Problem
 
-A replica compiles a module inside a block, at deployment and after each restart. Anyone who may deploy chooses the
+A block waits for the compilation of a module, at deployment and after each restart. Anyone who may deploy chooses the
 module. Its compilation must be short, and its code fast.
 
 ## Measurements
@@ -30,6 +30,20 @@ Cranelift needs about 1.2 µs per unit of the cost estimate, and saves about 0.0
 16,000 fuel per unit, when Winch has lost about as much time as the compilation takes: 170,000 `set_profile` calls for
 Beryl's profile module. The first threshold, 4,000 per unit, assumed a larger gap between the compilers. It returned once
 compilation ran in idle time; see `execution-speed.md`.
+
+## On real traffic
+
+`experiments/compilers` saturates one replica with Beryl's mix for 12 s. The variants ran at the same time, three times.
+
+| | Winch only | Cranelift only | Tiering |
+|---|---|---|---|
+| Operations/s, whole run | 32,600, 37,500, 33,400 | 41,600, 42,300, 43,700 | 40,300, 37,600, 37,800 |
+| Operations/s, last 5 s | 31,400, 39,700, 34,200 | 39,200, 39,700, 39,100 | 42,000, 36,600, 39,900 |
+| Deploying four modules and 668 services, s | 0.20, 0.19, 0.26 | 0.94, 1.16, 1.30 | 0.22, 0.27, 0.28 |
+| Slowest module that is accepted | 1 s | Unbounded: over 30 s | 1 s |
+
+The guess was that a saturated core would never finish a compilation in idle time. But the event loop leaves 3 to 4% even
+then, and by the end tiering is as fast as Cranelift within the noise.
 
 ## Compile bombs
 

@@ -76,16 +76,69 @@ replica then computed another header. `prepare_reads` now makes that change in b
 | `large_fanout.toml`, 7 replicas, one run with two posts | 304 and 326 ms per post. Reads beside them had a p99 of 218 ms. Deploying 10,121 services took 0.7 s. |
 | A scan of 10,000 of 200,000 small entries, in the example | 1.1 ms |
 
-## Final profile
+## Profile after the first pass
 
 7 replicas at 10x, shares of the busy time: `ssc-execution` 15%, guests 15%, signatures 13%, kernel 12%, copies and
 comparisons 9%, state tree 8%, allocator 7%, hashes 4%, runtime 4%, the rest 13%. So signatures, guests and the kernel are
 40%, not yet most of it.
 
+## Second pass
+
+The host had no hardware counters, and the same run of the `beryl` example took 13 or 28 µs per operation. Builds that
+share *one* core at the same time get the same noise, and their CPU times order consistently to about 1%. Sharing also
+cools the caches, as the rest of a replica does.
+
+| Change, by itself | Before and after, on three cores | Gain |
+|---|---|---|
+| A LIFO cache of small blocks in front of mimalloc | 22.6, 22.3, 24.4 → 22.5, 21.7, 24.0 µs per operation | 2% |
+| Memtable: sequential records, a partition per key kind, an ordered index only for scanned kinds | 22.5, 21.7, 24.0 → 22.3, 21.3, 23.5 | 2% |
+| Together: prefetching the row that a service will write, caching a query at its second run, lanes inside their queue | 19.2, 19.8, 19.0 → 18.3, 19.2, 17.9 | 4% |
+| A lone queued task stays in its queue record | 96, 158, 97 → 91, 152, 93 ms per post to 10,000 feeds | 4% of a fan-out |
+
+Each gain was far below its share of the profile. The allocator fell from 6.6% to 1.8% of a replica, but the miss on a cold block
+mostly moved to its first use. Stores to cold memory are charged to whatever drains the store buffer next, such as an
+atomic in `Bytes` or a failed store forwarding in `join_key`, so those entries of a profile mislead.
+
+A saturated group of one replica, before and after, at the same time on two cores. The later build also has delegation,
+events, logs and snapshots, which cost 1 to 7% in the example.
+
+| Operations/s | Before | After |
+|---|---|---|
+| `beryl_peak.toml` | 44,800, 44,200, 40,700 | 49,900, 47,400, 38,600 |
+| `peer_mix.toml` | 45,300, 41,500, 41,300, 42,700 | 40,200, 41,500, 40,400, 44,000 |
+
+So Beryl gained about 5% and `peer_mix.toml` nothing, both within the noise. Signatures, guests and the kernel are still 40%
+(`docs/roofline.md`). No function of ours has more than 1.6%, and `memmove`'s 6 to 8% have over 25 callers.
+
+**Cold keys.** With misses served by the page cache, a tenth of the cache already gave 0.7 to 0.9 of the cached rate. With the
+state files evicted it gave 0.25, because reads waited for the disk one at a time. Probing a block's transactions first
+raised 10,900, 10,600 and 10,700 operations/s to 16,500, 15,200 and 20,500. The core is then saturated: a read costs about
+20 µs of CPU time on this virtual disk. A slower disk should gain more, which was not measured. `RWF_NOWAIT` tells cold
+reads from warm ones without a clock; on this kernel it also starts the read.
+
+**Stalls.** The guess was that flushes, merges and Cranelift stall the event loop. With the CPU time of each slow round
+in the log, a pinned replica had three rounds of 21 to 29 ms from those in 21 s. Rounds of 100 to 200 ms appeared only while
+the host slowed the core below the offered load. The real stall was Winch inside the block of a deployment. Now an upload
+starts a job, and the replica that receives the deployment holds it until its own job has finished. Declining it would have
+been simpler, but clients count declines as overload. Five deployments on 7 replicas at 5x, three runs:
+
+| | Rounds of 20 ms or more | Longest, ms | Worst p99 of a second, ms | A deployment, ms |
+|---|---|---|---|---|
+| Before | 35, 38, 37 | 85, 122, 105 | 116, 188, 154 | 93 to 178 |
+| After | 7, 11, 5 | 25, 53, 67 | 104, 87, 108 | 105 to 225 |
+
+The p99 fell much less than the stalls, probably because all replicas still compile at once, beside their event loops.
+
+**Idle memory.** With Beryl's modules a replica had 38 to 39 MiB, of which 6 were garbage of the compiler that mimalloc
+purges only during later allocations. Collecting it after a burst gives 33 MiB, or 33 to 36 MiB since a second thread compiles.
+
+**Rejected.** A purge delay of 1 s in mimalloc saved 4% of the CPU time with large arguments in two pairs of runs, for
+7 to 10 MiB. `SIGNED_ENTRY_COST_US` stays 24: it stands for the whole update, which measures 18 to 23 µs.
+
 ## Not tried
 
-- An ordered index of the memtable that is built only for scanned key kinds (2% of the profile, 5% in a fan-out).
-- Writes and gets that borrow their bytes instead of allocating (about 2%).
-- One record per block for the sizes of all changed services, instead of one each.
+- One record per block for the sizes of all changed services. It was 2% of the profile before the memtable changed.
 - Filters on key prefixes, so that an uncached scan skips runs.
-- Parallel reads of cold keys. The keys are known only once a guest runs, so this needs a speculative run.
+- Cheaper CBOR in the SDK, and cheaper barriers and fuel. All guest code together is 13%.
+- Decoding a block's batch list once, which does not appear in the profile.
+- Profile-guided optimization, which suits a flat profile but needs a profile per compiler version.
