@@ -100,7 +100,7 @@ mostly moved to its first use. Stores to cold memory are charged to whatever dra
 atomic in `Bytes` or a failed store forwarding in `join_key`, so those entries of a profile mislead.
 
 A saturated group of one replica, before and after, at the same time on two cores. The later build also has delegation,
-events, logs and snapshots, which cost 1 to 7% in the example.
+events, logs and snapshots, which cost about 4% in the example.
 
 | Operations/s | Before | After |
 |---|---|---|
