@@ -133,7 +133,9 @@ fn describe_handovers(cluster: ClusterId, group: GroupId, last_key: PublicKey) -
     registry.groups = vec![Group { epoch: EPOCH - 2, key: first.0, ..registry.groups[0].clone() }; 256];
     let mut history = ssc_crypto::RegistryHistory::from(registry);
     for (key, shares) in [(second.0, &first.1), (last_key, &second.1)] {
-        history.add_record(ssc_crypto::sign_handover(history.get_registry(), group, key, shares)).unwrap();
+        let record = ssc_crypto::sign_handover(history.get_registry(), group, key, shares);
+        let RegistryRecord::Handover(_, certificate) = record else { unreachable!() };
+        history.add_trusted_handover(group, certificate).unwrap();
     }
     let chain = Vec::from_iter(history.iter_handovers(group).map(codec::encode));
     json!({ "vector": "handovers", "key": first.0, "epoch": EPOCH - 2, "body": hex::encode(codec::encode(&chain)) })

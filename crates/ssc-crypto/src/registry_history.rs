@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ssc_types::{
-    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, PublicKey, Purpose, Registry, RegistryChange,
+    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, Member, PublicKey, Purpose, Registry, RegistryChange,
     RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
 };
 
@@ -57,6 +57,9 @@ pub enum RecordError {
     /// The header has no handover, or one that changes the size of the group.
     #[error("the certificate has no handover to a group of the same size")]
     MissingHandover,
+    /// No update names the members of the handover.
+    #[error("no update has named the members to which epoch {1} of group {0} hands over")]
+    UnauthorizedHandover(GroupId, Epoch),
 }
 
 /// Returns the handover of `certificate`, if it ends the current epoch of `group` and has that epoch's signature.
@@ -129,9 +132,35 @@ fn check_signature(signed: SignedStatement) -> Result<(), RecordError> {
     if verify_signature(&signed) { Ok(()) } else { Err(RecordError::InvalidSignature(signed.key)) }
 }
 
+/// Returns whether `record` is an update that names the members to which `certificate` hands over from `members`.
+fn authorizes_handover(record: &RegistryRecord, id: GroupId, members: &[Member], certificate: &Certificate) -> bool {
+    let (RegistryRecord::Update(signed), Some(handover)) = (record, &certificate.header.handover) else { return false };
+    signed.update.changes.iter().any(|change| {
+        let RegistryChange::ReplaceMembers { group, epoch, replacements } = change else { return false };
+        let next_keys = (0..).zip(members).map(|(index, member)| {
+            replacements.iter().rfind(|entry| entry.index == index).map_or(member.key, |entry| entry.member.key)
+        });
+        (*group, *epoch) == (id, certificate.header.epoch) && next_keys.eq(handover.members.iter().map(|next| next.key))
+    })
+}
+
+/// A handover that the registry reflects, although the history lacks the update that authorizes it.
+#[derive(Clone, Debug)]
+struct TrustedHandover {
+    group: GroupId,
+    previous_members: Vec<Member>,
+    certificate: Certificate,
+}
+
 /// A registry with the records that lead to it from a trusted one. A clone shares its content.
+///
+/// A handover must follow an update that names its members, even if a later update has withdrawn them. A faulty group
+/// can therefore neither grow the history, nor claim the key of another group's member.
 #[derive(Clone, Debug)]
 pub struct RegistryHistory {
+    origin: Arc<Registry>,
+    /// Each moves to `records` after its update, so that other histories accept the order of those.
+    trusted_handovers: Arc<Vec<TrustedHandover>>,
     registry: Arc<Registry>,
     position: Arc<RegistryPosition>,
     records: Arc<Vec<Arc<RegistryRecord>>>,
@@ -139,7 +168,8 @@ pub struct RegistryHistory {
 
 impl From<Arc<Registry>> for RegistryHistory {
     fn from(registry: Arc<Registry>) -> Self {
-        Self { position: registry.compute_position().into(), registry, records: Arc::default() }
+        let (origin, position) = (registry.clone(), registry.compute_position().into());
+        Self { origin, trusted_handovers: Arc::default(), registry, position, records: Arc::default() }
     }
 }
 
@@ -171,12 +201,24 @@ impl RegistryHistory {
         records.iter().filter(|record| !position.contains(record))
     }
 
+    /// Returns up to `max_count` of `records` that can be added in this order. It skips those that do not verify.
+    pub fn select_valid_records<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Arc<RegistryRecord>>,
+        max_count: usize,
+    ) -> Vec<Arc<RegistryRecord>> {
+        let mut history = self.clone();
+        records.filter(|&record| history.add_record(record.clone()) == Ok(true)).take(max_count).cloned().collect()
+    }
+
     /// Iterates over the chain of `group`: one certificate with a handover for each past epoch.
     pub fn iter_handovers(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Certificate> {
-        self.records.iter().filter_map(move |record| match &**record {
+        let recorded = self.records.iter().filter_map(move |record| match &**record {
             RegistryRecord::Handover(id, certificate) if *id == group => Some(certificate),
             _ => None,
-        })
+        });
+        let trusted = self.trusted_handovers.iter().filter(move |trusted| trusted.group == group);
+        recorded.chain(trusted.map(|trusted| &trusted.certificate))
     }
 
     /// Returns the update that created `version`, if it is among the records.
@@ -199,23 +241,71 @@ impl RegistryHistory {
 
     /// Returns what [`Self::add_record`] would return.
     pub fn check_record(&self, record: &RegistryRecord) -> Result<bool, RecordError> {
-        if self.position.contains(record) { Ok(false) } else { verify_record(&self.registry, record).map(|()| true) }
+        if self.position.contains(record) {
+            return Ok(false);
+        }
+        verify_record(&self.registry, record)?;
+        match record {
+            RegistryRecord::Handover(group, certificate) if !self.is_authorized(*group, certificate) => {
+                Err(RecordError::UnauthorizedHandover(*group, certificate.header.epoch))
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// `certificate` must end the current epoch of `group`.
+    fn is_authorized(&self, group: GroupId, certificate: &Certificate) -> bool {
+        // An exported registry has lost the updates for the epochs at which it starts.
+        let is_first_after_export =
+            self.origin.version > 1 && self.origin.get_scope(group).epoch == certificate.header.epoch;
+        let members = &self.registry.groups[group.to_index()].members;
+        is_first_after_export
+            || self.records.iter().rev().any(|record| authorizes_handover(record, group, members, certificate))
+    }
+
+    /// Like [`Self::add_record`], but the update that authorizes the handover may come later. A replica trusts its own
+    /// `group` in this way, so the certificates in its key file suffice.
+    pub fn add_trusted_handover(&mut self, group: GroupId, certificate: Certificate) -> Result<bool, RecordError> {
+        let record = Arc::new(RegistryRecord::Handover(group, certificate.clone()));
+        match self.add_record(record.clone()) {
+            Err(RecordError::UnauthorizedHandover(..)) => {
+                let previous_members = self.registry.groups[group.to_index()].members.clone();
+                Arc::make_mut(&mut self.trusted_handovers).push(TrustedHandover { group, previous_members, certificate });
+                self.apply_record(&record);
+                Ok(true)
+            }
+            result => result,
+        }
+    }
+
+    fn apply_record(&mut self, record: &RegistryRecord) {
+        Arc::make_mut(&mut self.registry).apply_record(record);
+        self.position = self.registry.compute_position().into();
     }
 
     /// Applies a record that [`Self::add_record`] has accepted at this position before, without verifying it again.
     pub fn restore_record(&mut self, record: Arc<RegistryRecord>) {
-        Arc::make_mut(&mut self.registry).apply_record(&record);
-        self.position = self.registry.compute_position().into();
-        Arc::make_mut(&mut self.records).push(record);
+        self.apply_record(&record);
+        let records = Arc::make_mut(&mut self.records);
+        records.push(record.clone());
+        let authorized = Arc::make_mut(&mut self.trusted_handovers).extract_if(.., |trusted| {
+            authorizes_handover(&record, trusted.group, &trusted.previous_members, &trusted.certificate)
+        });
+        records.extend(authorized.map(|trusted| RegistryRecord::Handover(trusted.group, trusted.certificate).into()));
     }
 
-    /// Adds the records of `other` that verify. Returns whether any was new.
+    /// Adds the records and the trusted handovers of `other` that verify. Returns whether any was new.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let (position, record_count) = (self.position.clone(), self.records.len());
+        let position = self.position.clone();
         for record in other.iter_missing(&position) {
-            // Only a second update of one version fails here. The handovers after it remain valid.
+            // Only the successors of a second record for one version or epoch fail here. The others remain valid.
             let _ = self.add_record(record.clone());
         }
-        self.records.len() > record_count
+        for trusted in other.trusted_handovers.iter() {
+            if trusted.certificate.header.epoch >= self.position.get_epoch(trusted.group) {
+                let _ = self.add_trusted_handover(trusted.group, trusted.certificate.clone());
+            }
+        }
+        !Arc::ptr_eq(&self.position, &position)
     }
 }

@@ -102,6 +102,7 @@ fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
 fn a_handover_needs_the_key_of_the_epoch_that_it_ends() {
     let mut fixture = Fixture::new();
     let (old_shares, group) = (fixture.shares[0].clone(), GroupId(0));
+    fixture.apply_change(build_replacement(0, 0, &[]));
     fixture.hand_over(0);
     let mut refuse = |shares: &[GroupKeyShare], alter: fn(&mut Header)| {
         let mut record = sign_handover(fixture.history.get_registry(), group, PublicKey([5; 32]), shares);
@@ -116,6 +117,70 @@ fn a_handover_needs_the_key_of_the_epoch_that_it_ends() {
     assert!(matches!(refuse(shares, replace_member), RecordError::InvalidSignature(_)));
     assert_eq!(refuse(shares, |header| header.handover = None), RecordError::MissingHandover);
     assert_eq!(refuse(shares, |header| header.epoch = 2), RecordError::WrongEpoch(group, 2));
+}
+
+#[test]
+fn a_handover_needs_an_update_that_names_its_members() {
+    let mut fixture = Fixture::new();
+    let (genesis, group, shares) = (fixture.genesis.clone(), GroupId(0), fixture.shares[0].clone());
+    let sign_members = |key: PublicKey| {
+        let mut registry = genesis.clone();
+        registry.groups[0].members[1].key = key;
+        sign_handover(&registry, group, genesis.groups[0].key, &shares)
+    };
+    let refusal = Err(RecordError::UnauthorizedHandover(group, 0));
+    assert_eq!(fixture.history.add_record(sign_members(genesis.groups[0].members[1].key)), refusal);
+    fixture.apply_change(build_replacement(0, 0, &[(1, 1)]));
+    fixture.apply_change(build_replacement(1, 0, &[(1, 2)]));
+    // A replica whose key another group has claimed would stop as unlisted.
+    for foreign_key in [genesis.groups[1].members[0].key, PublicKey([2; 32])] {
+        assert_eq!(fixture.history.add_record(sign_members(foreign_key)), refusal);
+    }
+
+    // The group may have handed over before it learned of the cancellation.
+    fixture.apply_change(RegistryChange::CancelReplacement { group, epoch: 0 });
+    let exported = RegistryHistory::from(fixture.history.get_registry().clone());
+    for mut history in [fixture.history, exported] {
+        assert_eq!(history.add_record(sign_members(PublicKey([1; 32]))), Ok(true));
+        let second = sign_handover(history.get_registry(), group, PublicKey([5; 32]), &shares);
+        assert_eq!(history.add_record(second), Err(RecordError::UnauthorizedHandover(group, 1)));
+    }
+}
+
+#[test]
+fn trusted_handovers_apply_at_once_and_become_records_after_their_updates() {
+    let mut fixture = Fixture::new();
+    for epoch in 0..3 {
+        fixture.apply_change(build_replacement(0, epoch, &[(0, 100)]));
+        fixture.apply_change(build_replacement(0, epoch, &[(1, epoch as u8)]));
+        fixture.hand_over(0);
+    }
+    let [mut restored, mut copy] = [(); 2].map(|()| RegistryHistory::from(fixture.genesis.clone()));
+    for certificate in fixture.history.iter_handovers(GroupId(0)) {
+        assert_eq!(restored.add_trusted_handover(GroupId(0), certificate.clone()), Ok(true));
+    }
+    assert!(copy.merge(&restored) && !copy.merge(&restored) && copy.get_records().is_empty());
+    for _ in 0..2 {
+        assert!(copy.iter_handovers(GroupId(0)).eq(fixture.history.iter_handovers(GroupId(0))));
+        assert_eq!(copy.get_registry().groups, fixture.history.get_registry().groups);
+        copy.merge(&fixture.history);
+    }
+    assert_eq!(copy.get_records(), fixture.history.get_records());
+}
+
+#[test]
+fn records_of_a_second_chain_are_not_selected() {
+    let [mut fixture, mut fork] = [(); 2].map(|()| Fixture::new());
+    [&mut fixture, &mut fork].into_iter().for_each(|side| side.apply_change(build_replacement(0, 0, &[])));
+    fixture.hand_over(0);
+    fork.apply_change(build_grant("a"));
+    fork.hand_over(0);
+    fork.apply_change(build_replacement(0, 1, &[]));
+    fork.hand_over(0);
+    fork.apply_change(build_grant("b"));
+    let records = fork.history.get_records();
+    let selected = fixture.history.select_valid_records(records.iter(), 3);
+    assert_eq!(selected, [1, 3, 5].map(|index| records[index].clone()));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{GroupKeyShare, KeyGenerationSecret, RegistryHistory, ReplicaKeys, SigningKey};
-use ssc_types::{Certificate, Epoch, RegistryRecord, ReplicaId};
+use ssc_types::{Certificate, Epoch, ReplicaId};
 
 /// The secrets of a replica, and the epoch to which they belong. Its `Debug` output holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ impl MemberKeys {
     pub fn restore_history(&self, genesis: impl Into<RegistryHistory>, id: ReplicaId) -> Option<RegistryHistory> {
         let mut history = genesis.into();
         for certificate in &self.handovers {
-            history.add_record(RegistryRecord::Handover(id.group, certificate.clone())).ok()?;
+            history.add_trusted_handover(id.group, certificate.clone()).ok()?;
         }
         let registry = history.get_registry();
         let expected = (registry.get_member(id)?.key, registry.get_group(id.group)?.key, id.member);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
-use ssc_crypto::RegistryHistory;
+use ssc_crypto::{RecordError, RegistryHistory};
 use ssc_types::{
     Epoch, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, MemberIndex, PublicKey, RegistryPosition, RegistryRecord, ReplicaId,
     codec,
@@ -26,6 +26,10 @@ use crate::{ConnectionId, Event, EventKind, Remote, Signal, TransportError};
 const WRITE_CHUNK_BYTES: usize = 256 << 10;
 /// The size limit of a message from a client: a request and its tag.
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 64;
+
+/// Bounds the failed verifications that one connection causes. An honest peer sends one invalid record for each faulty
+/// group that has given the two sides different chains.
+const MAX_INVALID_RECORD_COUNT: u8 = 8;
 
 /// What all connections of an endpoint share. The buffers are shared so that an idle connection holds none.
 pub(crate) struct Context {
@@ -55,11 +59,15 @@ struct RecordCursor {
     position: RegistryPosition,
     /// The number of local records that it has or was sent.
     index: usize,
-    /// Set by an invalid record, so that a connection causes at most one failed verification.
-    is_ignored: bool,
+    /// The number of invalid records that it has sent.
+    invalid_record_count: u8,
 }
 
 impl RecordCursor {
+    fn is_ignored(&self) -> bool {
+        self.invalid_record_count >= MAX_INVALID_RECORD_COUNT
+    }
+
     fn encode_next_record(&mut self, history: &RegistryHistory) -> Option<Bytes> {
         let records = history.get_records()[self.index..].iter();
         let record = records.inspect(|_| self.index += 1).find(|record| !self.position.contains(record));
@@ -226,7 +234,7 @@ impl Connection {
                     let (replica, mut position) = decode_hello(registry.cluster, &hello)?;
                     position.epochs.retain(|group, _| registry.get_group(*group).is_some());
                     let claim = Claim { replica, proved_key: get_proved_key(session) };
-                    self.hello = Some((claim, RecordCursor { position, index: 0, is_ignored: false }));
+                    self.hello = Some((claim, RecordCursor { position, index: 0, invalid_record_count: 0 }));
                     let Some(remote) = self.authenticate(context)? else { continue };
                     (remote, EventKind::Connected)
                 }
@@ -249,20 +257,19 @@ impl Connection {
 
     fn receive_record(&mut self, encoded: &[u8], context: &mut Context) -> Result<(), TransportError> {
         let (_, cursor) = self.hello.as_mut().ok_or(TransportError::MalformedHello)?;
-        if cursor.is_ignored {
+        if cursor.is_ignored() {
             return Ok(());
         }
-        let record = codec::decode::<RegistryRecord>(encoded).map_err(|error| error.to_string());
-        if let Err(cause) =
-            record.and_then(|record| context.history.add_record(record).map_err(|error| error.to_string()))
-        {
-            cursor.is_ignored = true;
-            match self.remote {
-                Some(remote @ Remote::Replica(_)) => {
-                    tracing::warn!("{remote} sent an invalid registry record: {cause}")
-                }
-                _ => tracing::debug!("an unauthenticated connection sent an invalid registry record: {cause}"),
-            }
+        let cause = match codec::decode::<RegistryRecord>(encoded).map(|record| context.history.add_record(record)) {
+            // The successors of an invalid record are refused without a verification.
+            Ok(Ok(_) | Err(RecordError::WrongEpoch(..) | RecordError::WrongVersion { .. })) => return Ok(()),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        cursor.invalid_record_count += 1;
+        match self.remote {
+            Some(remote @ Remote::Replica(_)) => tracing::warn!("{remote} sent an invalid registry record: {cause}"),
+            _ => tracing::debug!("an unauthenticated connection sent an invalid registry record: {cause}"),
         }
         Ok(())
     }
@@ -275,7 +282,7 @@ impl Connection {
     /// Verifies the hello. Returns `None` instead of an error while records that it announced are missing.
     fn authenticate(&mut self, context: &mut Context) -> Result<Option<Remote>, TransportError> {
         let expects_records = |(_, cursor): &(_, RecordCursor)| {
-            !cursor.is_ignored && !context.history.get_position().covers(&cursor.position)
+            !cursor.is_ignored() && !context.history.get_position().covers(&cursor.position)
         };
         let expects_records = self.hello.as_ref().is_some_and(expects_records);
         match self.verify_claim(context) {

@@ -53,7 +53,11 @@ fn a_handover_ends_the_validity_of_the_old_key_for_slices() {
     let (key, mut slices) = (PublicKey([5; 32]), cluster.pull_slices(GroupId(1)));
     let shares = [deal_cluster(&[1, 1], |id| id.to_string(), [3; 32]).1[0][0].group_share.clone()];
     let handover = sign_handover(&cluster.registry, GroupId(0), key, &shares);
-    cluster.run_block(1, Some(Payload { slices: slices.clone(), ..build_payload(&[&handover]) }));
+    cluster.run_block(1, Some(build_payload(&[&handover])));
+    assert_eq!(cluster.groups[1].replica.executor.get_registry().groups[0].epoch, 0, "no update has authorized it");
+    let rotation = RegistryChange::ReplaceMembers { group: GroupId(0), epoch: 0, replacements: Vec::new() };
+    let update = sign_change(&cluster.registry, rotation);
+    cluster.run_block(1, Some(Payload { slices: slices.clone(), ..build_payload(&[&update, &handover]) }));
     assert_eq!(cluster.groups[1].statistics.inducted_message_count, 0);
 
     (slices[0].epoch, slices[0].key) = (1, key);

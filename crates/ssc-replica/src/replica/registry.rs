@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ssc_crypto::RegistryHistory;
 use ssc_execution::Payload;
-use ssc_types::{Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
+use ssc_types::{Certificate, Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
 
 use super::Replica;
 use crate::batch::MAX_BATCH_RECORD_COUNT;
@@ -57,9 +57,9 @@ impl Replica {
         }
     }
 
-    /// Adds `record` if it verifies.
-    pub fn add_registry_record(&mut self, now: Now, record: RegistryRecord) {
-        match self.registry.history.add_record(record) {
+    /// Adds the `certificate` with which consensus has ended its epoch.
+    pub(super) fn add_own_handover(&mut self, now: Now, certificate: Certificate) {
+        match self.registry.history.add_trusted_handover(self.config.id.group, certificate) {
             Ok(true) => self.handle_history_change(now),
             Ok(false) => {}
             Err(error) => tracing::warn!("a registry record is refused: {error}"),
@@ -110,7 +110,8 @@ impl Replica {
         let records = missing().filter(
             |record| !matches!(&***record, RegistryRecord::Update(signed) if signed.update.version >= end_version),
         );
-        let records = Vec::from_iter(records.take(MAX_BATCH_RECORD_COUNT).cloned());
+        // A faulty group can give the state another chain than the history, and its records must not displace others.
+        let records = self.registry.applied.select_valid_records(records, MAX_BATCH_RECORD_COUNT);
         self.registry.submission_time = (!records.is_empty()).then(|| now.monotonic + RESUBMISSION_INTERVAL);
 
         let own_member = self.config.id.member;

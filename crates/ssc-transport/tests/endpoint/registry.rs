@@ -6,6 +6,7 @@ use ssc_types::{JOINING_MEMBER_OFFSET, Member, Operators, RegistryChange, Replac
 use super::*;
 
 /// The history of group 0, whose members all have the address of the server.
+#[derive(Clone)]
 struct Chain {
     genesis: Registry,
     history: RegistryHistory,
@@ -126,7 +127,7 @@ fn a_record_arrives_before_a_later_message_and_a_forged_one_changes_nothing() {
     let (mut fixture, mut chain) = create_chain();
     let mut client = Side::new(&chain.genesis, None, EndpointSettings::default());
     let (_, connection) = fixture.connect(&mut client);
-    chain.hand_over();
+    chain.replace_member(PEER, 1);
     fixture.server.endpoint.merge_history(&chain.history);
     fixture.server.endpoint.send(connection, "later".into(), Priority::High);
     fixture.run_until(&mut client, |client, _| !client.list_messages().is_empty());
@@ -134,15 +135,36 @@ fn a_record_arrives_before_a_later_message_and_a_forged_one_changes_nothing() {
 
     // This client trusts another operator key, so its history holds an update that the server must refuse.
     chain.operator = SigningKey::generate();
-    chain.genesis.operators = Operators::new([chain.operator.get_public_key()]);
-    chain.history = chain.genesis.clone().into();
+    let operators = Operators::new([chain.operator.get_public_key()]);
+    let origin = Registry { operators, ..(**chain.history.get_registry()).clone() };
+    chain.history = origin.clone().into();
     chain.propose_member(PEER);
-    let mut misled_client = Side::new(&chain.genesis, None, EndpointSettings::default());
+    let mut misled_client = Side::new(&origin, None, EndpointSettings::default());
     misled_client.endpoint.merge_history(&chain.history);
     let (connection, _) = fixture.connect(&mut misled_client);
     misled_client.endpoint.send(connection, "after the record".into(), Priority::High);
     fixture.run_until(&mut misled_client, |_, server| !server.list_messages().is_empty());
-    assert_eq!(fixture.server.endpoint.get_history().get_registry().version, 1);
+    assert_eq!(fixture.server.endpoint.get_history().get_registry().version, 2);
+}
+
+#[test]
+fn a_second_chain_of_a_faulty_group_does_not_hide_later_records() {
+    let (mut fixture, mut chain) = create_chain();
+    chain.propose_member(PEER);
+    let mut fork = chain.clone();
+    chain.hand_over();
+    fixture.server.endpoint.merge_history(&chain.history);
+    fork.hand_over();
+    fork.replace_member(PEER, 1);
+    let change = RegistryChange::SetMonitors { keys: Vec::new() };
+    fork.history.add_record(sign_changes(fork.history.get_registry(), vec![change], &[fork.operator])).unwrap();
+
+    let mut client = Side::new(&fork.genesis, None, EndpointSettings::default());
+    client.endpoint.merge_history(&fork.history);
+    let (connection, _) = fixture.connect(&mut client);
+    client.endpoint.send(connection, "after the records".into(), Priority::High);
+    fixture.run_until(&mut client, |_, server| !server.list_messages().is_empty());
+    assert_eq!((get_epoch(&fixture.server), fixture.server.endpoint.get_history().get_registry().version), (1, 4));
 }
 
 #[test]
