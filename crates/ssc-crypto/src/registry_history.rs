@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ssc_types::{
-    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, Member, PublicKey, Purpose, Registry, RegistryChange,
-    RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
+    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, Member, PublicKey, Purpose, Registry,
+    RegistryChange, RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
 };
 
 use crate::verify_signature;
@@ -270,7 +270,11 @@ impl RegistryHistory {
         match self.add_record(record.clone()) {
             Err(RecordError::UnauthorizedHandover(..)) => {
                 let previous_members = self.registry.groups[group.to_index()].members.clone();
-                Arc::make_mut(&mut self.trusted_handovers).push(TrustedHandover { group, previous_members, certificate });
+                Arc::make_mut(&mut self.trusted_handovers).push(TrustedHandover {
+                    group,
+                    previous_members,
+                    certificate,
+                });
                 self.apply_record(&record);
                 Ok(true)
             }
