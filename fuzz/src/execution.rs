@@ -23,13 +23,21 @@ const STREAM_MESSAGE: u8 = 5;
 const SLICE: u8 = 6;
 /// Starts a block, whose delay is the square of the first byte in milliseconds.
 const BLOCK: u8 = 7;
-const KIND_COUNT: u8 = 8;
+/// The index of a service, a byte that selects the sender and the idempotency key, then a program.
+const KEYED_UPDATE: u8 = 8;
+/// The index of a service, then the index and the operand of an action of [`Fixture::build_management`].
+const MANAGE: u8 = 9;
+/// A query without a signature, which the query cache may answer and a replay may skip.
+const PUBLIC_QUERY: u8 = 10;
+const KIND_COUNT: u8 = 11;
+const MANAGEMENT_ACTION_COUNT: u8 = 16;
 
 /// The blocks stay uncommitted, and more of them could wait for a checkpoint.
 const MAX_BLOCK_COUNT: usize = 8;
 const GROUP: GroupId = GroupId(0);
 const SOURCE_GROUP: GroupId = GroupId(1);
 const OWNER: PublicKey = PublicKey([1; 32]);
+const OTHER_KEY: PublicKey = PublicKey([2; 32]);
 const START_TIME: Timestamp = Timestamp(1_000_000);
 
 thread_local! {
@@ -62,6 +70,11 @@ fn build_limits() -> Limits {
         group_credit_count: 8,
         max_unacknowledged_response_bytes: 10_000,
         service_storage_bytes: 6000,
+        idempotency_retention_ms: 5000,
+        max_idempotency_bytes: 3000,
+        max_retained_event_count: 3,
+        event_retention_ms: 1000,
+        reclaim_delay_ms: 1000,
         ..Limits::default()
     }
 }
@@ -120,10 +133,66 @@ impl Fixture {
         let (service, argument) = (self.names[usize::from(*index) % 4].clone(), Bytes::copy_from_slice(program));
         match kind {
             UPDATE => Action::Update(MethodCall { service, method: "run".parse().unwrap(), argument }),
-            QUERY => Action::Query(MethodCall { service, method: "read".parse().unwrap(), argument }),
+            QUERY | PUBLIC_QUERY => Action::Query(MethodCall { service, method: "read".parse().unwrap(), argument }),
             DEPLOY => Action::Deploy { service, module: self.module, argument },
             _ => Action::Delete(service),
         }
+    }
+
+    /// Odd selectors are sent by a device of the owner.
+    fn build_keyed_update(&self, index: usize, content: &[u8]) -> Request {
+        let (&[service_index, selector], program) = content.split_first_chunk().unwrap_or((&[0; 2], &[]));
+        let mut request = build_request(index, self.build_action(UPDATE, &[&[service_index], program].concat()));
+        let (scope, expiry) = ("dev".parse().unwrap(), request.expiry);
+        let terms = DelegationTerms { account: OWNER, device: OTHER_KEY, scope, is_read_only: false, expiry };
+        let delegation = (selector % 2 == 1).then(|| Delegation { terms, signature: Signature::default() });
+        let signer = if delegation.is_some() { OTHER_KEY } else { OWNER };
+        let options = RequestOptions { delegation, idempotency_key: (selector / 2 % 4).to_string().parse().ok() };
+        request.authentication =
+            Some(Authentication { signer, signature: Signature::default(), options: Some(options.into()) });
+        request
+    }
+
+    /// Service indices from 128 on are sent by a key that owns no namespace.
+    fn build_management(&self, index: usize, content: &[u8]) -> Request {
+        let [service_index, action_index, operand] =
+            std::array::from_fn(|index| content.get(index).copied().unwrap_or(0));
+        let (service, module) = (self.names[usize::from(service_index) % 4].clone(), self.module);
+        let (is_set, number, cursor) = (operand % 2 == 1, u64::from(operand), Bytes::new());
+        let entries = codec::encode(&vec![
+            StateEntry::Timer { due_time: START_TIME, method: "run".parse().unwrap(), argument: Bytes::new() },
+            StateEntry::Value { key: vec![1].into(), value: vec![2].into() },
+        ]);
+        let initial_checksum = Digest::default();
+        let checksum = extend_export_checksum(&initial_checksum, &entries);
+        let plan = ImportPlan { module, formats: Vec::new(), initial_checksum, checksum, may_replace: is_set };
+        let manage = |command| Action::Manage { service: service.clone(), command };
+        let action = match action_index % MANAGEMENT_ACTION_COUNT {
+            0 => manage(Command::SetController { controller: Caller::User(OTHER_KEY), is_controller: is_set }),
+            1 => manage(Command::Pause),
+            2 => manage(Command::StartExport { allows_suspended: is_set }),
+            3 => manage(Command::StartImport(plan)),
+            4 => manage(Command::ImportPage { checksum, index: number / 2, entries }),
+            5 => manage(Command::FinishImport { checksum, may_replace: is_set, is_paused: operand & 2 == 0 }),
+            6 => manage(Command::Resume),
+            7 => manage(Command::CancelImport),
+            8 => Action::Inspect(Inspection::ListServices { prefix: "dev/".into(), start: None }),
+            9 => Action::Inspect(Inspection::ReadSnapshot { service, id: number, cursor }),
+            10 => Action::PinModule { module, namespace: "dev".into(), is_pinned: is_set },
+            11 => Action::Diagnose(DiagnosticQuery::Invocations { service, cursor }),
+            12 => Action::Diagnose(DiagnosticQuery::Log { service, start_index: number }),
+            13 => Action::Diagnose(DiagnosticQuery::Trace { origins: vec![InvocationOrigin::Timer], cursor }),
+            14 => Action::Abort { service, invocation: number },
+            _ => {
+                let method = AUTHORIZATION_METHOD.parse().unwrap();
+                let authorization = MethodCall { service, method, argument: Bytes::new() };
+                Action::Subscribe(SubscriptionRequest { authorization, start_index: Some(number / 2) })
+            }
+        };
+        let sender = if service_index < 128 { OWNER } else { OTHER_KEY };
+        let is_signed = is_set || !matches!(action, Action::Subscribe(_));
+        let authentication = is_signed.then(|| Authentication::new(sender, Signature::default()));
+        Request { authentication, ..build_request(index, action) }
     }
 
     fn decode_blocks(&self, input: &[u8]) -> Vec<(Timestamp, Payload)> {
@@ -140,6 +209,12 @@ impl Fixture {
                 BLOCK => {
                     let time = time.add_ms(content.first().map_or(0, |delay| u64::from(*delay).pow(2)));
                     blocks.push((time, Payload::default()));
+                }
+                KEYED_UPDATE => requests.push(self.identify_request(self.build_keyed_update(index, content))),
+                MANAGE => requests.push(self.identify_request(self.build_management(index, content))),
+                PUBLIC_QUERY => {
+                    let request = build_request(index, self.build_action(PUBLIC_QUERY, content));
+                    requests.push(self.identify_request(Request { authentication: None, ..request }));
                 }
                 kind => requests.push(self.identify_request(build_request(index, self.build_action(kind, content)))),
             }
@@ -194,37 +269,15 @@ pub fn check_input(input: &[u8]) {
     FIXTURE.set(Some(fixture));
 }
 
-/// Returns requests that pause, export, inspect, replace and resume the first service.
-fn encode_management(fixture: &Fixture) -> Vec<u8> {
-    let (service, module) = (&fixture.names[0], fixture.module);
-    let entries = codec::encode(&vec![
-        StateEntry::Timer { due_time: START_TIME, method: "run".parse().unwrap(), argument: Bytes::new() },
-        StateEntry::Value { key: vec![1].into(), value: vec![2].into() },
-    ]);
-    let initial_checksum = Digest::default();
-    let checksum = extend_export_checksum(&initial_checksum, &entries);
-    let commands = [
-        Command::Pause,
-        Command::StartExport { allows_suspended: true },
-        Command::StartImport(ImportPlan { module, formats: Vec::new(), initial_checksum, checksum, may_replace: true }),
-        Command::ImportPage { checksum, index: 0, entries },
-        Command::FinishImport { checksum, may_replace: true, is_paused: true },
-        Command::Resume,
-    ];
-    let actions = commands.map(|command| Action::Manage { service: service.clone(), command }).into_iter().chain([
-        Action::Inspect(Inspection::ListServices { prefix: "dev/".into(), start: None }),
-        Action::Inspect(Inspection::ReadSnapshot { service: service.clone(), id: 1, cursor: Bytes::new() }),
-        Action::PinModule { module, namespace: "dev".into(), is_pinned: true },
-    ]);
-    actions.flat_map(|action| encode_record(REQUEST, &codec::encode(&build_request(3, action)))).collect()
-}
-
 /// Returns blocks that use every import, every action and every kind of stream item.
 pub fn build_seeds() -> Vec<Vec<u8>> {
     const STORAGE: &[u8] = &[0, 1, 9, 1, 0, 2, 200, 1, 2, 1, 9, 0, 3, 0, 9, 4, 1, 1, 0, 1];
     const CALLS: &[u8] =
         &[4, 1, 4, 2, 12, 99, 0, 0, 4, 3, 0, 0, 4, 1, 8, 1, 13, 99, 1, 0, 11, 1, 2, 1, 9, 1, 9, 0, 11, 2, 0, 0];
     const WAITS: &[u8] = &[6, 1, 9, 200, 7, 50, 0, 0, 8, 20, 4, 0, 5, 1, 0, 0, 11, 1, 2, 0, 10, 2, 0, 0, 4, 1, 0, 0];
+    const EVENTS: &[u8] = &[14, 3, 0, 0, 15, 0, 0, 0, 14, 0, 0, 0, 16, 3, 0, 0];
+    const COUNTS: &[u8] = &[17, 0, 0, 0, 12, 1, 0, 0];
+    const FAILED_SEND: &[u8] = &[4, 2, 0, 1, 18, 0, 0, 0];
     let fixture = Fixture::new();
     let encode_program = |kind, program: &[u8]| encode_record(kind, &[&[0], program].concat());
     let (callee, caller) = (fixture.names[0].as_str(), fixture.names[3].as_str());
@@ -236,6 +289,10 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     let upload = build_request(2, Action::UploadModule(crate::support::build_wasm(1, "").into()));
     let encoded_requests = [&request, &lookup, &request].map(|request| encode_record(REQUEST, &codec::encode(request)));
     let block = || encode_record(BLOCK, &[10]);
+    let manage = |action_index, operand| encode_record(MANAGE, &[0, action_index, operand]);
+    let management: Vec<u8> = (0..MANAGEMENT_ACTION_COUNT).flat_map(|action_index| manage(action_index, 1)).collect();
+    let encode_keyed = |selector| encode_record(KEYED_UPDATE, &[&[0, selector], WAITS].concat());
+    let read_counts = || [encode_program(PUBLIC_QUERY, COUNTS), block()].concat();
     let seeds = [
         vec![encode_program(UPDATE, STORAGE), encode_program(QUERY, &STORAGE[8..16]), encode_program(DEPLOY, STORAGE)],
         vec![encode_program(UPDATE, CALLS), block(), encode_record(STREAM_MESSAGE, &response)],
@@ -244,7 +301,10 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         vec![encode_record(SLICE, &codec::encode(&build_slice(&fixture.registry, &[&call, &call], 0)))],
         vec![encoded_requests.join(&block()[..])],
         vec![encode_record(REQUEST, &codec::encode(&upload))],
-        vec![encode_program(UPDATE, WAITS), block(), encode_management(&fixture), encode_program(UPDATE, STORAGE)],
+        vec![encode_program(UPDATE, WAITS), block(), management, encode_program(UPDATE, STORAGE)],
+        vec![encode_keyed(0), encode_keyed(1), block(), manage(14, 4), manage(1, 0), block(), encode_keyed(0)],
+        vec![manage(15, 0), block(), encode_program(UPDATE, EVENTS), manage(15, 1), block(), manage(12, 0)],
+        vec![read_counts(), read_counts(), encode_program(UPDATE, FAILED_SEND), manage(15, 0), block(), read_counts()],
     ];
     seeds.map(|records| records.concat()).into()
 }

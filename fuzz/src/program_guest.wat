@@ -14,9 +14,16 @@
   (import "ssc" "drop_handle" (func $drop_handle (param i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+  (import "ssc" "emit_event" (func $emit_event (param i32 i32) (result i64)))
+  (import "ssc" "revoke_subscriptions" (func $revoke_subscriptions))
+  (import "ssc" "has_been_subscribed" (func $has_been_subscribed (result i32)))
+  (import "ssc" "get_one_way_failure_count" (func $get_one_way_failure_count (result i64)))
+  (import "ssc" "log" (func $log (param i32 i32)))
   (memory (export "memory") 1)
   ;; The method name, then four service names of 5 bytes, which the check fills in.
   (data (i32.const 0) "run")
+  ;; CBOR `true`.
+  (data (i32.const 4) "\f5")
   (data (i32.const 8) "SERVICE_NAMES")
   (global $position (mut i32) (i32.const 1024))
   (global $end (mut i32) (i32.const 1024))
@@ -24,6 +31,9 @@
   (func (export "ssc_update_run") (export "ssc_query_read") (export "ssc_init") (export "ssc_post_upgrade")
     (global.set $end (i32.add (i32.const 1024) (call $get_argument (i32.const 1024) (i32.const 8192))))
     (call $run))
+
+  (func (export "ssc_query_authorize_subscription")
+    (call $reply (i32.const 4) (i32.const 1) (i32.const 0)))
 
   (func $run (export "ssc_resume")
     (local $a i32) (local $b i32) (local $c i32) (local $operands i32) (local $service i32) (local $opcode i32)
@@ -35,11 +45,13 @@
       (local.set $b (i32.load8_u offset=1 (local.get $operands)))
       (local.set $c (i32.load8_u offset=2 (local.get $operands)))
       (local.set $service (i32.add (i32.const 8) (i32.mul (i32.and (local.get $a) (i32.const 3)) (i32.const 5))))
-      (local.set $opcode (i32.rem_u (i32.load8_u (global.get $position)) (i32.const 14)))
+      (local.set $opcode (i32.rem_u (i32.load8_u (global.get $position)) (i32.const 19)))
       (global.set $position (i32.add (global.get $position) (i32.const 4)))
-      (block $fill (block $reply (block $suspend (block $drop (block $take (block $timer (block $sleep (block $wait
+      (block $fill (block $subscribed (block $failures (block $log (block $revoke (block $emit
+        (block $reply (block $suspend (block $drop (block $take (block $timer (block $sleep (block $wait
         (block $credit (block $call (block $scan (block $get (block $delete (block $put
           (br_table $put $delete $get $scan $call $credit $wait $sleep $timer $take $drop $suspend $reply $fill
+            $emit $revoke $log $failures $subscribed
             (local.get $opcode)))
           (call $storage_put (local.get $operands) (i32.and (local.get $c) (i32.const 1))
             (i32.const 0) (i32.shl (local.get $b) (i32.const 4)))
@@ -77,6 +89,17 @@
           (return (call $suspend (i32.const 64) (i32.add (i32.const 1) (i32.ne (local.get $b) (i32.const 0)))
             (i32.and (local.get $c) (i32.const 1)))))
           (return (call $reply (i32.const 0) (i32.mul (local.get $a) (i32.const 80)) (i32.and (local.get $b) (i32.const 1)))))
+          (drop (call $emit_event (i32.const 0) (i32.shl (local.get $a) (i32.const 4))))
+          (br $next))
+          (call $revoke_subscriptions)
+          (br $next))
+          (call $log (local.get $operands) (local.get $a))
+          (br $next))
+          ;; The next two change the first bytes of the reply after the names.
+          (i64.store (i32.const 32) (call $get_one_way_failure_count))
+          (br $next))
+          (i32.store (i32.const 40) (call $has_been_subscribed))
+          (br $next))
       ;; Enlarges the continuation.
       (memory.fill (i32.const 32768) (local.get $b) (i32.mul (local.get $a) (i32.const 64)))
       (br $next))))

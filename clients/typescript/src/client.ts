@@ -100,6 +100,12 @@ function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uin
   }
 }
 
+/** Returns whether another request with the same idempotency key may still run after `outcome`. */
+function leavesKeyFree(outcome: CertifiedOutcome): boolean {
+  if (outcome.kind === "failed") return outcome.reason === "StorageFull" && !outcome.hasCommitted;
+  return outcome.kind === "rejected" || outcome.kind === "expired";
+}
+
 /** An action with all that its requests need. */
 interface Operation {
   group: number;
@@ -229,7 +235,7 @@ export class Client {
     const retry = await sendRequest().catch((error: unknown) => {
       throw error instanceof UnknownOutcomeError ? error : skew;
     });
-    if (retry.outcome.kind === "expired") throw skew;
+    if (leavesKeyFree(retry.outcome)) throw skew;
     return retry;
   }
 

@@ -80,6 +80,10 @@ test("a client with a wrong clock recovers or reports the time of the group", as
     await client.update(bank.append("skew"), { onPrepared: (prepared) => void (request = prepared) });
     assert.equal((await createClient().lookup(request!)).kind, "replied");
   }
+  // The rejection of the second request frees the key, and the first one can still run in an hour.
+  offsetMs = HOUR_MS;
+  const missing = ssc.buildCall("update", "dev/bank", "missing");
+  await assert.rejects(createClient().update(missing, { idempotencyKey: "free" }), ssc.ClockSkewError);
   offsetMs = 48 * HOUR_MS;
   await assert.rejects(createClient().update(bank.append("skew"), { idempotencyKey: "late" }), ssc.ClockSkewError);
   assert.equal(await countLines("skew"), 5);

@@ -179,7 +179,8 @@ pub async fn run_lookup(
 ) -> Result<ExitStatus> {
     let client = request.create_client()?;
     let key = request.load_key()?;
-    let id = reference.request.compute_id(client.get_registry().cluster, reference.group, Some(&key.get_public_key()));
+    let id =
+        reference.request.compute_id(client.get_registry().cluster, reference.group, Some(&client.get_account(&key)));
     let result = client.lookup(&key, reference.group, reference.request).await;
     Ok(Report::from_lookup(result)?.with_reference(Some(reference)).with_request_id(id).print(printer, None))
 }

@@ -961,6 +961,10 @@ function getReplyValue(request, outcome) {
       throw new UnknownOutcomeError(request, new Error(`the group answered ${outcome.reason}`));
   }
 }
+function leavesKeyFree(outcome) {
+  if (outcome.kind === "failed") return outcome.reason === "StorageFull" && !outcome.hasCommitted;
+  return outcome.kind === "rejected" || outcome.kind === "expired";
+}
 var Client = class {
   gateways;
   /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
@@ -1067,7 +1071,7 @@ var Client = class {
     const retry = await sendRequest().catch((error) => {
       throw error instanceof UnknownOutcomeError ? error : skew;
     });
-    if (retry.outcome.kind === "expired") throw skew;
+    if (leavesKeyFree(retry.outcome)) throw skew;
     return retry;
   }
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */

@@ -45,7 +45,12 @@ fn two_devices_retry_one_payment_and_manage_nothing() {
         }
     });
     kill_process(cluster.replica_pids[0], Signal::KILL).unwrap();
-    assert_eq!(pay("laptop", r#"["paid",1000]"#).parse_json(0)["reply"], 1);
+    let retry = pay("laptop", r#"["paid",1000]"#).parse_json(0);
+    let lookup = run_as("phone", &["lookup", retry["reference"].as_str().unwrap()]).parse_json(0);
+    assert_eq!(
+        [&retry["reply"], &lookup["reply"], &lookup["request_id"]],
+        [&json!(1), &json!(1), &retry["request_id"]]
+    );
     assert_eq!(pay("laptop", r#"["more",1000]"#).parse_json(4)["reason"], "IdempotencyKeyReused");
 
     run_as("watch", &["call", name, "append", r#"["x"]"#]).assert_error(1, "read-only");
@@ -125,6 +130,10 @@ async fn client_with_a_wrong_clock_recovers_or_reports_the_time_of_the_group() {
         assert!(matches!(status.outcome, RequestOutcome::Completed(_)), "{status:?}");
         count += 2;
     }
+    // The rejection of the second request frees the key, and the first one can still run in an hour.
+    let missing = build_call(&service.name, "missing", &()).unwrap();
+    let result = create_client(HOUR_MS).update_idempotently(&key, missing, "free".parse().unwrap()).await;
+    assert!(matches!(result, Err(ClientError::ClockSkew { has_expired: false, .. })), "{result:?}");
     // This request would outlive its idempotency key.
     let result = create_client(48 * HOUR_MS).update_idempotently(&key, call, "late".parse().unwrap()).await;
     assert!(matches!(result, Err(ClientError::ClockSkew { .. })), "{result:?}");

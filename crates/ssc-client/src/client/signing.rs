@@ -9,8 +9,8 @@ use std::time::SystemTime;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, ClusterId, Delegation, DelegationTerms, GroupId, IdempotencyKey, MethodCall, RequestOptions,
-    RequestOutcome, RequestReference, Timestamp, UnknownReason,
+    Action, CallOutcome, ClusterId, Delegation, DelegationTerms, FailureReason, GroupId, IdempotencyKey, MethodCall,
+    PublicKey, RequestOptions, RequestOutcome, RequestReference, Timestamp, UnknownReason,
 };
 use tokio::sync::oneshot;
 
@@ -28,7 +28,21 @@ fn read_clock(offset_ms: i64) -> Timestamp {
     Timestamp(Timestamp::from(SystemTime::now()).0.saturating_add_signed(offset_ms))
 }
 
+/// Returns whether another request with the same idempotency key may still run after `outcome`.
+fn leaves_key_free(outcome: &CallOutcome) -> bool {
+    match outcome {
+        CallOutcome::Replied(_) => false,
+        CallOutcome::Rejected(_) => true,
+        CallOutcome::Failed(failure) => failure.reason == FailureReason::StorageFull && !failure.has_committed,
+    }
+}
+
 impl Client {
+    /// Returns the account for which `key` signs: that of the delegation, or else its own.
+    pub fn get_account(&self, key: &SigningKey) -> PublicKey {
+        self.1.as_ref().map_or_else(|| key.get_public_key(), |delegation| delegation.terms.account)
+    }
+
     /// Returns a clone whose signed requests carry `delegation`. Its device key then acts as its account.
     pub fn with_delegation(&self, delegation: Delegation) -> Self {
         Self(self.0.clone(), Some(Arc::new(delegation)))
@@ -106,7 +120,12 @@ impl Client {
                 Ok((outcome, lease.and_then(|mut lease| lease.try_recv().ok())))
             };
             let error = match result.await {
-                Ok(success) => return Ok(success),
+                Ok(success) => {
+                    return match first_failure {
+                        Some((first_error, true)) if leaves_key_free(&success.0.outcome) => Err(first_error),
+                        _ => Ok(success),
+                    };
+                }
                 Err(error) => error,
             };
             if let Some((first_error, may_run)) = first_failure {

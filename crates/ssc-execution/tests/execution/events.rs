@@ -8,7 +8,7 @@ use crate::identity::{build_delegated, build_terms};
 
 const GROUP: GroupId = GroupId(0);
 
-fn build_subscription(service: &str, start_index: Option<u64>) -> Action {
+pub fn build_subscription(service: &str, start_index: Option<u64>) -> Action {
     let authorization = build_call(service, AUTHORIZATION_METHOD, ());
     Action::Subscribe(SubscriptionRequest { authorization, start_index })
 }

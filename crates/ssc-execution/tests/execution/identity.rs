@@ -26,10 +26,10 @@ pub fn build_terms(cluster: &Cluster, account: PublicKey) -> DelegationTerms {
     DelegationTerms { account, device: DEVICE, scope, is_read_only: false, expiry }
 }
 
-fn submit_keyed(cluster: &mut Cluster, sender: PublicKey, key: &str, call: &MethodCall) -> RequestId {
+pub fn submit_keyed(cluster: &mut Cluster, sender: PublicKey, key: &str, call: &MethodCall) -> RequestId {
     let options = RequestOptions { delegation: None, idempotency_key: Some(key.parse().unwrap()) };
     let request = build_with_options(cluster, sender, Action::Update(call.clone()), options);
-    cluster.submit_request(GROUP, &request)
+    cluster.submit_request(cluster.registry.route_service(&call.service), &request)
 }
 
 fn run_keyed(cluster: &mut Cluster, key: &str, call: &MethodCall) -> RequestOutcome {

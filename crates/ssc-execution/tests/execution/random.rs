@@ -1,5 +1,5 @@
-//! Random workloads under random small limits, with outages, deletions, pauses, upgrades, snapshots, aborts, forks
-//! and restarts.
+//! Random workloads under random small limits, with outages, deletions, pauses, upgrades, snapshots, imports,
+//! controllers, idempotency keys, device keys, events, aborts, forks and restarts.
 //!
 //! `SSC_EXECUTION_SEEDS=A..B` selects the seeds.
 
@@ -11,7 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use ssc_sdk::CallError;
 use ssc_types::*;
 
+use crate::events::build_subscription;
 use crate::harness::*;
+use crate::identity::{build_delegated, build_terms, submit_keyed};
 
 fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
     let mut choose = |values: &[u64]| *values.choose(random).unwrap();
@@ -32,6 +34,9 @@ fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
         acknowledgement_timeout_ms: choose(&[300, 3000]),
         max_unacknowledged_response_bytes: choose(&[1, 500, 1 << 20]),
         stream_ack_delay_ms: choose(&[1, 100]),
+        max_idempotency_bytes: choose(&[3000, 1 << 30]),
+        max_retained_event_count: choose(&[3, 1000]),
+        event_retention_ms: choose(&[300, 60_000]),
         reclaim_delay_ms: 200,
         ..Limits::default()
     }
@@ -39,7 +44,10 @@ fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
 
 /// A call from `caller` that makes `callee` append a unique `text`, and whose outcome tells how often it did.
 struct TracedCall {
-    id: RequestId,
+    /// Its requests, which share an idempotency key if there are several.
+    ids: Vec<RequestId>,
+    call: MethodCall,
+    has_idempotency_key: bool,
     text: String,
     should_suspend: bool,
     should_panic: bool,
@@ -56,13 +64,31 @@ struct Workload {
     listing_ids: Vec<RequestId>,
 }
 
+/// Returns the commands that replace a service with one that has a timer and a value.
+fn build_import(due_time: Timestamp, is_paused: bool) -> [Command; 4] {
+    let entries = codec::encode(&vec![
+        StateEntry::Timer { due_time, method: "append".parse().unwrap(), argument: encode_cbor(&("imported",)) },
+        StateEntry::Value { key: vec![1].into(), value: vec![2].into() },
+    ]);
+    let (module, initial_checksum) = (Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), Digest::default());
+    let checksum = extend_export_checksum(&initial_checksum, &entries);
+    [
+        Command::StartImport(ImportPlan { module, formats: Vec::new(), initial_checksum, checksum, may_replace: true }),
+        Command::ImportPage { checksum, index: 0, entries },
+        Command::FinishImport { checksum, may_replace: true, is_paused },
+        Command::CancelImport,
+    ]
+}
+
 impl Workload {
     fn submit_operation(&mut self) {
         let Self { cluster, random, names, .. } = self;
         let [service, peer] = [(); 2].map(|()| names.choose(random).unwrap());
         let peers: Vec<_> = (0..random.random_range(1..6)).map(|_| names.choose(random).unwrap()).collect();
         let durations_ms: [u64; 3] = std::array::from_fn(|_| random.random_range(0..200));
-        let id = match random.random_range(0..35) {
+        let keyed_calls = self.traced_calls.iter_mut().rev().filter(|traced| traced.has_idempotency_key);
+        let retried_call = keyed_calls.take(random.random_range(1..6)).last();
+        let id = match random.random_range(0..38) {
             0 => cluster.submit_delete(&names[random.random_range(4..6)]),
             1..3 => {
                 // A custom section gives the same code another digest.
@@ -83,16 +109,75 @@ impl Workload {
             21 => cluster.submit_command(OWNER, service, Command::Pause),
             22..25 => cluster.submit_command(OWNER, service, Command::Resume),
             25 => cluster.submit_command(OWNER, service, Command::StartExport { allows_suspended: true }),
+            26..29 if let Some(traced) = retried_call => {
+                let id = submit_keyed(cluster, USER, &traced.text[..traced.text.len().min(16)], &traced.call);
+                traced.ids.push(id);
+                id
+            }
             _ => {
                 let text = format!("traced {} {}", self.ids.len(), "x".repeat(*[0, 300, 5000].choose(random).unwrap()));
                 let (should_suspend, should_panic) = (random.random_bool(0.8), random.random_bool(0.3));
                 let arguments = (names[..4].choose(random), "append_and_fail", (&text, should_suspend, should_panic));
-                let id = cluster.submit_update(service, "forward", arguments);
-                self.traced_calls.push(TracedCall { id, text, should_suspend, should_panic });
+                let (call, has_idempotency_key) = (build_call(service, "forward", arguments), random.random_bool(0.5));
+                let id = match has_idempotency_key {
+                    true => submit_keyed(cluster, USER, &text[..text.len().min(16)], &call),
+                    false => cluster.submit_update(service, "forward", arguments),
+                };
+                let ids = vec![id];
+                self.traced_calls.push(TracedCall {
+                    ids,
+                    call,
+                    has_idempotency_key,
+                    text,
+                    should_suspend,
+                    should_panic,
+                });
                 id
             }
         };
         self.ids.push(id);
+    }
+
+    /// Submits operations that append no traced line.
+    fn submit_untraced_operations(&mut self) {
+        let Self { cluster, random, names, ids, .. } = self;
+        let [service, peer] = [(); 2].map(|()| names.choose(random).unwrap());
+        let (group, name) = (cluster.route_name(service), service.parse::<ServiceName>().unwrap());
+        let sender = [None, Some(USER), Some(OWNER)][random.random_range(0..3)];
+        let subscription = build_subscription(service, Some(random.random_range(0..10)));
+        let id = match random.random_range(0..12) {
+            0 => cluster.submit_update(service, "emit_events", ("event", 1, random.random_range(1..5))),
+            1 => cluster.submit_update(service, "deny_subscribers", ([ssc_sdk::Caller::Anonymous], "revoked")),
+            2 => cluster.submit_action(group, sender, subscription),
+            3 => {
+                let request = build_delegated(cluster, &build_terms(cluster, USER), subscription);
+                cluster.submit_request(group, &request)
+            }
+            4 | 5 => cluster.submit_update(service, "send_one_way", (peer, "missing")),
+            6 => {
+                let command = Command::SetController { controller: Caller::User(USER), is_controller: random.random() };
+                cluster.submit_command(OWNER, service, command)
+            }
+            7 => {
+                cluster.submit_command(USER, service, [Command::Pause, Command::Resume].choose(random).unwrap().clone())
+            }
+            8 => {
+                let inspection = Inspection::ListServices { prefix: "dev/".into(), start: None };
+                cluster.submit_action(group, sender, Action::Inspect(inspection))
+            }
+            9 => {
+                let query = DiagnosticQuery::Log { service: name, start_index: 0 };
+                cluster.submit_action(group, sender, Action::Diagnose(query))
+            }
+            _ => {
+                let service = &names[random.random_range(4..6)];
+                let commands = build_import(cluster.time.add_ms(random.random_range(0..300)), random.random());
+                let commands = commands.into_iter().filter(|_| random.random_bool(0.8));
+                return ids.extend(commands.map(|command| cluster.submit_command(OWNER, service, command)));
+            }
+        };
+        // The query cache needs a query that is repeated in several blocks.
+        ids.extend([id, cluster.submit_query(&names[0], "get_one_way_failure_count", ())]);
     }
 
     /// Aborts the oldest invocation of each answered listing, twice, and submits a new listing and a trace.
@@ -140,7 +225,17 @@ impl Workload {
         }
         for call in &self.traced_calls {
             let line_count = line_counts.get(&call.text).copied().unwrap_or(0);
-            let outcome = &self.cluster.outcomes[&call.id][0];
+            let outcomes = Vec::from_iter(call.ids.iter().map(|id| &self.cluster.outcomes[id][0]));
+            let has_run = |outcome: &&RequestOutcome| match outcome {
+                RequestOutcome::Completed(CallOutcome::Failed(failure)) => {
+                    failure.has_committed || failure.reason != FailureReason::StorageFull
+                }
+                outcome => matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))),
+            };
+            let outcome = outcomes.iter().copied().find(has_run).unwrap_or(outcomes[0]);
+            // A full table does not keep a large outcome.
+            let is_repeated = |other: &RequestOutcome| other == outcome || format!("{other:?}").contains("not kept");
+            assert!(outcomes.iter().copied().filter(has_run).all(is_repeated), "{outcomes:?}");
             let expected_counts = match outcome {
                 RequestOutcome::Completed(CallOutcome::Replied(_)) => match decode_reply(outcome) {
                     Ok::<Result<(), String>, _>(Err(text)) if text == call.text && !call.should_panic => {
@@ -168,6 +263,7 @@ fn run_seed(seed: u64) {
     for round in 0..120 {
         workload.submit_diagnostics(round);
         (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
+        workload.submit_untraced_operations();
         let Workload { cluster, random, .. } = &mut workload;
         cluster.max_slice_bytes = *[1, usize::MAX].choose(random).unwrap();
         for index in 0..3 {
@@ -181,8 +277,10 @@ fn run_seed(seed: u64) {
     }
     workload.cluster.groups.iter_mut().for_each(|group| group.is_down = false);
     for name in &workload.names {
-        while workload.cluster.run_command(name, Command::Resume) == RequestOutcome::Unknown(UnknownReason::Overloaded)
-        {
+        for command in [Command::CancelImport, Command::Resume] {
+            while workload.cluster.run_command(name, command.clone())
+                == RequestOutcome::Unknown(UnknownReason::Overloaded)
+            {}
         }
     }
     workload.cluster.drain_work();

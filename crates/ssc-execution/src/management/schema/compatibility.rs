@@ -22,6 +22,8 @@ pub fn find_mismatch(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Bu
             continue;
         }
         let (reader_node, writer_node) = (&reader.nodes[reader_index], &writer.nodes[writer_index]);
+        // Each queued pair holds a copy of the path.
+        budget.take_fuel((count_parts(writer_node) * path.len()) as u64);
         if !budget.take_steps(8 * count_parts(reader_node) * count_parts(writer_node)) {
             return Some("its types are too large to compare".into());
         }
@@ -122,5 +124,22 @@ fn describe_node(node: &Node) -> String {
         Node::Map(..) => "a map".into(),
         Node::Struct(..) => "a struct".into(),
         Node::Enum(_) => "an enum".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queued_paths_cost_fuel() {
+        let build_schema = |leaf| {
+            let wrap_node =
+                |node| Node::Struct(vec![StructField { names: vec!["a".repeat(256)], node, is_required: true }], false);
+            FieldSchema { key_layout: String::new(), nodes: vec![wrap_node(1), wrap_node(2), leaf, Node::Bool] }
+        };
+        let (reader, writer) = (build_schema(Node::List(3)), build_schema(Node::Tuple(vec![3; 100_000])));
+        let mismatch = find_mismatch(&reader, &writer, &mut Budget(super::super::CHECK_FUEL));
+        assert_eq!(mismatch.as_deref(), Some("its types are too large to compare"));
     }
 }
