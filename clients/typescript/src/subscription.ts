@@ -115,6 +115,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   private lease: Lease | undefined;
   private index: number | undefined;
   private serviceId: number | undefined;
+  private readonly forwardAbort = () => this.close();
 
   /** Use `Client.subscribe`. */
   constructor(
@@ -126,7 +127,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   ) {
     [this.index, this.serviceId] = [options.startIndex, options.serviceId];
     if (options.signal?.aborted) this.close();
-    options.signal?.addEventListener("abort", () => this.close(), { signal: this.controller.signal });
+    else options.signal?.addEventListener("abort", this.forwardAbort);
   }
 
   /** The index of the next event, from which a later subscription resumes. */
@@ -136,6 +137,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
 
   /** Ends the iteration and closes the connection. */
   close(): void {
+    // The option `signal` of `addEventListener` would not do: in Node 20, garbage collection disables it.
+    this.options.signal?.removeEventListener("abort", this.forwardAbort);
     this.controller.abort();
   }
 

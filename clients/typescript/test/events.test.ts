@@ -1,8 +1,11 @@
 /** Subscriptions against a real `ssc dev`, directly and through faulty gateways. */
 
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { after, test } from "node:test";
 import { setTimeout as delay } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import * as ssc from "ssc-client";
 
@@ -43,6 +46,16 @@ test("a subscription resumes from an index, pages through its backlog, and repor
   const restarted = await client.subscribe("dev/resume", TEXT, options);
   assert.deepEqual([restarted.nextIndex, gaps.map((gap) => gap.isNewService)], [0, [true]]);
   restarted.close();
+});
+
+test("closed subscriptions leave no listener on a shared signal", async () => {
+  await deployService("dev/shared");
+  const { signal } = new AbortController();
+  const subscriptions = await Promise.all([0, 1, 2].map(() => client.subscribe("dev/shared", TEXT, { signal })));
+  setFlagsFromString("--expose-gc");
+  runInNewContext("gc()");
+  subscriptions.forEach((subscription) => subscription.close());
+  assert.deepEqual(getEventListeners(signal, "abort"), []);
 });
 
 test("the service decides who subscribes, and a revocation ends the subscription", async () => {

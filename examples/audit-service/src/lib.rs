@@ -1,88 +1,122 @@
 //! The service of the black-box audit (docs/audit.md): an account that logs everything that it does.
 //!
-//! It deduplicates nothing and authorizes nobody, so every guarantee in its log is the platform's.
+//! It deduplicates nothing and authorizes no caller, so every guarantee in its log is the platform's.
 
 mod schema;
 
-use schema::{Behavior, Delivery, Entry, Event, Page, Position, Response, Transfer, VERSION_MARKER};
-use ssc_sdk::{Bytes, Call, CallError, Cell, Log, Map, call, get_time_ms, join_all, send, set_timer, sleep};
+use schema::{Behavior, Delivery, Entry, EntryKind, Outcome, Page, Plan, Position, Response, Transfer};
+use ssc_sdk::{
+    Bytes, Call, CallError, Caller, Cell, Map, ModuleDigest, PublicKey, call, create_service, emit_event, get_caller,
+    get_device, get_time_ms, join_all, revoke_subscriptions, send, set_timer, sleep, upgrade_service,
+};
 
-static MARKER: [u8; 16] = VERSION_MARKER;
+/// Its last byte is the version of the module. The audit patches that byte to create other versions.
+static VERSION_MARKER: [u8; 16] = *b"audit-version-=\0";
+const PAGE_LENGTH: u32 = 1000;
 
 #[ssc_sdk::service]
 pub struct Account {
-    balance: Cell<i64>,
+    balance: Cell<i32>,
     position: Cell<Position>,
-    entries: Log<Entry>,
-    paddings: Map<u64, Bytes>,
+    entries: Map<u32, Entry>,
+    paddings: Map<u32, Bytes>,
+    last_revoked_ticket: Cell<u32>,
 }
 
 #[ssc_sdk::service]
 impl Account {
     #[post_upgrade]
-    fn log_upgrade(&mut self, id: u64) {
-        self.append_entry(id, Event::Upgraded);
+    fn log_upgrade(&mut self, id: u32) {
+        self.append_entry(build_entry(id, EntryKind::Upgraded));
     }
 
-    /// Sends `transfers` in one transaction, and refunds those that provably had no effect.
+    /// Sends the transfers of `plan` in one transaction, and refunds those that provably had no effect.
     #[update]
-    async fn run_request(
-        &mut self,
-        id: u64,
-        transfers: Vec<Transfer>,
-        behavior: Behavior,
-        timer_delay_ms: Option<u64>,
-        padding: Bytes,
-    ) -> Result<Position, ()> {
-        let position = self.append_entry(id, Event::Started);
+    async fn run_plan(&mut self, plan: Plan, padding: Bytes) -> Result<Position, ()> {
+        let Plan { id, transfers, behavior, timer_delay_ms } = plan;
+        let position = self.append_entry(Entry { caller: describe_caller(), ..build_entry(id, EntryKind::Started) });
         self.paddings.overwrite(&(id % 1009), &padding);
         if let Some(delay_ms) = timer_delay_ms {
-            set_timer("log_timer", (id,), delay_ms).unwrap();
-            self.append_entry(id, Event::TimerSet);
+            set_timer("log_timer", (id,), delay_ms.into()).unwrap();
+            self.append_entry(build_entry(id, EntryKind::TimerSet));
         }
-        let (awaited, calls): (Vec<_>, Vec<_>) =
-            transfers.into_iter().filter_map(|transfer| self.send_transfer(transfer)).unzip();
+        let (awaited, calls): (Vec<_>, Vec<_>) = (id + 1..)
+            .zip(transfers)
+            .filter_map(|(id, transfer)| Some(((id, transfer.amount), self.send_transfer(id, transfer)?)))
+            .unzip();
         if matches!(behavior, Behavior::ReturnError | Behavior::Trap) {
             return apply_behavior(behavior, position).await;
         }
-        for (transfer, result) in awaited.into_iter().zip(join_all(calls).await) {
+        for ((id, amount), result) in awaited.into_iter().zip(join_all(calls).await) {
             let response = match result {
-                Ok(Ok(position)) => Response::Replied(position),
-                Ok(Err(())) => Response::ReturnedError,
-                Err(CallError::Rejected(_)) => Response::Rejected,
-                Err(CallError::Failed(failure)) => Response::Failed { has_committed: failure.has_committed },
-                Err(_) => Response::Undecodable,
+                Ok(Ok(position)) => Response { outcome: Outcome::Replied, position: Some(position) },
+                Ok(Err(())) => Response { outcome: Outcome::ReturnedError, position: None },
+                Err(error) => Response { outcome: classify_error(error), position: None },
             };
-            if !matches!(response, Response::Replied(_) | Response::Failed { has_committed: true }) {
-                self.balance.update(|balance| *balance += transfer.amount);
+            if !matches!(response.outcome, Outcome::Replied | Outcome::FailedAfterCommit) {
+                self.balance.update(|balance| *balance += amount);
             }
-            self.append_entry(transfer.id, Event::Resolved(response));
+            self.append_entry(Entry { response: Some(response), ..build_entry(id, EntryKind::Resolved) });
         }
         apply_behavior(behavior, position).await
     }
 
     #[update]
-    async fn receive_transfer(&mut self, id: u64, amount: i64, behavior: Behavior) -> Result<Position, ()> {
+    async fn receive_transfer(&mut self, id: u32, amount: i32, behavior: Behavior) -> Result<Position, ()> {
         self.balance.update(|balance| *balance += amount);
-        let position = self.append_entry(id, Event::Received);
+        let position = self.append_entry(Entry { caller: describe_caller(), ..build_entry(id, EntryKind::Received) });
         apply_behavior(behavior, position).await
     }
 
     #[update]
-    fn log_timer(&mut self, id: u64) {
-        self.append_entry(id, Event::TimerFired);
+    fn log_timer(&mut self, id: u32) {
+        self.append_entry(build_entry(id, EntryKind::TimerFired));
+    }
+
+    /// Creates the account `name`, which this service then controls.
+    #[update]
+    async fn create_account(&mut self, name: String, module: ModuleDigest) -> Outcome {
+        create_service(name, module, ()).await.map_or_else(classify_error, |_| Outcome::Replied)
+    }
+
+    /// Upgrades the account `name`, which logs that under `id`.
+    #[update]
+    async fn upgrade_account(&mut self, name: String, module: ModuleDigest, id: u32) -> Outcome {
+        upgrade_service(name, module, (id,)).await.map_or_else(classify_error, |_| Outcome::Replied)
+    }
+
+    /// Ends the subscriptions with tickets up to `id`.
+    #[update]
+    fn revoke_ticket(&mut self, id: u32) -> Result<Position, ()> {
+        self.last_revoked_ticket.overwrite(&id);
+        revoke_subscriptions();
+        Ok(self.append_entry(build_entry(id, EntryKind::Revoked)))
+    }
+
+    /// Removes up to one page of the entries below `end_index`, and returns whether there were any.
+    #[update]
+    fn trim_log(&mut self, end_index: u32) -> bool {
+        let entries = self.entries.iter_range(..end_index).take(PAGE_LENGTH as usize);
+        let indices: Vec<u32> = entries.map(|(index, _)| index).collect();
+        indices.iter().for_each(|index| self.entries.remove(index));
+        !indices.is_empty()
     }
 
     #[query]
-    fn get_position(&self) -> Result<Position, ()> {
-        Ok(self.position.get().unwrap_or_default())
+    fn authorize_subscription(&self, ticket: Option<u32>) -> bool {
+        ticket.is_none() || ticket > self.last_revoked_ticket.get()
     }
 
     #[query]
-    fn get_page(&self, start_index: u64) -> Page {
+    fn get_position(&self) -> Position {
+        self.position.get().unwrap_or_default()
+    }
+
+    #[query]
+    fn get_page(&self, start_index: u32) -> Page {
         Page {
-            entries: self.entries.iter_range(start_index..start_index + 400).map(|(_, entry)| entry).collect(),
-            length: self.entries.get_length(),
+            entries: self.entries.iter_range(start_index..start_index + PAGE_LENGTH).map(|(_, entry)| entry).collect(),
+            position: self.get_position(),
             balance: self.balance.get().unwrap_or(0),
         }
     }
@@ -91,45 +125,70 @@ impl Account {
 type TransferCall = Call<Result<Position, ()>>;
 
 impl Account {
-    fn append_entry(&mut self, id: u64, event: Event) -> Position {
-        let previous_digest = self.position.get().unwrap_or_default().digest;
-        let digest = (previous_digest.rotate_left(23) ^ id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let version = std::hint::black_box(&MARKER)[15];
-        let position = Position { length: self.entries.append(&Entry { id, event, version, digest }) + 1, digest };
+    /// Also emits the new digest, so the event with each index describes the entry with that index.
+    fn append_entry(&mut self, entry: Entry) -> Position {
+        let Position { length, digest } = self.get_position();
+        let digest = (digest.rotate_left(13) ^ entry.id).wrapping_mul(0x9e37_79b1);
+        self.entries.overwrite(&length, &Entry { digest, ..entry });
+        emit_event(&digest);
+        let position = Position { length: length + 1, digest };
         self.position.overwrite(&position);
         position
     }
 
     /// Returns the call if it was accepted and has a response to await.
-    fn send_transfer(&mut self, transfer: Transfer) -> Option<(Transfer, TransferCall)> {
-        let Transfer { id, ref callee, amount, delivery, behavior } = transfer;
+    fn send_transfer(&mut self, id: u32, transfer: Transfer) -> Option<TransferCall> {
+        let Transfer { ref callee, amount, delivery, behavior } = transfer;
         let arguments = (id, amount, behavior);
-        let reject_refused = |call: TransferCall| call.get_refusal().map_or(Ok(Some(call)), Err);
+        let check_refusal = |call: TransferCall| call.get_refusal().map_or(Ok(Some(call)), Err);
         let result = match delivery {
             Delivery::OneWay => send(callee, "receive_transfer", arguments).map(|()| None),
-            Delivery::Awaited => reject_refused(call(callee, "receive_transfer", arguments)),
-            Delivery::MissingMethod => reject_refused(call(callee, "missing_method", arguments)),
-            Delivery::MissingService => {
-                reject_refused(call(format!("{callee}-missing"), "receive_transfer", arguments))
-            }
-            Delivery::Deadline(delay_ms) => {
-                let client = AccountClient::new(callee.as_str()).with_start_deadline_ms(get_time_ms() + delay_ms);
-                reject_refused(client.receive_transfer(id, amount, behavior))
+            Delivery::Awaited => check_refusal(call(callee, "receive_transfer", arguments)),
+            Delivery::MissingMethod => check_refusal(call(callee, "missing_method", arguments)),
+            Delivery::MissingService => check_refusal(call(format!("{callee}-missing"), "receive_transfer", arguments)),
+            Delivery::Deadline => {
+                let deadline_ms = get_time_ms() + amount as u64 % 100;
+                let client = AccountClient::new(callee.as_str()).with_start_deadline_ms(deadline_ms);
+                check_refusal(client.receive_transfer(id, amount, behavior))
             }
         };
         let Ok(call) = result else {
-            self.append_entry(id, Event::Refused);
+            self.append_entry(build_entry(id, EntryKind::Refused));
             return None;
         };
         self.balance.update(|balance| *balance -= amount);
-        self.append_entry(id, Event::Sent(transfer.clone()));
-        Some((transfer, call?))
+        self.append_entry(Entry { transfer: Some(transfer), ..build_entry(id, EntryKind::Sent) });
+        call
+    }
+}
+
+fn build_entry(id: u32, kind: EntryKind) -> Entry {
+    let version = std::hint::black_box(&VERSION_MARKER)[15];
+    Entry { id, kind, version, digest: 0, caller: None, transfer: None, response: None }
+}
+
+fn describe_caller() -> Option<String> {
+    let abbreviate_key = |key: PublicKey| key.to_string()[..8].to_string();
+    match get_caller() {
+        Caller::User(account) => Some(abbreviate_key(account) + &get_device().map(abbreviate_key).unwrap_or_default()),
+        Caller::Service(name) => Some(name.to_string()),
+        Caller::Anonymous => None,
+    }
+}
+
+fn classify_error(error: CallError) -> Outcome {
+    match error {
+        CallError::Refused(_) => Outcome::Refused,
+        CallError::Rejected(_) => Outcome::Rejected,
+        CallError::Failed(failure) if failure.has_committed => Outcome::FailedAfterCommit,
+        CallError::Failed(_) => Outcome::Failed,
+        CallError::InvalidReply(_) => Outcome::InvalidReply,
     }
 }
 
 async fn apply_behavior(behavior: Behavior, position: Position) -> Result<Position, ()> {
     if matches!(behavior, Behavior::ReplyAfterSleep | Behavior::TrapAfterSleep) {
-        sleep(position.digest % 300).await.unwrap();
+        sleep((position.digest % 300).into()).await.unwrap();
     }
     match behavior {
         Behavior::Reply | Behavior::ReplyAfterSleep => Ok(position),

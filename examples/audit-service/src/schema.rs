@@ -1,12 +1,10 @@
-//! The arguments, replies and log entries of the audit service. `crates/ssc-audit` includes this file.
+//! The arguments, replies and log entries of the audit service. `scripts/build-web` generates their TypeScript types.
 
 use serde::{Deserialize, Serialize};
 
-/// The bytes in the module whose last one is the module version. The audit patches it to create other versions.
-pub const VERSION_MARKER: [u8; 16] = *b"audit-version-=\0";
-
 /// What a request or a call does after it has appended to the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Behavior {
     Reply,
     ReplyAfterSleep,
@@ -16,77 +14,106 @@ pub enum Behavior {
 }
 
 /// How a call is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Delivery {
     Awaited,
     OneWay,
-    /// With a start deadline this many milliseconds after the block time.
-    Deadline(u64),
+    /// With a start deadline that is `amount % 100` milliseconds after the block time.
+    Deadline,
     MissingMethod,
     MissingService,
 }
 
-/// A transfer of `amount` to `callee`. IDs are unique among all requests and calls.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A transfer of `amount` to `callee`.
+#[ssc_sdk::describe]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Transfer {
-    pub id: u64,
     pub callee: String,
-    pub amount: i64,
+    pub amount: i32,
     pub delivery: Delivery,
     pub behavior: Behavior,
 }
 
+/// The argument of an update. Its transfers have the IDs that follow `id`.
+#[ssc_sdk::describe]
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub id: u32,
+    pub transfers: Vec<Transfer>,
+    pub behavior: Behavior,
+    pub timer_delay_ms: Option<u32>,
+}
+
 /// A prefix of the log of a service.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Position {
-    pub length: u64,
+    pub length: u32,
     /// A hash chain over the IDs of the entries.
-    pub digest: u64,
+    pub digest: u32,
+}
+
+/// The outcome of a request or a call.
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Replied,
+    ReturnedError,
+    Refused,
+    Rejected,
+    Failed,
+    FailedAfterCommit,
+    InvalidReply,
 }
 
 /// The response to a request or a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Response {
-    /// For an update or a call, the position ends with its `Started` or `Received` entry.
-    Replied(Position),
-    Deployed,
-    ReturnedError,
-    Rejected,
-    Expired,
-    Failed {
-        has_committed: bool,
-    },
-    Undecodable,
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Response {
+    pub outcome: Outcome,
+    /// The log up to the first entry of the request or call, if its reply has that.
+    pub position: Option<Position>,
 }
 
 /// What happened to the request or call that an entry names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Event {
+#[ssc_sdk::describe]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum EntryKind {
     Started,
     Upgraded,
-    Sent(Transfer),
+    Revoked,
+    Sent,
     Refused,
     Received,
-    Resolved(Response),
+    Resolved,
     TimerSet,
     TimerFired,
 }
 
 /// An entry of the log of a service.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[ssc_sdk::describe]
+#[derive(Serialize, Deserialize)]
 pub struct Entry {
-    pub id: u64,
-    pub event: Event,
+    pub id: u32,
+    pub kind: EntryKind,
     /// The version of the module that appended it.
     pub version: u8,
     /// The digest of the log up to and including it.
-    pub digest: u64,
+    pub digest: u32,
+    /// For `Started`, the first bytes of the account key and of the device key. For `Received`, the calling service.
+    pub caller: Option<String>,
+    /// For `Sent`.
+    pub transfer: Option<Transfer>,
+    /// For `Resolved`.
+    pub response: Option<Response>,
 }
 
 /// A part of the log, with the state at the time of the read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[ssc_sdk::describe]
+#[derive(Serialize, Deserialize)]
 pub struct Page {
     pub entries: Vec<Entry>,
-    pub length: u64,
-    pub balance: i64,
+    pub position: Position,
+    pub balance: i32,
 }

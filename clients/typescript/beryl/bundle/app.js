@@ -830,7 +830,7 @@ var Subscription = class {
     this.requestGrant = requestGrant;
     [this.index, this.serviceId] = [options.startIndex, options.serviceId];
     if (options.signal?.aborted) this.close();
-    options.signal?.addEventListener("abort", () => this.close(), { signal: this.controller.signal });
+    else options.signal?.addEventListener("abort", this.forwardAbort);
   }
   keys;
   service;
@@ -841,12 +841,14 @@ var Subscription = class {
   lease;
   index;
   serviceId;
+  forwardAbort = () => this.close();
   /** The index of the next event, from which a later subscription resumes. */
   get nextIndex() {
     return this.index ?? 0;
   }
   /** Ends the iteration and closes the connection. */
   close() {
+    this.options.signal?.removeEventListener("abort", this.forwardAbort);
     this.controller.abort();
   }
   /** Gets the first grant. */

@@ -1,0 +1,80 @@
+/** A local cluster, created and run with the commands of docs/deployment.md. */
+
+import { existsSync } from "node:fs";
+import { copyFile, mkdtemp, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import type { Context } from "./context.js";
+import { CREDIT_COUNT } from "./plans.js";
+import { METRICS_TOKEN, Replica } from "./server.js";
+
+export class Cluster {
+  readonly replicas: Replica[] = [];
+  readonly clusterPath: string;
+  readonly keyPath: string;
+  private readonly size: number;
+
+  /** It takes four ports per replica from `firstPort` on: two for the member, and two for its replacement. */
+  constructor(
+    private readonly context: Context,
+    private readonly firstPort: number,
+  ) {
+    this.clusterPath = join(context.directory, "cluster/cluster.toml");
+    this.keyPath = join(context.directory, "cluster/developer.key");
+    this.size = context.options.groupCount * context.options.replicaCount;
+  }
+
+  async startCluster(): Promise<void> {
+    const { directory, options } = this.context;
+    const { groupCount, replicaCount, timeoutMs } = options;
+    const hosts = Array.from({ length: replicaCount }, (_, index) => ({
+      name: `h${index}`,
+      firstPort: this.firstPort + index * groupCount,
+    }));
+    const inventory = [
+      `groups = ${groupCount}\nreplicas_per_group = ${replicaCount}\nnamespaces = ["${options.namespace}"]`,
+      `[limits]\ncallee_credit_count = ${CREDIT_COUNT * groupCount}`,
+      // Checkpoints, log trimming, state sync and new leases occur within seconds.
+      "flush_bytes = 262144\nflush_log_bytes = 1048576\nsubscription_lease_ms = 10000",
+      // The state reaches its full size within minutes.
+      `outcome_retention_ms = ${timeoutMs}\nidempotency_retention_ms = ${2 * timeoutMs}`,
+      ...hosts.map(({ name, firstPort }) => {
+        return `[[host]]\nname = "${name}"\naddress = "127.0.0.1"\nmax_replicas = ${groupCount}\nbase_port = ${firstPort}`;
+      }),
+    ];
+    const [inventoryPath, root] = [join(directory, "inventory.toml"), join(directory, "cluster")];
+    await writeFile(inventoryPath, inventory.join("\n"));
+    await writeFile(join(directory, "metrics.token"), METRICS_TOKEN, { mode: 0o600 });
+    await this.context.runCommand(["cluster", "deal", inventoryPath, "--output-dir", root]);
+    for (const host of hosts) {
+      const clusterPath = join(root, "hosts", host.name, "cluster.toml");
+      await this.context.runCommand(["node", "init", "--cluster", clusterPath]);
+      for (let group = 0; group < groupCount; group++) {
+        const member = hosts.findIndex((_, index) => existsSync(join(clusterPath, `../keys/${group}.${index}.key`)));
+        const port = host.firstPort + group;
+        this.replicas.push(
+          new Replica(this.context, { group, member, clusterPath, port, metricsPort: port + this.size }),
+        );
+      }
+    }
+    this.replicas.forEach((replica) => replica.startServer());
+  }
+
+  /** Puts a new machine that has only the public files into the position of `oldMember`, and starts it. */
+  async startNewMember(oldMember: Replica): Promise<Replica> {
+    const clusterPath = join(await mkdtemp(join(this.context.directory, "cluster/hosts/new-")), "cluster.toml");
+    for (const suffix of ["", ".history"].filter((suffix) => existsSync(this.clusterPath + suffix))) {
+      await copyFile(this.clusterPath + suffix, clusterPath + suffix);
+    }
+    const port = this.firstPort + ((oldMember.location.port - this.firstPort + 2 * this.size) % (4 * this.size));
+    const replica = new Replica(this.context, {
+      ...oldMember.location,
+      clusterPath,
+      port,
+      metricsPort: port + this.size,
+    });
+    replica.isJoining = true;
+    replica.startServer();
+    return (this.replicas[this.replicas.indexOf(oldMember)] = replica);
+  }
+}

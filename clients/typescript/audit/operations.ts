@@ -1,0 +1,335 @@
+/** The operations of the clients. Each is sent until its outcome is known, and recorded with all its answers. */
+
+import { setTimeout as delay } from "node:timers/promises";
+
+import {
+  type Call,
+  type CertifiedOutcome,
+  Client,
+  type ClientOptions,
+  type Delegation,
+  type DelegationTerms,
+  EpochError,
+  ExpiredError,
+  type PreparedRequest,
+  RejectedError,
+  SigningKey,
+  UnknownOutcomeError,
+  VerificationError,
+  codec,
+  decodeCbor,
+  encodeHex,
+  isRefusal,
+  signDelegation,
+} from "ssc-client";
+
+import { AccountCalls, OutcomeCodec, PositionCodec } from "./bindings/audit-service.js";
+import type { Context } from "./context.js";
+import type { Deployment } from "./deployment.js";
+import { type UpdatePlan, buildProbe, isTimedPlan } from "./plans.js";
+import {
+  type Answer,
+  type DELEGATION_MISUSES,
+  ID_STRIDE,
+  type Intent,
+  type Operation,
+  type RoundRecord,
+  type Subscription,
+  createRecord,
+} from "./record.js";
+
+const DAY_MS = 86_400_000;
+const ReplyCodec = codec.defineResult(PositionCodec, codec.unit);
+
+type Identity = Pick<ClientOptions, "signer" | "delegation">;
+
+export class Operations {
+  record: RoundRecord;
+  /** They start at different gateways, so a read or a duplicate takes another path than the update before it. */
+  private readonly clients: Client[];
+  private lastId = 0;
+
+  private constructor(
+    private readonly context: Context,
+    readonly deployment: Deployment,
+    private readonly gateways: string[],
+    private readonly account: SigningKey,
+    private readonly device: { signer: SigningKey; delegation: Delegation },
+  ) {
+    this.record = createRecord(deployment.services);
+    const onAttemptError = (error: Error) => {
+      if (error instanceof VerificationError && !(error instanceof EpochError)) {
+        this.record.verificationErrors.push(error.message);
+      }
+    };
+    this.clients = [
+      this.createClient({ signer: account, onAttemptError }),
+      this.createClient({ ...device, gateways: gateways.toReversed(), onAttemptError }),
+    ];
+  }
+
+  static async createOperations(context: Context, deployment: Deployment, gateways: string[]): Promise<Operations> {
+    const [account, signer] = [await SigningKey.generateKey(), await SigningKey.generateKey()];
+    const terms = { device: signer.publicKey, scope: deployment.controller, expiryMs: Date.now() + 30 * DAY_MS };
+    const delegation = await signDelegation(deployment.clusterKeys, account, terms);
+    return new Operations(context, deployment, gateways, account, { signer, delegation });
+  }
+
+  /** Returns the answer to the first request. */
+  async runUpdate(service: number, plan: UpdatePlan): Promise<Answer> {
+    const { behavior, lifetimeMs, duplicateDelayMs, retryDelayMs } = plan;
+    const isKeyed = retryDelayMs !== undefined;
+    const identities: Identity[] = [{ signer: this.account }, this.device];
+    if (plan.isFromDevice) identities.reverse();
+    const callers = identities.slice(0, isKeyed ? 2 : 1).map(describeCaller);
+    const intent = { behavior, transferCount: plan.transfers.length, callers, isKeyed, isTimed: isTimedPlan(plan) };
+    const operation = this.startOperation(service, { kind: "Update", ...intent });
+    const [call, key] = [this.buildUpdate(operation, plan), isKeyed ? `key-${operation.id}` : undefined];
+    const request = await this.signUpdate({ ...identities[0], requestLifetimeMs: lifetimeMs }, call, key);
+    const submitRetry = async () =>
+      this.submitRequest(operation, await this.signUpdate(identities[1]!, call, key), "Retry");
+    const [answer] = await Promise.all([
+      this.submitRequest(operation, request, "Original"),
+      duplicateDelayMs !== undefined &&
+        delay(duplicateDelayMs).then(() => this.submitRequest(operation, request, "Duplicate")),
+      isKeyed && delay(retryDelayMs).then(submitRetry),
+    ]);
+    if (plan.isLookedUp) {
+      recordAnswer(operation, convertOutcome(operation, await this.clients[0]!.lookup(request)), "Lookup");
+    }
+    if (isKeyed && plan.paddingBytes % 4 === 0 && answer.outcome !== "Expired") {
+      const reuse = this.startOperation(service, { kind: "KeyReuse" });
+      await this.submitRequest(
+        reuse,
+        await this.signUpdate(this.device, this.buildUpdate(reuse, plan), key),
+        "Original",
+      );
+    }
+    return answer;
+  }
+
+  async runRead(service: number, isAnonymous: boolean): Promise<void> {
+    const operation = this.startOperation(service, { kind: "Read", variant: isAnonymous ? "Anonymous" : "Signed" });
+    try {
+      const position = await this.getClient(operation).query(this.getCalls(service).getPosition(), { isAnonymous });
+      recordAnswer(operation, { outcome: "Replied", position }, "Original");
+    } catch (error) {
+      if (!(error instanceof ExpiredError)) throw error;
+      recordAnswer(operation, { outcome: "Expired" }, "Original");
+    }
+  }
+
+  /** Upgrades `service` through its controller, with a request that is submitted twice. */
+  async runControllerUpgrade(service: number, version: number): Promise<void> {
+    const { controller, services, modules } = this.deployment;
+    const operation = this.startOperation(service, { kind: "Upgrade", variant: "Controller", version });
+    const call = new AccountCalls(controller).upgradeAccount(
+      services[service]!.name,
+      modules[version]!.digest,
+      operation.id,
+    );
+    const request = await this.signUpdate({ signer: this.account }, call);
+    await this.submitRequest(operation, request, "Original");
+    await this.submitRequest(operation, request, "Duplicate");
+  }
+
+  async runCommandUpgrade(service: number, version: number): Promise<void> {
+    const { services, modules, requestArguments } = this.deployment;
+    const operation = this.startOperation(service, { kind: "Upgrade", variant: "Command", version });
+    const command = [
+      "deploy",
+      services[service]!.name,
+      modules[version]!.path,
+      `[${operation.id}]`,
+      ...requestArguments,
+    ];
+    const { code, output } = await this.context.runCommand<{ outcome: string }>(command, [0, 4]);
+    const outcome = code === 0 ? "Replied" : output.outcome === "expired" ? "Expired" : "Rejected";
+    recordAnswer(operation, { outcome }, "Original");
+  }
+
+  /** Sends an update that the delegation of its signer does not permit. */
+  async runDelegationMisuse(service: number, variant: (typeof DELEGATION_MISUSES)[number]): Promise<void> {
+    const { signer } = this.device;
+    const changes: Record<typeof variant, Partial<DelegationTerms>> = {
+      // The name starts with the scope, but not with all its segments.
+      OutOfScope: { scope: this.deployment.controller.slice(0, -1) },
+      ReadOnly: { isReadOnly: true },
+      Forged: { isReadOnly: true },
+      TooLong: { expiryMs: Date.now() + 91 * DAY_MS },
+      Expired: { expiryMs: Date.now() + 1000 },
+    };
+    const terms = { device: signer.publicKey, scope: this.deployment.controller, expiryMs: Date.now() + DAY_MS };
+    const signed = await signDelegation(this.deployment.clusterKeys, this.account, { ...terms, ...changes[variant] });
+    const delegation = variant === "Forged" ? { ...signed, is_read_only: false } : signed;
+    const operation = this.startOperation(service, { kind: "DelegationMisuse", variant });
+    const request = await this.signUpdate({ signer, delegation }, this.buildUpdate(operation, buildProbe([])));
+    // The clock of the group decides when a delegation ends.
+    while (variant === "Expired" && (await this.readBlockTimeMs(service)) <= delegation.expiry_ms) await delay(500);
+    await this.submitRequest(operation, request, "Original").catch((error: unknown) => {
+      if (!(error instanceof UnknownOutcomeError && isRefusal(error.cause))) throw error;
+      recordAnswer(operation, { outcome: "Denied" }, "Original");
+    });
+  }
+
+  /** Records the events of `service` in this round until `signal` is aborted. It resumes after each 2,000 events. */
+  async runSubscription(service: number, signal: AbortSignal): Promise<void> {
+    const startIndex = this.record.services[service]!.initial.position.length;
+    const subscription: Subscription = { service, startIndex, events: [] };
+    this.record.subscriptions.push(subscription);
+    while (!signal.aborted) {
+      const options = { startIndex: startIndex + subscription.events.length, isAnonymous: service % 2 === 0, signal };
+      try {
+        await receiveEvents(await this.subscribeToService(service, options), subscription, 2000);
+      } catch (error) {
+        if (!signal.aborted) throw error;
+      }
+    }
+  }
+
+  /** Subscribes with a new ticket, revokes it after `delayMs`, and returns when the subscriber is rejected. */
+  async runRevocation(service: number, delayMs: number): Promise<void> {
+    const events = await this.subscribeToService(service, { argument: [this.allocateId()] });
+    const subscription: Subscription = { service, startIndex: events.nextIndex, events: [] };
+    let isRejected = false;
+    void receiveEvents(events, subscription, Infinity).catch((error: unknown) => {
+      if (error instanceof RejectedError) isRejected = true;
+      else this.context.reportFailure(error);
+    });
+    await delay(delayMs);
+    while (subscription.revocationId === undefined) {
+      const operation = this.startOperation(service, { kind: "Revocation" });
+      const request = await this.signUpdate(
+        { signer: this.account },
+        this.getCalls(service).revokeTicket(operation.id),
+      );
+      const answer = await this.submitRequest(operation, request, "Original");
+      if (answer.outcome !== "Expired") subscription.revocationId = operation.id;
+    }
+    this.record.subscriptions.push(subscription);
+    await this.context.waitUntil(`the revoked subscriber of service ${service} is rejected`, () => isRejected);
+  }
+
+  /** Appends the unread entries of the log of `service` to the record, and returns whether there were any. */
+  async readLog(service: number): Promise<boolean> {
+    const record = this.record.services[service]!;
+    for (const oldLength = record.log.length; ;) {
+      const call = this.getCalls(service).getPage(record.initial.position.length + record.log.length);
+      const { entries, ...final } = await retryExpired(() => this.clients[0]!.query(call, { isAnonymous: true }));
+      record.log.push(...entries);
+      record.final = final;
+      if (entries.length === 0) return record.log.length > oldLength;
+    }
+  }
+
+  /** Removes the checked entries from the services, and starts the record of the next round. */
+  async startNextRecord(): Promise<void> {
+    const trimLog = async (service: number, endIndex: number) => {
+      while (await retryExpired(() => this.clients[0]!.update(this.getCalls(service).trimLog(endIndex))));
+    };
+    await Promise.all(this.record.services.map(({ final }, service) => trimLog(service, final.position.length)));
+    this.record = createRecord(this.record.services);
+  }
+
+  private async readBlockTimeMs(service: number): Promise<number> {
+    const request = await this.signUpdate({ signer: this.account }, this.getCalls(service).trimLog(0));
+    return (await this.clients[0]!.submit(request)).timeMs;
+  }
+
+  private subscribeToService(service: number, options: Parameters<Client["subscribe"]>[2]) {
+    const { name } = this.deployment.services[service]!;
+    return retryExpired(() => this.clients[service % 2]!.subscribe(name, codec.u32, options));
+  }
+
+  private async submitRequest(operation: Operation, request: PreparedRequest, source: Answer["source"]) {
+    const outcome = await this.getClient(operation, source === "Original" ? 0 : 1).submit(request);
+    return recordAnswer(operation, convertOutcome(operation, outcome), source);
+  }
+
+  private buildUpdate({ id, service }: Operation, { transfers, behavior, timerDelayMs, paddingBytes }: UpdatePlan) {
+    const padding = new Uint8Array(paddingBytes).fill(id / ID_STRIDE);
+    return this.getCalls(service).runPlan({ id, transfers, behavior, timer_delay_ms: timerDelayMs }, padding);
+  }
+
+  private signUpdate(options: Partial<ClientOptions>, call: Call<"update", unknown>, idempotencyKey?: string) {
+    return this.createClient(options).prepareUpdate(call, idempotencyKey);
+  }
+
+  private createClient(options: Partial<ClientOptions>): Client {
+    const { timeoutMs } = this.context.options;
+    return new Client({ clusterKeys: this.deployment.clusterKeys, gateways: this.gateways, timeoutMs, ...options });
+  }
+
+  private getClient({ id }: Operation, offset = 0): Client {
+    return this.clients[(id / ID_STRIDE + offset) % 2]!;
+  }
+
+  private getCalls(service: number): AccountCalls {
+    return new AccountCalls(this.deployment.services[service]!.name);
+  }
+
+  private allocateId(): number {
+    return (this.lastId += ID_STRIDE);
+  }
+
+  private startOperation(service: number, intent: Intent): Operation {
+    const operation = { ...intent, id: this.allocateId(), service, startMs: performance.now(), answers: [] };
+    this.record.operations.push(operation);
+    return operation;
+  }
+}
+
+type Observation = Omit<Answer, "timeMs" | "source">;
+
+function recordAnswer(operation: Operation, observation: Observation, source: Answer["source"]): Answer {
+  const answer = { ...observation, source, timeMs: performance.now() };
+  operation.answers.push(answer);
+  return answer;
+}
+
+function convertOutcome(operation: Operation, certified: CertifiedOutcome): Observation {
+  const { height } = certified;
+  switch (certified.kind) {
+    case "replied": {
+      const item = decodeCbor(certified.value);
+      if (operation.kind === "Upgrade") return { height, outcome: OutcomeCodec.decode(item) };
+      const reply = ReplyCodec.decode(item);
+      return "Ok" in reply ? { height, outcome: "Replied", position: reply.Ok } : { height, outcome: "ReturnedError" };
+    }
+    case "rejected":
+      return { height, outcome: "Rejected", reason: certified.reason };
+    case "failed":
+      return { height, outcome: certified.hasCommitted ? "FailedAfterCommit" : "Failed" };
+    case "expired":
+      return { height, outcome: "Expired" };
+    default:
+      throw new Error(`${JSON.stringify(operation)} has the indefinite outcome ${JSON.stringify(certified)}`);
+  }
+}
+
+/** Returns what the service logs as the caller. */
+function describeCaller({ signer, delegation }: Identity): string {
+  return (delegation?.account.slice(0, 8) ?? "") + encodeHex(signer!.publicKey).slice(0, 8);
+}
+
+async function receiveEvents(
+  events: AsyncIterable<{ index: number; value: number }>,
+  subscription: Subscription,
+  maxCount: number,
+): Promise<void> {
+  for await (const { index, value } of events) {
+    subscription.events.push({ index, digest: value, timeMs: performance.now() });
+    if (--maxCount === 0) return;
+  }
+}
+
+/** A request expires if its group is down for longer than its lifetime. */
+async function retryExpired<T>(sendRequest: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await sendRequest();
+    } catch (error) {
+      if (!(error instanceof ExpiredError)) throw error;
+    }
+  }
+}

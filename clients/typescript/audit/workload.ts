@@ -1,0 +1,91 @@
+/** The load of one round: its workers, and the probes that the faults wait for. */
+
+import { setMaxListeners } from "node:events";
+import { setTimeout as delay } from "node:timers/promises";
+
+import type { Context } from "./context.js";
+import { SERVICES_PER_GROUP } from "./deployment.js";
+import type { Operations } from "./operations.js";
+import { LIFETIME_MS, buildProbe, generatePlan } from "./plans.js";
+import { Random } from "./random.js";
+import { DELEGATION_MISUSES } from "./record.js";
+
+export class Workload {
+  private readonly tasks: Promise<unknown>[] = [];
+  private readonly subscribers: Promise<void>[] = [];
+  private readonly subscriberController = new AbortController();
+  private isStopping = false;
+
+  constructor(
+    private readonly context: Context,
+    readonly operations: Operations,
+    private readonly round: number,
+  ) {}
+
+  startWorkers(): void {
+    const { operations, subscriberController } = this;
+    const { services, modules } = operations.deployment;
+    const names = services.map(({ name }) => name);
+    setMaxListeners(names.length, subscriberController.signal);
+    for (const service of names.keys()) {
+      for (let worker = 0; worker < this.context.options.concurrency; worker++) {
+        this.startWorker(100, (random) => operations.runUpdate(service, generatePlan(random, names)));
+      }
+      for (const isAnonymous of [false, true]) this.startWorker(50, () => operations.runRead(service, isAnonymous));
+      this.startWorker(1000, (random) => operations.runControllerUpgrade(service, random.drawInteger(modules.length)));
+      this.subscribers.push(this.context.watchTask(operations.runSubscription(service, subscriberController.signal)));
+    }
+    const drawService = (random: Random) => random.drawInteger(names.length);
+    this.startWorker(1000, (random) =>
+      operations.runCommandUpgrade(drawService(random), random.drawInteger(modules.length)),
+    );
+    this.startWorker(1000, (random) => operations.runRevocation(drawService(random), random.drawInteger(500)));
+    for (const misuse of DELEGATION_MISUSES) {
+      this.startWorker(3000, (random) => operations.runDelegationMisuse(drawService(random), misuse));
+    }
+  }
+
+  /** Resolves when every request has its answer. */
+  async stopWorkers(): Promise<void> {
+    this.isStopping = true;
+    await Promise.all(this.tasks);
+  }
+
+  async stopSubscribers(): Promise<void> {
+    this.subscriberController.abort();
+    await Promise.all(this.subscribers);
+  }
+
+  /** Completes, in each group except `stoppedGroup`, an update that calls all those groups. Returns their heights. */
+  async probeGroups(stoppedGroup?: number): Promise<Map<number, number>> {
+    const { services } = this.operations.deployment;
+    const probed = services.filter(({ group }, index) => index % SERVICES_PER_GROUP === 0 && group !== stoppedGroup);
+    const plan = buildProbe(probed.map(({ name }) => name));
+    const probeGroup = async (group: number): Promise<[number, number]> => {
+      const answer = await this.operations.runUpdate(group * SERVICES_PER_GROUP, plan);
+      if (answer.outcome === "Expired") return probeGroup(group);
+      // The read starts directly after the acknowledgement, where a stale state is most likely.
+      await this.operations.runRead(group * SERVICES_PER_GROUP, true);
+      return [group, answer.height!];
+    };
+    return new Map(await Promise.all(probed.map(({ group }) => probeGroup(group))));
+  }
+
+  /** Sends `group`, whose workers are blocked, a new read and updates that expire before or after its outage ends. */
+  startOutageRequests(group: number): void {
+    const service = group * SERVICES_PER_GROUP;
+    for (const lifetimeMs of [100, 500, 2000, LIFETIME_MS]) {
+      this.tasks.push(this.context.watchTask(this.operations.runUpdate(service, buildProbe([], lifetimeMs))));
+    }
+    this.tasks.push(this.context.watchTask(this.operations.runRead(service, true)));
+  }
+
+  /** Runs one operation after another. Each takes at least a random time below `maxIntervalMs`. */
+  private startWorker(maxIntervalMs: number, runOperation: (random: Random) => Promise<unknown>): void {
+    const random = new Random(`worker ${this.context.options.seed} ${this.round} ${this.tasks.length}`);
+    const runWorker = async () => {
+      while (!this.isStopping) await Promise.all([delay(random.drawInteger(maxIntervalMs)), runOperation(random)]);
+    };
+    this.tasks.push(this.context.watchTask(runWorker()));
+  }
+}
