@@ -135,6 +135,7 @@ impl LocalCluster {
                 JoinSet::from_iter(pending_replicas.iter().map(|&replica| probe_replica(client.clone(), replica)));
             let mut failures = Vec::from_iter(probes.join_all().await.into_iter().filter_map(Result::err));
             self.check_processes()?;
+            failures.retain(|(replica, _)| is_running(replica));
             pending_replicas = failures.iter().map(|(replica, _)| *replica).collect();
             let Some((_, example)) = failures.pop() else { return Ok(()) };
             if start_time.elapsed() >= timeout {
@@ -145,11 +146,19 @@ impl LocalCluster {
     }
 
     /// Returns an error with the end of the log if a process has exited although nobody stopped it.
+    ///
+    /// A replaced member exits by itself, and then counts as stopped. It is still started, because it may be the only one
+    /// that has the handover.
     pub fn check_processes(&self) -> Result<(), ClusterError> {
         for &replica in self.processes.keys() {
-            if let Some(process) = self.lock_process(replica)?.as_mut()
+            let mut slot = self.lock_process(replica)?;
+            if let Some(process) = slot.as_mut()
                 && let Ok(Some(status)) = process.child.try_wait()
             {
+                if self.is_replaced(replica).unwrap_or(false) {
+                    *slot = None;
+                    continue;
+                }
                 let log_path = self.directory.get_log_path(replica);
                 let log_tail = read_log_tail(&log_path).unwrap_or_else(|error| format!("cannot read it: {error}"));
                 return Err(ClusterError::Exited { replica, status, log_path, log_tail });

@@ -149,7 +149,7 @@ fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
 
 fn create_event_loop(
     arguments: &NodeArguments,
-    config: ReplicaConfig,
+    mut config: ReplicaConfig,
     history: &RegistryHistory,
     mut endpoint: Endpoint,
 ) -> Result<EventLoop, NodeError> {
@@ -158,6 +158,8 @@ fn create_event_loop(
     let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
     let file_system =
         retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&data_path)).map_err(NodeError::DataDirectory)?;
+    // The process that held the directory may have stored a secret or a share since the key file was first read.
+    config.keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let replica =
         Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time());
     let mut replica = replica.map_err(|error| FileError::new(&data_path, error))?;
@@ -206,10 +208,13 @@ fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::Soc
 }
 
 fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    let deadline = Instant::now() + TAKEOVER_TIMEOUT;
+    let (deadline, mut has_logged) = (Instant::now() + TAKEOVER_TIMEOUT, false);
     loop {
         match acquire() {
             Err(error) if error.kind() == held_kind && Instant::now() < deadline => {
+                if !std::mem::replace(&mut has_logged, true) {
+                    tracing::info!("waiting up to {TAKEOVER_TIMEOUT:?} for an earlier process to exit");
+                }
                 std::thread::sleep(TAKEOVER_POLL_INTERVAL)
             }
             result => return result,

@@ -102,7 +102,7 @@ impl Drop for Process {
 
 pub struct Cluster {
     dev_process: Option<Process>,
-    /// The process of each replica, in the order of the registry.
+    /// The process of each replica that is not replaced, in the order of the registry.
     pub replica_pids: Vec<Pid>,
     directory: TempDir,
 }
@@ -133,7 +133,7 @@ impl Cluster {
         assert_eq!(event["event"], "ready", "{event}");
         let replicas = event["replicas"].as_array().unwrap().iter();
         self.replica_pids =
-            replicas.map(|replica| Pid::from_raw(replica["pid"].as_i64().unwrap() as i32).unwrap()).collect();
+            replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
         self.dev_process = Some(process);
     }
 

@@ -134,6 +134,25 @@ fn a_dead_and_a_running_member_are_replaced_under_load() {
 }
 
 #[test]
+fn dev_resumes_a_directory_with_a_replaced_member() {
+    let mut cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1]));
+    let machine = start_machine(&cluster, "new", "0.1", &addresses[0]);
+    cluster.run_line(&format!("node replace {}", machine.member)).parse_json(0);
+    machine.process.stop(Signal::KILL);
+    for (count, is_key_deleted) in [(2, false), (3, true)] {
+        cluster.stop_dev(Signal::TERM);
+        if is_key_deleted {
+            std::fs::remove_file(cluster.get_path(".ssc/keys/0.1.key")).unwrap();
+        }
+        cluster.start_dev(&[]);
+        assert_eq!(cluster.replica_pids.len(), 3);
+        assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), count);
+    }
+}
+
+#[test]
 fn a_group_that_was_down_follows_a_group_whose_members_are_all_new() {
     let cluster = Cluster::start_with_limits(&[4, 1], Default::default());
     let ((_reservation, addresses), counters) = (cluster.reserve_addresses(), deploy_counters(&cluster));

@@ -2,14 +2,36 @@
 
 use std::fs;
 
-use ssc_client::{FileError, build_history_path, load_signing_key, merge_history_file, save_history};
+use ssc_client::{FileError, build_history_path, load_secret_file, load_signing_key, merge_history_file, save_history};
 use ssc_crypto::{RegistryHistory, sign_changes};
+use ssc_replica::MemberKeys;
 use ssc_types::{Member, RegistryChange, Replacement, ReplicaId};
 
 use super::LocalCluster;
 use crate::{ClusterError, OPERATOR_KEY_FILE, load_or_create_identity};
 
 impl LocalCluster {
+    /// Returns the records that any of the replicas has stored.
+    fn load_history(&self) -> Result<RegistryHistory, FileError> {
+        let mut history = RegistryHistory::from(self.get_registry().clone());
+        for &replica in self.processes.keys() {
+            merge_history_file(&build_history_path(&self.directory.get_key_path(replica)), &mut history)?;
+        }
+        Ok(history)
+    }
+
+    /// Returns whether a member outside this directory has taken over the index of `replica`.
+    pub(super) fn is_replaced(&self, replica: ReplicaId) -> Result<bool, FileError> {
+        let (history, key_path) = (self.load_history()?, self.directory.get_key_path(replica));
+        let key = if key_path.exists() {
+            load_secret_file::<MemberKeys>(&key_path)?.identity.get_public_key()
+        } else {
+            self.get_registry().get_member(replica).expect("each process belongs to a member").key
+        };
+        let registry = history.get_registry();
+        Ok(registry.get_scope(replica.group).epoch > 0 && registry.find_peer(&key).is_none())
+    }
+
     /// Destroys `replicas` with their data and keys, and starts members with new keys in their places.
     ///
     /// The new members bring the signed registry update to their groups, and serve after the handover. A replacement
@@ -18,10 +40,7 @@ impl LocalCluster {
         if replicas.is_empty() {
             return Ok(());
         }
-        let mut history = RegistryHistory::from(self.get_registry().clone());
-        for &replica in self.processes.keys() {
-            merge_history_file(&build_history_path(&self.directory.get_key_path(replica)), &mut history)?;
-        }
+        let mut history = self.load_history()?;
         let mut new_keys = Vec::new();
         for &replica in replicas {
             self.wipe(replica)?;

@@ -52,6 +52,7 @@ fn main() -> ExitCode {
         faults::wiped_replica_rejoins,
         process::signals_stop_a_node_cleanly,
         process::startup_errors_name_the_cause,
+        process::key_file_is_read_after_the_earlier_process_has_exited,
         process::replicas_die_with_their_parent,
         process::bad_client_input_changes_nothing,
     ];

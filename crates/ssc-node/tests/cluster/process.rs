@@ -42,6 +42,20 @@ pub async fn signals_stop_a_node_cleanly() {
     }
 }
 
+pub async fn key_file_is_read_after_the_earlier_process_has_exited() {
+    let (_guard, directory) = create_directory(&[4]);
+    let lock = ssc_store::OsFileSystem::open(directory.get_data_path(build_member_id(0))).unwrap();
+    let mut child = build_node_command(&directory, "0.0").stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("for an earlier process to exit")));
+    std::fs::copy(directory.get_key_path(build_member_id(1)), directory.get_key_path(build_member_id(0))).unwrap();
+    drop(lock);
+    let line = lines.next().unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(line.contains("these are not the keys of replica 0.0"), "{line}");
+}
+
 pub async fn startup_errors_name_the_cause() {
     let (_guard, directory) = create_directory(&[4]);
     let [key_path, data_path] =
