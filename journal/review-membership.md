@@ -31,6 +31,9 @@ A key file holds the handovers of its group without their updates. The history a
 record only after its update, so that peers accept the order. An exported registry lacks the updates of the epochs at which
 it starts, so it accepts one handover per group without them.
 
+The cost: a group that cannot apply an update, because it has another one of that version or lacks the activated protocol
+version, cannot follow the handovers that later updates authorize. Its streams from those groups pause.
+
 ## Open
 
 - **Two updates of one version.** Only the `.signed` file of each operator key prevents them. Two majorities can share just
