@@ -132,8 +132,7 @@ impl Cluster {
         let event: Value = serde_json::from_str(&process.take_stdout().lines().next().unwrap().unwrap()).unwrap();
         assert_eq!(event["event"], "ready", "{event}");
         let replicas = event["replicas"].as_array().unwrap().iter();
-        self.replica_pids =
-            replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
+        self.replica_pids = replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
         self.dev_process = Some(process);
     }
 
