@@ -97,6 +97,12 @@ struct Operation {
     has_lost_attempt: bool,
 }
 
+impl Operation {
+    fn get_service(&self) -> Option<&ssc_types::ServiceName> {
+        self.submission.request.get_request().action.get_call().map(|call| &call.service)
+    }
+}
+
 /// The member that receives first attempts. Consecutive requests stay with one member, so that they share a write, a
 /// batch and a reply proof, and then move on to spread the load.
 struct Rotation {

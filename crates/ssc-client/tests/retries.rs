@@ -122,13 +122,19 @@ async fn expired_wait_is_resumed_and_fails_no_request() {
 }
 
 #[tokio::test]
-async fn overloaded_service_does_not_divert_other_requests() {
+async fn overloaded_service_gets_no_requests_for_a_while_and_does_not_divert_others() {
     let fixture = Fixture::new(1, ClientSettings { fail_fast: true, ..build_settings() });
+    let mut withheld_count = 0;
     for value in 0..20 {
+        let call = build_call(&format!("dev/hot{value}"), "echo", &value).unwrap();
         fixture.group.lock_script().next_behaviours.push(Behaviour::Decline(DeclineReason::ServiceOverloaded));
-        assert!(matches!(fixture.send_update(value).await, Err(ClientError::Unavailable { .. })));
+        let result = fixture.client.update(&fixture.key, call.clone()).await;
+        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
+        withheld_count += u32::from(fixture.client.update(&fixture.key, call).await.is_err());
         fixture.assert_echo(value).await;
     }
+    assert!(withheld_count > 0, "every request was sent right after a decline");
+    assert_eq!(fixture.take_attempts().len() as u32, 60 - withheld_count);
 }
 
 #[tokio::test]

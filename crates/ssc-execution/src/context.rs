@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, Timestamp};
 
-use crate::cost::{LONG_TASK_DIVISOR, TASK_FUEL};
+use crate::cost::TASK_FUEL;
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
@@ -102,7 +102,7 @@ impl BlockContext<'_> {
         }
         let GroupState { scheduler, streams, .. } = &mut *self.state;
         let is_blocked = |group| is_group_blocked(streams, self.limits, self.group, group);
-        let Some((queue_index, service, task)) = scheduler.pop_task(self.tree, is_blocked)? else {
+        let Some((queue_index, service, task)) = scheduler.pop_task(self.tree, self.limits.max_block_fuel, is_blocked)? else {
             return Ok(false);
         };
         let start_fuel = self.output.statistics.fuel_used;
@@ -110,7 +110,7 @@ impl BlockContext<'_> {
         self.run_task(&service, task)?;
         let fuel = self.output.statistics.fuel_used - start_fuel;
         self.output.load_sample.observe_entry(self.time, &service, fuel);
-        self.state.scheduler.charge_fuel(queue_index, fuel, fuel > self.limits.max_block_fuel / LONG_TASK_DIVISOR);
+        self.state.scheduler.charge_fuel(queue_index, fuel, self.limits.max_block_fuel);
         Ok(true)
     }
 

@@ -4,7 +4,8 @@
 //! with the lowest virtual time runs next; ties go in arrival order. A queue that becomes active starts at the
 //! scheduler's own virtual time, so idleness earns nothing. A queue that empties after using much fuel keeps its
 //! lead, its *debt*, as long as other services have work. After a *long* task, a queue waits until the next block, so
-//! that one service cannot make blocks slow.
+//! that one service cannot make blocks slow. For the same reason, the queues that are *heavy* in a block share a part
+//! of its fuel.
 //!
 //! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
 //! timers and one for requests. Each lane is a FIFO.
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec};
 
+use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 use crate::lane::Lane;
 use crate::task::{LaneId, Task, compute_task_bytes};
@@ -46,7 +48,7 @@ enum Status {
     Empty,
     InHeap,
     Running,
-    /// It has run a long task in this block, or all its lanes are blocked.
+    /// It may use no more fuel in this block, or all its lanes are blocked.
     Blocked,
 }
 
@@ -73,8 +75,16 @@ struct Queue {
     is_stored: bool,
     is_changed: bool,
     has_run_long_task: bool,
+    /// The fuel of its tasks in this block.
+    block_fuel: u64,
     /// Whether the queue is in [`Scheduler::listed`].
     is_listed: bool,
+}
+
+impl Queue {
+    fn is_heavy(&self, max_block_fuel: u64) -> bool {
+        self.block_fuel > max_block_fuel / HEAVY_QUEUE_DIVISOR
+    }
 }
 
 impl QueueRecord {
@@ -112,6 +122,9 @@ pub struct Scheduler {
     active_count: u64,
     paused_count: u64,
     request_bytes: u64,
+    /// The fuel of the tasks of this block that started before their queue was heavy, and that of the others.
+    light_fuel: u64,
+    heavy_fuel: u64,
 }
 
 impl Scheduler {
@@ -259,13 +272,17 @@ impl Scheduler {
     pub fn pop_task(
         &mut self,
         state: &mut impl StateWrite,
+        max_block_fuel: u64,
         is_blocked: impl Fn(GroupId) -> bool,
     ) -> Result<Option<(QueueIndex, ServiceName, Task)>, StateError> {
+        // The budget grows with the other work, so that a block that is long anyway does not starve the heavy queues.
+        let has_heavy_budget = self.heavy_fuel < max_block_fuel / HEAVY_BUDGET_DIVISOR + self.light_fuel;
         while let Some(Reverse((.., index))) = self.heap.pop() {
             self.list_queue(index);
             let queue = &mut self.queues[index];
+            let may_run = !queue.has_run_long_task && (has_heavy_budget || !queue.is_heavy(max_block_fuel));
             let record = &mut queue.record;
-            let Some(lane_index) = record.select_lane(&is_blocked).filter(|_| !queue.has_run_long_task) else {
+            let Some(lane_index) = record.select_lane(&is_blocked).filter(|_| may_run) else {
                 queue.status = Status::Blocked;
                 continue;
             };
@@ -297,9 +314,11 @@ impl Scheduler {
     }
 
     /// Accounts for the task that [`Self::pop_task`] took from queue `index`.
-    pub fn charge_fuel(&mut self, index: QueueIndex, fuel: u64, is_long: bool) {
+    pub fn charge_fuel(&mut self, index: QueueIndex, fuel: u64, max_block_fuel: u64) {
         let queue = &mut self.queues[index];
-        queue.has_run_long_task = is_long;
+        *if queue.is_heavy(max_block_fuel) { &mut self.heavy_fuel } else { &mut self.light_fuel } += fuel;
+        queue.block_fuel += fuel;
+        queue.has_run_long_task = fuel > max_block_fuel / LONG_TASK_DIVISOR;
         let start_time = queue.record.virtual_time.max(self.clock.virtual_time);
         queue.record.virtual_time = start_time + fuel;
         // The clock also advances while only new queues run, so that they cannot starve the older ones.
@@ -318,10 +337,11 @@ impl Scheduler {
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
         self.activated.clear();
+        (self.light_fuel, self.heavy_fuel) = (0, 0);
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
             queue.is_listed = false;
-            queue.has_run_long_task = false;
+            (queue.has_run_long_task, queue.block_fuel) = (false, 0);
             let is_kept =
                 queue.status != Status::Empty || queue.record.is_paused || queue.record.virtual_time > debt_threshold;
             if if is_kept { queue.is_changed } else { queue.is_stored } {
@@ -386,6 +406,7 @@ impl Scheduler {
             is_stored: false,
             is_changed: false,
             has_run_long_task: false,
+            block_fuel: 0,
             is_listed: false,
         };
         let index = self.free_indices.pop().unwrap_or(self.queues.len());

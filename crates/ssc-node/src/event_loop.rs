@@ -194,6 +194,7 @@ impl EventLoop {
         }
         self.endpoint.flush();
         self.follower.check_membership(&self.endpoint, &self.replica)?;
+        self.replica.observe_busy_time(start_time.elapsed());
         if let Some(result) = self.lanes.run_inline_job() {
             self.replica.handle_job_result(self.clock.read_time(), result);
             self.has_input = true;

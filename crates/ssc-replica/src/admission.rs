@@ -1,14 +1,16 @@
 //! The limits on the requests that one replica has admitted and no certified block contains yet.
 //!
 //! The limits are in estimated CPU time, which is wrong by the speed of the host, the share of it that the replica
-//! gets, and the work that requests cause in services. So one *scale* multiplies all of them, and follows the measured
-//! delay from the admission of a request to the certificate of its batch:
+//! gets, and the work that requests cause in services. Two controllers therefore follow measured delays.
 //!
-//! - The scale grows while the delay is below the target.
-//! - It shrinks once full batches have been late for [`LATE_DURATION`], so a single stall declines nothing.
-//! - It also shrinks while blocks leave the accepted work of many services queued, so that work goes first.
+//! - The *window* bounds the uncertified own batches. It starts small, and each full batch corrects it by the ratio of
+//!   the target to the time until its certificate. Blocks thus stay short, and the excess waits in the queue, where it
+//!   has cost nothing and can still be declined.
+//! - The queue is deep, so that a stall or a burst declines nothing. The replica is *overloaded* once the wait in the
+//!   queue is long and does not fall. The queue then holds 1.5 windows, and requests expire in it.
 //!
-//! The target includes the *base delay*, which admitting less would not remove: distance, disks and long blocks.
+//! Both targets include the *base delay*, which admitting less would not remove: distance, disks and long blocks.
+//! `journal/admission.md` has the measurements behind the constants.
 
 use std::time::Duration;
 
@@ -17,35 +19,59 @@ use ssc_types::{Digest, MonotonicTime};
 use crate::batch::MAX_BLOCK_COST_US;
 use crate::config::ReplicaSettings;
 
-/// The scale at which the limits are those of the settings.
+/// The scale at which the size of a batch is that of the settings.
 const FULL_SCALE: u64 = 1024;
-const MIN_SCALE: u64 = FULL_SCALE / 32;
-/// How long requests must be late without interruption before the scale shrinks.
-const LATE_DURATION: Duration = Duration::from_millis(400);
+/// The scale at the start, and the one to which an unused window returns.
+const INITIAL_SCALE: u64 = FULL_SCALE / 4;
+/// The smallest scale. Each correction also adds it, which makes the windows of the members converge.
+const MIN_SCALE: u64 = FULL_SCALE / 64;
+/// How long the wait in the queue must exceed its target without falling before the replica is overloaded.
+const LATE_DURATION: Duration = Duration::from_millis(200);
+/// How long the overload lasts after the queue has shed a request.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+/// The cost of requests per member that is too small to explain a delay.
+const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
 /// The number of services with queued work at which execution counts as overloaded. Fewer ones are declined singly.
 const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 64;
-/// How many own batches with requests may be uncertified, and how many of them may be full.
+/// How many own batches with requests may be uncertified, and how many full ones make a window.
 const MAX_UNCERTIFIED_BATCH_COUNT: usize = 6;
-const MAX_UNCERTIFIED_FULL_BATCH_COUNT: u64 = 3;
+const WINDOW_BATCH_COUNT: u64 = 3;
 /// No own batch with requests is added once the uncertified ones have this size.
 pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
-
-/// When a request was admitted, and under which limits.
-#[derive(Clone, Copy)]
-pub(crate) struct AdmissionRecord {
-    pub time: MonotonicTime,
-    scale: u64,
-}
 
 /// The requests of an own batch.
 pub(crate) struct BatchedRequests {
     pub digest: Digest,
     pub cost_us: u64,
     pub size: usize,
-    /// That of the oldest one.
-    pub record: AdmissionRecord,
-    /// Whether further requests had to wait for the next batch.
-    pub is_full: bool,
+    /// The longest time that one of them has waited in the queue.
+    pub queue_delay: Duration,
+}
+
+/// What has happened since the start of the replica.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    /// The cost of the certified requests of all members.
+    certified_cost_us: u64,
+    busy_time: Duration,
+}
+
+/// A run of batches whose queue delay exceeds its target.
+struct LatePeriod {
+    /// When the delay last fell by more than an eighth of the elapsed time, and to what.
+    time: MonotonicTime,
+    delay: Duration,
+    /// How long it may take to fall again. After a stall, that is the length of the stall.
+    timeout: Duration,
+}
+
+struct UncertifiedBatch {
+    requests: BatchedRequests,
+    send_time: MonotonicTime,
+    /// The values of [`Admission`] at that time.
+    scale: u64,
+    totals: Totals,
+    is_full: bool,
 }
 
 pub(crate) struct Admission {
@@ -54,28 +80,40 @@ pub(crate) struct Admission {
     queueing_delay: Duration,
     scale: u64,
     base_delay: Option<Duration>,
-    /// When the current run of late batches began.
-    late_start_time: Option<MonotonicTime>,
+    late_period: Option<LatePeriod>,
+    overload_end_time: MonotonicTime,
+    totals: Totals,
+    /// The cost of requests that explains no delay. It is above that of the smallest windows of all members.
+    negligible_cost_us: u64,
     has_execution_backlog: bool,
-    uncertified: Vec<BatchedRequests>,
+    uncertified: Vec<UncertifiedBatch>,
 }
 
 impl Admission {
-    pub fn new(settings: &ReplicaSettings) -> Self {
+    pub fn new(settings: &ReplicaSettings, member_count: usize) -> Self {
         Self {
             batch_cost_us: settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2),
             queue_cost_us: settings.queue_cost_us,
             queueing_delay: settings.queueing_delay,
-            scale: FULL_SCALE,
+            scale: INITIAL_SCALE,
             base_delay: None,
-            late_start_time: None,
+            late_period: None,
+            overload_end_time: MonotonicTime::ZERO,
+            totals: Totals::default(),
+            negligible_cost_us: member_count as u64 * NEGLIGIBLE_MEMBER_COST_US,
             has_execution_backlog: false,
             uncertified: Vec::new(),
         }
     }
 
-    pub fn get_scale_percent(&self) -> u8 {
-        (100 * self.scale / FULL_SCALE) as u8
+    pub fn is_overloaded(&self, now: MonotonicTime) -> bool {
+        now < self.overload_end_time
+    }
+
+    /// Returns 100, or during an overload the size of the queue in percent of its setting, which is less.
+    pub fn get_queue_percent(&self, now: MonotonicTime) -> u8 {
+        let percent = 100 * self.get_queue_cost_us(now) / self.queue_cost_us.max(1);
+        if self.is_overloaded(now) { percent.min(99) as u8 } else { 100 }
     }
 
     /// Returns the cost at which an own batch is full.
@@ -83,25 +121,64 @@ impl Admission {
         self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE)
     }
 
-    /// Returns the cost of the requests that may wait for a batch.
-    pub fn get_queue_cost_us(&self) -> u64 {
-        self.queue_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE)
+    fn get_window_cost_us(&self) -> u64 {
+        WINDOW_BATCH_COUNT * self.get_batch_cost_us()
+    }
+
+    /// Returns the cost of the requests of one flow that may wait for a batch.
+    pub fn get_queue_cost_us(&self, now: MonotonicTime) -> u64 {
+        if self.is_overloaded(now) { self.queue_cost_us.min(self.get_window_cost_us() * 3 / 2) } else { self.queue_cost_us }
+    }
+
+    /// Returns the time before which the requests that a batch could take now are too old, if the replica is overloaded.
+    pub fn get_expiry_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        (self.is_overloaded(now) && self.has_batch_capacity()).then(|| now.saturating_sub(self.get_max_queue_delay()))
+    }
+
+    fn get_max_queue_delay(&self) -> Duration {
+        self.queueing_delay + self.base_delay.unwrap_or_default()
     }
 
     /// Returns whether another own batch may contain requests.
     pub fn has_batch_capacity(&self) -> bool {
-        let max_cost_us = MAX_UNCERTIFIED_FULL_BATCH_COUNT * self.get_batch_cost_us();
-        self.uncertified.len() < MAX_UNCERTIFIED_BATCH_COUNT
-            && self.uncertified.iter().map(|batch| batch.size).sum::<usize>() < MAX_UNCERTIFIED_REQUEST_BYTES
-            && self.uncertified.iter().map(|batch| batch.cost_us).sum::<u64>() < max_cost_us
+        let batches = self.uncertified.iter().map(|batch| &batch.requests);
+        batches.len() < MAX_UNCERTIFIED_BATCH_COUNT
+            && batches.clone().map(|batch| batch.size).sum::<usize>() < MAX_UNCERTIFIED_REQUEST_BYTES
+            && batches.map(|batch| batch.cost_us).sum::<u64>() < self.get_window_cost_us()
     }
 
-    pub fn create_record(&self, now: MonotonicTime) -> AdmissionRecord {
-        AdmissionRecord { time: now, scale: self.scale }
+    /// Records a new own batch, and detects an overload by its queue delay.
+    pub fn insert_batch(&mut self, now: MonotonicTime, requests: BatchedRequests) {
+        let delay = requests.queue_delay;
+        if delay <= self.get_max_queue_delay() {
+            self.late_period = None;
+        } else {
+            let period = self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: LATE_DURATION.max(delay) });
+            if delay + (now - period.time) / 8 < period.delay {
+                (period.time, period.delay) = (now, delay);
+            } else if now >= period.time + period.timeout {
+                self.overload_end_time = now + OVERLOAD_DURATION;
+            }
+        }
+        let is_full = requests.cost_us >= self.get_batch_cost_us();
+        let (scale, totals) = (self.scale, self.totals);
+        self.uncertified.push(UncertifiedBatch { requests, send_time: now, scale, totals, is_full });
     }
 
-    pub fn insert_batch(&mut self, batch: BatchedRequests) {
-        self.uncertified.push(batch);
+    /// Records that the queue has declined a request, which prolongs an overload.
+    pub fn observe_shedding(&mut self, now: MonotonicTime) {
+        if self.is_overloaded(now) {
+            self.overload_end_time = now + OVERLOAD_DURATION;
+        }
+    }
+
+    /// Records a certified block whose requests cost `cost_us`.
+    pub fn observe_commit(&mut self, cost_us: u64) {
+        self.totals.certified_cost_us += cost_us;
+    }
+
+    pub fn observe_busy_time(&mut self, duration: Duration) {
+        self.totals.busy_time += duration;
     }
 
     /// Records how many services an applied block has left with queued work.
@@ -109,97 +186,40 @@ impl Admission {
         self.has_execution_backlog = service_count >= MAX_BACKLOGGED_SERVICE_COUNT;
     }
 
-    /// Removes the own batches that are certified, and adjusts the scale to their delays.
+    /// Removes the own batches that are certified, and adjusts the window to their delays.
     pub fn remove_certified(&mut self, now: MonotonicTime, is_certified: impl Fn(&Digest) -> bool) {
-        while let Some(index) = self.uncertified.iter().position(|batch| is_certified(&batch.digest)) {
+        while let Some(index) = self.uncertified.iter().position(|batch| is_certified(&batch.requests.digest)) {
             let batch = self.uncertified.remove(index);
-            self.adjust_scale(now, batch.record, batch.is_full);
+            self.adjust_scale(now, &batch);
         }
     }
 
-    fn adjust_scale(&mut self, now: MonotonicTime, record: AdmissionRecord, is_full: bool) {
-        let delay = now.saturating_sub(record.time);
-        // The delay of a full batch includes queueing, unless the scale cannot shrink any further.
+    fn adjust_scale(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
+        let delay = now.saturating_sub(batch.send_time);
+        // The windows of all members cause the delay. If one could raise its base by it, that one would displace the others.
+        let may_raise_base = self.totals.certified_cost_us - batch.totals.certified_cost_us <= self.negligible_cost_us;
         let base_delay = self.base_delay.unwrap_or(delay).min(delay);
-        let may_raise_base = !is_full || self.scale == MIN_SCALE;
-        self.base_delay = Some(base_delay + if may_raise_base { (delay - base_delay) / 32 } else { Duration::ZERO });
+        self.base_delay = Some(base_delay + if may_raise_base { (delay - base_delay) / 8 } else { Duration::ZERO });
 
-        let target_delay = self.queueing_delay + 2 * base_delay;
-        if delay <= target_delay && !self.has_execution_backlog {
-            self.late_start_time = None;
-            self.scale = (self.scale + self.scale / 32).min(FULL_SCALE);
-        } else if now >= *self.late_start_time.get_or_insert(now) + LATE_DURATION
-            && (is_full || self.has_execution_backlog)
-        {
-            // The correction applies to the scale that caused the delay, so the batches in progress do not repeat it.
-            let proportional_scale = record.scale * target_delay.as_micros() as u64 / delay.as_micros().max(1) as u64;
-            self.scale = self.scale.min(proportional_scale).min(record.scale * 7 / 8).max(MIN_SCALE);
-        }
+        // A smaller window shortens the delay only while the replica is busy.
+        let idle_time = delay.saturating_sub(self.totals.busy_time - batch.totals.busy_time);
+        // A correction applies to the scale that caused the delay, so the batches in progress do not repeat it.
+        let target_delay = self.queueing_delay / 2 + base_delay * 3 / 2 + 2 * idle_time;
+        let proportional_scale = batch.scale * target_delay.as_micros() as u64 / delay.as_micros().max(1) as u64;
+        let scale = if self.has_execution_backlog {
+            self.scale.min(proportional_scale.clamp(batch.scale / 4, batch.scale * 7 / 8))
+        } else if batch.is_full {
+            proportional_scale.min(batch.scale.midpoint(proportional_scale)).clamp(batch.scale / 4, 2 * batch.scale) + MIN_SCALE
+        } else if self.scale < INITIAL_SCALE && delay <= target_delay {
+            self.scale + MIN_SCALE / 4
+        } else if self.scale > INITIAL_SCALE && 2 * batch.requests.cost_us < self.get_batch_cost_us() {
+            self.scale - self.scale / 32
+        } else {
+            self.scale
+        };
+        self.scale = scale.clamp(MIN_SCALE, FULL_SCALE);
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MILLISECOND: Duration = Duration::from_millis(1);
-
-    fn certify_batch(admission: &mut Admission, time: Duration, delay: Duration, is_full: bool) {
-        let now = time + Duration::from_secs(60);
-        admission.adjust_scale(now, admission.create_record(now - delay), is_full);
-    }
-
-    /// Certifies a batch every 50 ms from `start_s` to `end_s`, and returns the last delay.
-    fn run_batches(
-        admission: &mut Admission,
-        (start_s, end_s): (u32, u32),
-        is_full: bool,
-        compute_delay: impl Fn(&Admission) -> Duration,
-    ) -> Duration {
-        for step in 20 * start_s..20 * end_s {
-            certify_batch(admission, 50 * step * MILLISECOND, compute_delay(admission), is_full);
-        }
-        compute_delay(admission)
-    }
-
-    fn create_admission(base_delay: Duration) -> Admission {
-        let mut admission = Admission::new(&ReplicaSettings::default());
-        run_batches(&mut admission, (0, 1), false, |_| base_delay);
-        admission
-    }
-
-    #[test]
-    fn delay_on_a_slow_host_converges_to_the_target_and_the_limits_recover() {
-        let mut admission = create_admission(10 * MILLISECOND);
-        let compute_delay = |admission: &Admission| 2000 * MILLISECOND * admission.scale as u32 / FULL_SCALE as u32;
-        for period_s in [(1, 3), (3, 300)] {
-            let delay = run_batches(&mut admission, period_s, true, compute_delay);
-            assert!((100..250).contains(&delay.as_millis()), "{delay:?}");
-        }
-        run_batches(&mut admission, (300, 305), false, |_| 10 * MILLISECOND);
-        assert_eq!(admission.scale, FULL_SCALE);
-    }
-
-    #[test]
-    fn distance_and_single_stalls_do_not_shrink_the_limits() {
-        let mut admission = create_admission(400 * MILLISECOND);
-        run_batches(&mut admission, (1, 10), true, |_| 700 * MILLISECOND);
-        (0..6).for_each(|_| certify_batch(&mut admission, 15_000 * MILLISECOND, 5000 * MILLISECOND, true));
-        assert_eq!(admission.scale, FULL_SCALE);
-    }
-
-    #[test]
-    fn lasting_rise_of_the_base_delay_restores_the_limits() {
-        let mut admission = create_admission(10 * MILLISECOND);
-        run_batches(&mut admission, (1, 30), true, |_| 600 * MILLISECOND);
-        assert_eq!(admission.scale, FULL_SCALE);
-    }
-
-    #[test]
-    fn execution_backlog_shrinks_the_limits() {
-        let mut admission = create_admission(10 * MILLISECOND);
-        admission.observe_backlog(MAX_BACKLOGGED_SERVICE_COUNT);
-        run_batches(&mut admission, (1, 10), false, |_| 10 * MILLISECOND);
-        assert_eq!(admission.scale, MIN_SCALE);
-    }
-}
+mod tests;

@@ -121,6 +121,12 @@ impl Batch {
         Self { digest, encoded, payload, cost_us, slice_bytes }
     }
 
+    /// Returns the part of the cost that is not for slices.
+    pub fn get_request_cost_us(&self) -> u64 {
+        let slice_cost_us = self.payload.slices.len() as u64 * SIGNED_ENTRY_COST_US;
+        self.cost_us.saturating_sub(slice_cost_us + self.slice_bytes as u64 / BYTES_PER_COST_US)
+    }
+
     pub fn get_reference(&self) -> BatchReference {
         BatchReference { digest: self.digest, size: self.encoded.len() as u32 }
     }

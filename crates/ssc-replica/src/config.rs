@@ -33,12 +33,12 @@ impl ReplicaConfig {
 /// Local settings. The simulator randomizes them.
 #[derive(Clone, Debug)]
 pub struct ReplicaSettings {
-    /// The estimated CPU time, in microseconds per replica, at which an own batch is full.
+    /// The estimated CPU time, in microseconds per replica, of the largest own batch.
     pub batch_cost_us: u64,
-    /// The estimated CPU time of the requests that may wait for a batch. Further requests are declined.
+    /// The estimated CPU time of the requests of one client that may wait for a batch. All clients may queue twice that.
     pub queue_cost_us: u64,
-    /// The delay that queueing may add between the admission and the certificate of a request. Above it, the two
-    /// limits before this one shrink.
+    /// How long requests may wait for a batch. Half of it is the time that queueing may add until a batch is certified.
+    /// Above these delays, the two limits before this one shrink.
     pub queueing_delay: Duration,
     /// The number of requests whose clients may wait for an outcome.
     pub max_waiter_count: usize,

@@ -17,6 +17,8 @@ const MAX_WAIT: Duration = Duration::from_millis(40);
 /// That wait grows by this many pauses, because overlapping blocks gain nothing on contended cores.
 const WAIT_PAUSE_COUNT: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+/// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
+const UNPAUSED_BLOCK_COST_US: f64 = 10_000.0;
 
 #[derive(Default)]
 struct NewestBlock {
@@ -37,6 +39,8 @@ pub(crate) struct Pacer {
     /// The smoothed times from a proposal to its prepare certificate, and to its certificate.
     prepare_latency: Duration,
     commit_latency: Duration,
+    /// The smoothed estimated cost of the batches of a block.
+    block_cost_us: u64,
     cpu_contention: f64,
     pause: Duration,
 }
@@ -74,6 +78,10 @@ impl Pacer {
         }
         self.next_batch_time = self.get_ready_time().unwrap_or(now + self.pause);
         self.pending_ready = Some((height, self.next_batch_time));
+    }
+
+    pub fn observe_block_cost(&mut self, cost_us: u64) {
+        self.block_cost_us = (3 * self.block_cost_us + cost_us) / 4;
     }
 
     /// Records that `member` has sent its batch, if it has one, for the block after `height`.
@@ -143,7 +151,8 @@ impl Pacer {
 
     /// Moves the pause of the leader halfway to its target.
     pub fn update_pause(&mut self) {
-        self.set_pause((self.pause + self.commit_latency.mul_f64(self.cpu_contention)) / 2);
+        let size_factor = (2.0 - 2.0 * self.block_cost_us as f64 / UNPAUSED_BLOCK_COST_US).clamp(0.0, 1.0);
+        self.set_pause((self.pause + self.commit_latency.mul_f64(self.cpu_contention * size_factor)) / 2);
     }
 }
 
@@ -182,13 +191,14 @@ mod tests {
     }
 
     #[test]
-    fn pause_follows_the_commit_latency_only_under_contention() {
-        for (contention, expected_ms) in [(0.0, 0), (0.5, 10), (1.0, 20)] {
+    fn pause_follows_the_commit_latency_only_under_contention_and_for_small_blocks() {
+        for (contention, cost_us, expected_ms) in [(0.0, 0, 0), (0.5, 0, 10), (1.0, 4000, 20), (1.0, 11_000, 0)] {
             let mut pacer = Pacer::default();
             pacer.set_cpu_contention(contention);
             for height in 1..200 {
                 pacer.observe_block(height * START, height.into());
                 pacer.observe_commit(height * START + 20 * MILLISECOND + MILLISECOND / 2, height.into());
+                pacer.observe_block_cost(cost_us);
                 pacer.update_pause();
             }
             assert_eq!(pacer.get_pause().as_millis(), expected_ms);

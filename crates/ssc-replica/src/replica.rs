@@ -189,7 +189,7 @@ impl Replica {
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),
             peer_epochs: epochs::PeerEpochs::new(),
             participation,
-            admission: Admission::new(settings),
+            admission: Admission::new(settings, config.get_group().members.len()),
             request_queue: RequestQueue::default(),
             held_deployments: HeldDeployments::default(),
             waiters: Waiters::default(),

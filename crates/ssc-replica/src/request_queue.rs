@@ -1,40 +1,68 @@
-//! Admitted requests that wait for the next own batch.
+//! Admitted requests that wait for an own batch.
+//!
+//! The queue has one FIFO per *flow*. Flows take turns by estimated cost, which includes bytes, and a flow may hold as
+//! much as is unused, so a heavy one neither delays nor displaces a light one. A flow is one client connection. During an
+//! overload, its requests for the *dominant* service, which gets most of the requests, are a second flow.
 
 use std::collections::VecDeque;
 
-use ssc_types::{Request, RequestId, codec};
+use foldhash::HashMap;
+use ssc_types::{MonotonicTime, Request, RequestId, ServiceName, codec};
 
-use crate::admission::AdmissionRecord;
+use crate::action::ClientId;
 use crate::batch::estimate_cost_us;
 use crate::waiters::Waiter;
+
+/// The cost that a flow may send in one turn.
+const TURN_COST_US: i64 = 100;
+/// The lead over all other services at which a service is dominant, and the highest lead, in requests.
+const DOMINANT_LEAD: u32 = 64;
+const MAX_LEAD: u32 = 4 * DOMINANT_LEAD;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct FlowId {
+    pub client: ClientId,
+    pub is_for_dominant_service: bool,
+}
 
 /// A request whose signature is not verified yet.
 pub(crate) struct QueuedRequest {
     pub waiter: Waiter,
     pub id: RequestId,
     pub request: Request,
-    pub record: AdmissionRecord,
+    pub admission_time: MonotonicTime,
     pub size: usize,
     pub cost_us: u64,
 }
 
 impl QueuedRequest {
-    pub fn new(record: AdmissionRecord, waiter: Waiter, id: RequestId, request: Request) -> Self {
+    pub fn new(admission_time: MonotonicTime, waiter: Waiter, id: RequestId, request: Request) -> Self {
         let size = codec::compute_encoded_size(&request);
-        Self { waiter, id, record, size, cost_us: estimate_cost_us(request.count_signatures(), size), request }
+        Self { waiter, id, admission_time, size, cost_us: estimate_cost_us(request.count_signatures(), size), request }
     }
 }
 
-/// A FIFO whose cost estimate includes bytes, so that bounding the cost bounds both count and size.
 #[derive(Default)]
-pub(crate) struct RequestQueue {
+struct Flow {
     requests: VecDeque<QueuedRequest>,
     cost_us: u64,
+    /// What remains of its turn. It is negative after a request that costs more.
+    allowance_us: i64,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestQueue {
+    flows: HashMap<FlowId, Flow>,
+    /// The keys of `flows`, in the order of their turns. No flow is empty.
+    turns: VecDeque<FlowId>,
+    cost_us: u64,
+    /// The candidate of a Boyer-Moore majority vote over the arriving requests, and its lead.
+    majority: Option<(ServiceName, u32)>,
 }
 
 impl RequestQueue {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.turns.is_empty()
     }
 
     pub fn get_cost_us(&self) -> u64 {
@@ -42,30 +70,140 @@ impl RequestQueue {
     }
 
     pub fn iter_sizes(&self) -> impl Iterator<Item = usize> {
-        self.requests.iter().map(|queued| queued.size)
+        self.turns.iter().flat_map(|id| &self.flows[id].requests).map(|queued| queued.size)
     }
 
-    pub fn push(&mut self, queued: QueuedRequest) {
-        self.cost_us += queued.cost_us;
-        self.requests.push_back(queued);
-    }
-
-    /// Removes the oldest request if the queue would be full even without its newest one.
-    pub fn pop_excess(&mut self, max_cost_us: u64) -> Option<QueuedRequest> {
-        let is_excessive = self.cost_us - self.requests.back()?.cost_us >= max_cost_us;
-        self.requests.pop_front_if(|_| is_excessive).inspect(|queued| self.cost_us -= queued.cost_us)
-    }
-
-    /// Removes the oldest requests until they reach `max_cost_us` or `max_size`. The last one may exceed both.
-    pub fn take_requests(&mut self, max_cost_us: u64, max_size: usize) -> Vec<QueuedRequest> {
-        let (mut cost_us, mut size, mut count) = (0, 0, 0);
-        for queued in &self.requests {
-            if cost_us >= max_cost_us || size >= max_size {
-                break;
+    /// Counts a request for `service`, and returns whether that service is dominant.
+    pub fn observe_service(&mut self, service: &ServiceName) -> bool {
+        match &mut self.majority {
+            Some((candidate, lead)) if candidate == service => {
+                *lead = MAX_LEAD.min(*lead + 1);
+                return *lead >= DOMINANT_LEAD;
             }
-            (cost_us, size, count) = (cost_us + queued.cost_us, size + queued.size, count + 1);
+            Some((_, lead @ 1..)) => *lead -= 1,
+            majority => *majority = Some((service.clone(), 1)),
+        }
+        false
+    }
+
+    /// Returns whether flow `id` may add a request. One flow can hold `max_flow_cost_us`, and all together twice that.
+    pub fn has_capacity(&self, id: FlowId, max_flow_cost_us: u64) -> bool {
+        self.cost_us < max_flow_cost_us
+            || self.cost_us + self.flows.get(&id).map_or(0, |flow| flow.cost_us) < max_flow_cost_us.saturating_mul(2)
+    }
+
+    pub fn push_request(&mut self, id: FlowId, queued: QueuedRequest) {
+        let flow = self.flows.entry(id).or_default();
+        if flow.requests.is_empty() {
+            self.turns.push_back(id);
+        }
+        self.cost_us += queued.cost_us;
+        flow.cost_us += queued.cost_us;
+        flow.requests.push_back(queued);
+    }
+
+    /// Removes the requests that were admitted before `time`.
+    pub fn remove_expired(&mut self, time: MonotonicTime) -> Vec<(FlowId, Waiter)> {
+        let mut expired = Vec::new();
+        self.turns.retain(|id| {
+            let flow = self.flows.get_mut(id).expect("each turn has a flow");
+            while let Some(queued) = flow.requests.pop_front_if(|queued| queued.admission_time < time) {
+                self.cost_us -= queued.cost_us;
+                flow.cost_us -= queued.cost_us;
+                expired.push((*id, queued.waiter));
+            }
+            !flow.requests.is_empty() || self.flows.remove(id).is_none()
+        });
+        expired
+    }
+
+    /// Removes requests until they reach `max_cost_us` or `max_size`. The last one may exceed both.
+    pub fn take_requests(&mut self, max_cost_us: u64, max_size: usize) -> Vec<QueuedRequest> {
+        let (mut requests, mut cost_us, mut size) = (Vec::new(), 0, 0);
+        while cost_us < max_cost_us
+            && size < max_size
+            && let Some(id) = self.turns.pop_front()
+        {
+            let flow = self.flows.get_mut(&id).expect("each turn has a flow");
+            flow.allowance_us = flow.allowance_us.min(0) + TURN_COST_US;
+            while (flow.allowance_us > 0 && cost_us < max_cost_us && size < max_size)
+                && let Some(queued) = flow.requests.pop_front()
+            {
+                (cost_us, size) = (cost_us + queued.cost_us, size + queued.size);
+                flow.cost_us -= queued.cost_us;
+                flow.allowance_us -= queued.cost_us as i64;
+                requests.push(queued);
+            }
+            if flow.requests.is_empty() {
+                self.flows.remove(&id);
+            } else {
+                self.turns.push_back(id);
+            }
         }
         self.cost_us -= cost_us;
-        self.requests.drain(..count).collect()
+        requests
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ssc_types::{Action, MethodCall, Nonce, Timestamp};
+
+    use super::*;
+
+    const MAX_FLOW_COST_US: u64 = 10_000;
+
+    /// Offers `count` queries of `client`, and returns how many are admitted.
+    fn offer_queries(queue: &mut RequestQueue, time_ms: u64, client: u64, count: usize, argument_bytes: usize) -> usize {
+        let (service, method) = ("test/a".parse().unwrap(), "read".parse().unwrap());
+        let action = Action::Query(MethodCall { service, method, argument: vec![0; argument_bytes].into() });
+        let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
+        let id = FlowId { client: ClientId(client), is_for_dominant_service: false };
+        let offer_query = |_: &usize| {
+            let has_capacity = queue.has_capacity(id, MAX_FLOW_COST_US);
+            if has_capacity {
+                let (time, waiter) = (Duration::from_millis(time_ms), Waiter { client: id.client, tag: 0 });
+                queue.push_request(id, QueuedRequest::new(time, waiter, RequestId::default(), request.clone()));
+            }
+            has_capacity
+        };
+        (0..count).filter(offer_query).count()
+    }
+
+    #[test]
+    fn heavy_clients_neither_displace_nor_delay_a_light_one() {
+        for argument_bytes in [0, 100_000] {
+            let mut queue = RequestQueue::default();
+            (1..=3).for_each(|client| assert!(offer_queries(&mut queue, 0, client, 5000, argument_bytes) < 5000));
+            assert_eq!(offer_queries(&mut queue, 0, 4, 40, 0), 40);
+            assert!(queue.get_cost_us() < 2 * MAX_FLOW_COST_US);
+            let batch = queue.take_requests(2000, usize::MAX);
+            assert_eq!(batch.iter().filter(|queued| queued.waiter.client == ClientId(4)).count(), 40);
+            queue.take_requests(u64::MAX, usize::MAX);
+            assert!(queue.is_empty() && queue.flows.is_empty() && queue.get_cost_us() == 0);
+        }
+    }
+
+    #[test]
+    fn only_old_requests_expire() {
+        let mut queue = RequestQueue::default();
+        for (time_ms, client) in [(1, 1), (1, 2), (5, 2)] {
+            offer_queries(&mut queue, time_ms, client, 10, 0);
+        }
+        assert_eq!(queue.remove_expired(Duration::from_millis(5)).len(), 20);
+        assert_eq!((queue.flows.len(), queue.iter_sizes().count(), queue.get_cost_us()), (1, 10, 50));
+    }
+
+    #[test]
+    fn service_is_dominant_while_it_gets_most_requests() {
+        let mut queue = RequestQueue::default();
+        let names: Vec<ServiceName> = (0..3).map(|index| format!("test/{index}").parse().unwrap()).collect();
+        for (pattern, expected) in [(&[0, 1, 2][..], None), (&[1, 0, 0], Some(0)), (&[0, 2, 2], Some(2)), (&[0, 1], None)]
+        {
+            pattern.iter().cycle().take(3000).for_each(|&index| _ = queue.observe_service(&names[index]));
+            assert_eq!((0..3).find(|&index| queue.observe_service(&names[index])), expected, "{pattern:?}");
+        }
     }
 }

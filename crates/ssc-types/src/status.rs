@@ -253,7 +253,7 @@ pub struct ReplicaDetails {
     pub counters: ReplicaCounters,
     /// Its histograms.
     pub durations: ReplicaDurations,
-    /// Its limits on admitted requests, in percent of its settings. They shrink under overload.
+    /// The size of its request queue, in percent of its setting. It is below 100 during an overload.
     pub admission_percent: u8,
     /// What its group counts against `group_storage_bytes`.
     pub storage_bytes: u64,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use ssc_transport::{ConnectionId, Endpoint, Priority, compute_backoff};
-use ssc_types::{Nonce, ReplicaId, RequestId, RequestTag, codec};
+use ssc_types::{Nonce, ReplicaId, RequestId, RequestTag, ServiceName, codec};
 
 use super::{OperationId, StatusRequest};
 use crate::ClientError;
@@ -13,6 +13,8 @@ use crate::ClientError;
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
 /// The longest redial delay, and the longest time for which a decline diverts requests from a replica.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// How long a replica gets no requests for a service that it reports to be overloaded.
+const SERVICE_DECLINE_DURATION: Duration = Duration::from_millis(50);
 /// The interval at which a suspected replica gets a copy of a request.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long other replicas are preferred to one that reports to be on standby.
@@ -48,6 +50,8 @@ pub(super) struct Member {
     /// Until this time the replica gets no requests, because it declined one.
     declining_until: Instant,
     decline_count: u32,
+    /// The service that it last reported to be overloaded, and the time until which it gets no requests for it.
+    overloaded_service: Option<(ServiceName, Instant)>,
     standby_until: Instant,
     /// The lowest latency among the replies of its last message.
     pub(super) last_latency: Option<Duration>,
@@ -71,6 +75,7 @@ impl Member {
             failure_count: 0,
             declining_until: now,
             decline_count: 0,
+            overloaded_service: None,
             standby_until: now,
             last_latency: None,
             slow_message_count: 0,
@@ -93,6 +98,17 @@ impl Member {
 
     pub(super) fn is_declining(&self, now: Instant) -> bool {
         now < self.declining_until
+    }
+
+    pub(super) fn is_declining_service(&self, now: Instant, service: &ServiceName) -> bool {
+        self.overloaded_service.as_ref().is_some_and(|(name, end_time)| now < *end_time && name == service)
+    }
+
+    pub(super) fn record_service_decline(&mut self, now: Instant, service: &ServiceName) {
+        if !self.is_declining_service(now, service) {
+            let duration = SERVICE_DECLINE_DURATION.mul_f64(rand::random_range(1.0..1.5));
+            self.overloaded_service = Some((service.clone(), now + duration));
+        }
     }
 
     pub(super) fn is_standby(&self, now: Instant) -> bool {

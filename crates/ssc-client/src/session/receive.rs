@@ -231,7 +231,12 @@ impl Session {
                 self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
-            DeclineReason::ServiceOverloaded | DeclineReason::WaitExpired | DeclineReason::Invalid(_) => {}
+            DeclineReason::ServiceOverloaded => {
+                if let Some(service) = self.operations.get(&attempt.operation).and_then(|operation| operation.get_service()) {
+                    self.members[member].record_service_decline(now, service);
+                }
+            }
+            DeclineReason::WaitExpired | DeclineReason::Invalid(_) => {}
         }
         let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
         let (id, witness_count) = (attempt.operation, self.get_witness_count());

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use ssc_transport::{Endpoint, Priority, compute_backoff};
 use ssc_types::{ClientMessage, codec};
 
-use super::member::Attempt;
+use super::member::{Attempt, Member};
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
 
 /// First attempts move to the next member after this time or [`ROTATION_BYTES`].
@@ -53,18 +53,32 @@ impl Session {
         indices.find(|&index| predicate(index) && self.members[index].can_send(now, endpoint))
     }
 
-    /// Sends operation `id` or fails it. Returns false if it must wait for a member.
+    /// Returns the members that have recently declined all requests, or those for the service of operation `id`.
+    fn collect_decliners(&self, now: Instant, id: OperationId) -> MemberSet {
+        let service = self.operations[&id].get_service();
+        let is_declining = |member: &Member| {
+            member.is_declining(now) || service.is_some_and(|service| member.is_declining_service(now, service))
+        };
+        self.members.iter().rev().fold(0, |set, member| set << 1 | MemberSet::from(is_declining(member)))
+    }
+
+    /// Sends operation `id`, defers it or fails it. Returns false if it must wait for a member.
     pub(super) fn try_first_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
         if self.rotation.sent_bytes >= ROTATION_BYTES || now >= self.rotation.start_time + ROTATION_INTERVAL {
             let member = (self.rotation.member + 1) % self.members.len();
             self.rotation = Rotation { member, start_time: now, sent_bytes: 0 };
         }
         // While f + 1 members decline, a suspected one would only hold the request.
-        let is_confirmed =
-            || self.members.iter().filter(|member| member.is_declining(now)).count() as u32 >= self.get_witness_count();
-        let member = match self.find_healthy_member(now, endpoint, 0) {
-            None if self.settings.fail_fast && is_confirmed() => {
+        let decliners = self.collect_decliners(now, id);
+        let is_confirmed = decliners.count_ones() >= self.get_witness_count();
+        let member = match self.find_healthy_member(now, endpoint, decliners) {
+            None if self.settings.fail_fast && is_confirmed => {
                 self.finish_as_unavailable(id);
+                return true;
+            }
+            // Only the service is overloaded, so the operation must not hold up those behind it.
+            None if is_confirmed && self.find_healthy_member(now, endpoint, 0).is_some() => {
+                self.start_backoff(now, id);
                 return true;
             }
             member => member.or_else(|| self.find_member(now, endpoint, |_| true)),
@@ -212,7 +226,8 @@ impl Session {
     }
 
     fn try_immediate_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
-        let member = self.find_healthy_member(now, endpoint, self.operations[&id].tried_members);
+        let excluded = self.operations[&id].tried_members | self.collect_decliners(now, id);
+        let member = self.find_healthy_member(now, endpoint, excluded);
         member.map(|member| self.send_attempt(now, endpoint, id, member)).is_some()
     }
 
@@ -225,8 +240,7 @@ impl Session {
         is_overloaded: bool,
     ) {
         let operation = &self.operations[&id];
-        let declining_members = self.members.iter().enumerate().filter(|(_, member)| member.is_declining(now));
-        let decliners = declining_members.fold(operation.overloaded_members, |set, (index, _)| set | 1 << index);
+        let decliners = operation.overloaded_members | self.collect_decliners(now, id);
         let is_confirmed = decliners.count_ones() >= self.get_witness_count();
         let may_retry_at_once = !is_overloaded || self.settings.fail_fast && !is_confirmed;
         let may_be_running = operation.open_attempt_count > 0
@@ -240,6 +254,10 @@ impl Session {
         if self.settings.fail_fast && !may_be_running && (is_confirmed || !has_alternative) {
             return self.finish_as_unavailable(id);
         }
+        self.start_backoff(now, id);
+    }
+
+    fn start_backoff(&mut self, now: Instant, id: OperationId) {
         let operation = self.get_operation(id);
         let backoff = compute_backoff(INITIAL_BACKOFF, MAX_BACKOFF, operation.backoff_count);
         operation.backoff_count += 1;

@@ -29,6 +29,27 @@ fn service_that_burns_its_fuel_delays_neighbours_by_at_most_one_block() {
 }
 
 #[test]
+fn backlogged_services_leave_blocks_short_and_do_not_delay_a_neighbour() {
+    let limits = Limits { max_block_fuel: 8_000_000, ..build_limits() };
+    let (mut cluster, [first, second, neighbour, caller]) = Cluster::with_services(limits.clone(), [0, 0, 0, 1]);
+    cluster.submit_update(&caller, "append_to_all", ([&first, &second], 1000));
+    let mut backlogged_block_count = 0;
+    for _ in 0..10 {
+        let id = cluster.submit_update(&neighbour, "append", ("x",));
+        cluster.run_rounds(1);
+        let statistics = cluster.groups[0].statistics;
+        assert!(statistics.fuel_used < limits.max_block_fuel / 3, "{statistics:?}");
+        assert!(cluster.outcomes.contains_key(&id));
+        if statistics.backlogged_service_count == 2 {
+            assert!(statistics.fuel_used >= limits.max_block_fuel / 4, "{statistics:?}");
+            backlogged_block_count += 1;
+        }
+    }
+    assert!(backlogged_block_count >= 3, "{backlogged_block_count} blocks left a backlog");
+    cluster.finish_test();
+}
+
+#[test]
 fn source_groups_share_an_overloaded_callee_equally() {
     let (mut cluster, [heavy, light, callee]) =
         Cluster::with_services(Limits { max_block_fuel: 200_000, ..build_limits() }, [0, 1, 2]);

@@ -73,7 +73,7 @@ impl Replica {
         ReplicaDetails {
             counters: self.counters,
             durations: self.durations,
-            admission_percent: self.admission.get_scale_percent(),
+            admission_percent: self.admission.get_queue_percent(now.monotonic),
             storage_bytes: executor.map_or(0, |executor| executor.get_storage_bytes()),
             queues: self.list_queues(),
             streams: executor.map(|executor| executor.list_streams(now.wall)).unwrap_or_default(),

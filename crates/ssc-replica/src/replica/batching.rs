@@ -17,7 +17,7 @@ use crate::admission::BatchedRequests;
 use crate::batch::{Batch, FULL_BATCH_BYTES, collect_statements, limit_request_cost_us};
 use crate::error::PeerError;
 use crate::message::PeerMessage;
-use crate::request_queue::QueuedRequest;
+use crate::request_queue::{FlowId, QueuedRequest};
 use crate::waiters::Waiter;
 
 /// The delay that an overloaded replica asks of its clients.
@@ -27,6 +27,15 @@ const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
 /// How long, and up to which total cost, batches wait for others with which they can be verified.
 const MAX_VERIFICATION_DELAY: Duration = Duration::from_millis(20);
 const MAX_UNVERIFIED_COST_US: u64 = 2000;
+
+/// The client of an `Overloaded` replica holds back its requests for all services.
+fn get_shedding_reason(flow: FlowId) -> DeclineReason {
+    if flow.is_for_dominant_service {
+        DeclineReason::ServiceOverloaded
+    } else {
+        DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS }
+    }
+}
 
 impl Replica {
     /// Handles a message of an anonymous client.
@@ -49,39 +58,47 @@ impl Replica {
     }
 
     fn submit_request(&mut self, now: Now, waiter: Waiter, request: Request) {
-        match self.admit_request(&request) {
-            Ok(()) if self.held_deployments.can_hold(&request) && self.is_preloading() => {
+        match self.admit_request(now.monotonic, waiter.client, &request) {
+            Ok(_) if self.held_deployments.can_hold(&request) && self.is_preloading() => {
                 self.held_deployments.push_request(waiter, request);
             }
-            Ok(()) => {
+            Ok(flow) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
-                self.request_queue.push(QueuedRequest::new(
-                    self.admission.create_record(now.monotonic),
-                    waiter,
-                    id,
-                    request,
-                ));
+                self.request_queue.push_request(flow, QueuedRequest::new(now.monotonic, waiter, id, request));
             }
             Err(reason) => self.decline_request(waiter, reason),
         }
     }
 
-    /// Applies the checks that cost less than the signature.
-    fn admit_request(&self, request: &Request) -> Result<(), DeclineReason> {
+    /// Records time in which the driver has worked for the replica, and has waited neither for input nor for a log write.
+    pub fn observe_busy_time(&mut self, duration: Duration) {
+        self.admission.observe_busy_time(duration);
+    }
+
+    /// Applies the checks that cost less than the signature, and returns the flow of `request`.
+    fn admit_request(&mut self, now: MonotonicTime, client: ClientId, request: &Request) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
         let is_admitting = self.is_serving && self.drain_deadline.is_none() && !self.is_behind();
         let Some(pipeline) = self.state.get_pipeline().filter(|_| is_admitting) else {
             return Err(DeclineReason::Unavailable);
         };
-        if self.request_queue.get_cost_us() >= self.admission.get_queue_cost_us()
-            || self.waiters.get_count() >= settings.max_waiter_count
-        {
+        if self.waiters.get_count() >= settings.max_waiter_count {
             return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
         }
         if matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service)) {
             return Err(DeclineReason::ServiceOverloaded);
         }
+        let max_cost_us = self.admission.get_queue_cost_us(now);
+        let is_congested = self.admission.is_overloaded(now) || 2 * self.request_queue.get_cost_us() >= max_cost_us;
+        let call = request.action.get_call().filter(|_| is_congested);
+        let is_for_dominant_service = call.is_some_and(|call| self.request_queue.observe_service(&call.service));
+        let flow = FlowId { client, is_for_dominant_service };
+        if !self.request_queue.has_capacity(flow, max_cost_us) {
+            self.admission.observe_shedding(now);
+            return Err(get_shedding_reason(flow));
+        }
         validate_request(registry, self.config.id.group, request)
+            .map(|()| flow)
             .map_err(|error| DeclineReason::Invalid(error.to_string()))
     }
 
@@ -121,8 +138,11 @@ impl Replica {
             }
         }
         self.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
-        while let Some(queued) = self.request_queue.pop_excess(self.admission.get_queue_cost_us()) {
-            self.decline_request(queued.waiter, DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
+        if let Some(expiry_time) = self.admission.get_expiry_time(now.monotonic) {
+            for (flow, waiter) in self.request_queue.remove_expired(expiry_time) {
+                self.admission.observe_shedding(now.monotonic);
+                self.decline_request(waiter, get_shedding_reason(flow));
+            }
         }
         let batch_cost_us = self.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
@@ -162,7 +182,7 @@ impl Replica {
     }
 
     fn broadcast_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
-        let record = requests.first().map(|queued| queued.record);
+        let queue_delay = requests.iter().map(|queued| now.monotonic - queued.admission_time).max();
         let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
         let size = requests.iter().map(|queued| queued.size).sum();
         let payload = self.verify_own_entries(now, requests, slices);
@@ -170,9 +190,8 @@ impl Replica {
             return;
         }
         let digest = self.broadcast_payload(now, payload);
-        if let Some(record) = record {
-            let is_full = !self.request_queue.is_empty();
-            self.admission.insert_batch(BatchedRequests { digest, cost_us, size, record, is_full });
+        if let Some(queue_delay) = queue_delay {
+            self.admission.insert_batch(now.monotonic, BatchedRequests { digest, cost_us, size, queue_delay });
         }
     }
 
@@ -189,7 +208,7 @@ impl Replica {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         let (waiters, requests): (Vec<(Waiter, MonotonicTime)>, _) = requests
             .into_iter()
-            .map(|queued| ((queued.waiter, queued.record.time), (queued.id, queued.request)))
+            .map(|queued| ((queued.waiter, queued.admission_time), (queued.id, queued.request)))
             .unzip();
         let mut payload = Payload { requests, slices, ..Payload::default() };
         let mut statements = Vec::new();

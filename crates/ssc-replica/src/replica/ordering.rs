@@ -177,7 +177,11 @@ impl Replica {
         for block in blocks {
             let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
             let arrivals = self.pool.remove_certified(block.height, &list.batches);
-            let cost_us = self.window.blocks.get(&get_block_key(block)).map_or(0, WindowBlock::compute_cost_us);
+            let entry = self.window.blocks.get(&get_block_key(block));
+            let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
+            let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
+            self.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
+            self.pacer.observe_block_cost(cost_us);
             let has_room = 2 * cost_us < MAX_BLOCK_COST_US
                 && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
             self.leader_monitor.observe_commit(now.monotonic, has_room, &arrivals);

@@ -6,6 +6,8 @@ use ssc_execution::Payload;
 use ssc_store::MemoryFileSystem;
 use ssc_types::{Authentication, ClientMessage, GroupId, Limits, MethodCall, Nonce, Registry, Request, Timestamp};
 
+use ssc_types::{DeclineReason, ServerMessage};
+
 use super::*;
 use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
 use crate::{ClientId, Job, Lane};
@@ -24,6 +26,7 @@ struct Group {
     /// The member whose log writes do not finish, and those writes.
     stalled_disk: Option<(usize, Vec<Job>)>,
     request_count: u128,
+    client_messages: Vec<(ClientId, ServerMessage)>,
 }
 
 fn build_id(index: usize) -> ReplicaId {
@@ -45,6 +48,7 @@ impl Group {
             dropped_message_count: 0,
             stalled_disk: None,
             request_count: 0,
+            client_messages: Vec::new(),
         };
         let now = group.get_now();
         for (index, keys) in keys.remove(0).into_iter().enumerate() {
@@ -93,6 +97,9 @@ impl Group {
                         jobs.push(job);
                     }
                     (Action::RunJob(job), _) => self.replicas[index].handle_job_result(now, job.run()),
+                    (Action::SendClient { client, message }, _) => {
+                        self.client_messages.push((client, codec::decode(&message).unwrap()));
+                    }
                     _ => {}
                 }
             }
@@ -155,6 +162,39 @@ fn a_flood_of_requests_gets_a_bounded_response_and_the_budget_recovers() {
         let response_count = (0..2 * max_response_count).filter(|_| group.deliver_message(&message) > 0).count();
         assert!((1..=max_response_count).contains(&response_count), "{response_count} responses to {message:?}");
         group.time += SECOND;
+    }
+}
+
+#[test]
+fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
+    for (light_client, is_for_one_service) in [(2, false), (2, true), (1, true)] {
+        let mut group = Group::start();
+        let settings = crate::ReplicaSettings { batch_cost_us: 200, queue_cost_us: 4000, ..Default::default() };
+        group.replicas[1].admission = Admission::new(&settings, 4);
+        let mut submit_query = |client, tag, service: String| {
+            let (now, mut request) = (group.get_now(), group.build_query(0));
+            let ssc_types::Action::Query(call) = &mut request.action else { unreachable!() };
+            call.service = service.parse().unwrap();
+            group.replicas[1].handle_client_message(now, ClientId(client), ClientMessage::Submit { tag, request });
+        };
+        for tag in 1..2000 {
+            submit_query(1, tag, format!("test/{}", if is_for_one_service { 0 } else { tag }));
+        }
+        submit_query(light_client, 0, "test/neighbour".into());
+        let collect_reply_tags = |group: &Group| {
+            let replies = group.client_messages.iter().flat_map(|(_, message)| match message {
+                ServerMessage::Replies(replies) => &replies.replies[..],
+                _ => &[],
+            });
+            Vec::from_iter(replies.map(|reply| reply.tag))
+        };
+        assert!(group.run_until(SECOND, |group| collect_reply_tags(group).contains(&0)), "client {light_client}");
+        assert!(!group.replicas[1].request_queue.is_empty(), "the light request waited for the whole flood");
+        let reasons = Vec::from_iter(group.client_messages.iter().filter_map(|(_, message)| match message {
+            ServerMessage::Declined { reason, .. } => Some(*reason == DeclineReason::ServiceOverloaded),
+            _ => None,
+        }));
+        assert!(reasons.contains(&is_for_one_service) && !reasons.contains(&!is_for_one_service));
     }
 }
 

@@ -1,0 +1,181 @@
+//! The controllers against a model of a group, in steps of 1 ms.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+struct Member {
+    admission: Admission,
+    /// The admission time and the cost of the requests of each step.
+    queue: VecDeque<(MonotonicTime, u64)>,
+    completed_cost_us: u64,
+}
+
+/// A batch, the time at which its oldest request was admitted, and its remaining work or its certification time.
+struct ModelBatch<T> {
+    member: usize,
+    digest: Digest,
+    cost_us: u64,
+    admission_time: MonotonicTime,
+    progress: T,
+}
+
+/// Batches share one CPU in FIFO order, and are certified `network_delay` after it has finished them.
+struct Model {
+    time: MonotonicTime,
+    members: Vec<Member>,
+    /// The estimated cost that the CPU finishes in a step.
+    capacity_us: u64,
+    network_delay: Duration,
+    running: VecDeque<ModelBatch<u64>>,
+    finished: VecDeque<ModelBatch<MonotonicTime>>,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    max_latency_ms: u128,
+    declined_cost_us: u64,
+    /// The completed cost in percent of the capacity, and the least share of a member in percent of the mean.
+    goodput_percent: u64,
+    min_share_percent: u64,
+}
+
+impl Model {
+    fn new(capacity_us: u64, network_delay_ms: u32) -> Self {
+        let create_member = |_| Member {
+            admission: Admission::new(&ReplicaSettings::default(), 7),
+            queue: VecDeque::new(),
+            completed_cost_us: 0,
+        };
+        let mut model = Self {
+            time: Duration::from_secs(10),
+            members: (0..6).map(create_member).collect(),
+            capacity_us,
+            network_delay: network_delay_ms * MILLISECOND,
+            running: VecDeque::new(),
+            finished: VecDeque::new(),
+        };
+        model.run_load(2000, capacity_us / 10);
+        model
+    }
+
+    /// Offers `offered_us` of estimated cost in each of `duration_ms` steps.
+    fn run_load(&mut self, duration_ms: u64, offered_us: u64) -> Outcome {
+        let mut outcome = Outcome::default();
+        self.members.iter_mut().for_each(|member| member.completed_cost_us = 0);
+        for _ in 0..duration_ms {
+            self.time += MILLISECOND;
+            self.run_cpu();
+            self.certify_batches(&mut outcome);
+            (0..self.members.len()).for_each(|index| self.admit_requests(index, offered_us / 6, &mut outcome));
+        }
+        let costs = self.members.iter().map(|member| member.completed_cost_us);
+        let total_us = costs.clone().sum::<u64>().max(1);
+        outcome.goodput_percent = 100 * total_us / (duration_ms * self.capacity_us).max(1);
+        outcome.min_share_percent = 600 * costs.min().unwrap() / total_us;
+        outcome
+    }
+
+    fn run_cpu(&mut self) {
+        if self.running.is_empty() || self.capacity_us == 0 {
+            return;
+        }
+        self.members.iter_mut().for_each(|member| member.admission.observe_busy_time(MILLISECOND));
+        let mut remaining_us = self.capacity_us;
+        while let Some(batch) = self.running.pop_front_if(|batch| batch.progress <= remaining_us) {
+            let ModelBatch { member, digest, cost_us, admission_time, progress } = batch;
+            remaining_us -= progress;
+            let progress = self.time + self.network_delay;
+            self.finished.push_back(ModelBatch { member, digest, cost_us, admission_time, progress });
+        }
+        self.running.front_mut().into_iter().for_each(|batch| batch.progress -= remaining_us);
+    }
+
+    fn certify_batches(&mut self, outcome: &mut Outcome) {
+        while let Some(batch) = self.finished.pop_front_if(|batch| batch.progress <= self.time) {
+            self.members.iter_mut().for_each(|member| member.admission.observe_commit(batch.cost_us));
+            let member = &mut self.members[batch.member];
+            member.admission.remove_certified(self.time, |digest| *digest == batch.digest);
+            member.completed_cost_us += batch.cost_us;
+            outcome.max_latency_ms = outcome.max_latency_ms.max((self.time - batch.admission_time).as_millis());
+        }
+    }
+
+    fn admit_requests(&mut self, index: usize, offered_us: u64, outcome: &mut Outcome) {
+        let (now, Member { admission, queue, .. }) = (self.time, &mut self.members[index]);
+        let sum_costs = |queue: &VecDeque<(_, u64)>| queue.iter().map(|entry| entry.1).sum::<u64>();
+        queue.push_back((now, offered_us));
+        let is_excessive = sum_costs(queue) - offered_us >= admission.get_queue_cost_us(now);
+        let mut declined = Vec::from_iter(queue.pop_back_if(|_| is_excessive));
+        let expiry_time = admission.get_expiry_time(now).unwrap_or_default();
+        declined.extend(std::iter::from_fn(|| queue.pop_front_if(|entry| entry.0 < expiry_time)));
+        for (_, cost_us) in declined {
+            admission.observe_shedding(now);
+            outcome.declined_cost_us += cost_us;
+        }
+        let Some(&(admission_time, _)) = queue.front().filter(|_| admission.has_batch_capacity()) else { return };
+        let is_due = admission.uncertified.last().is_none_or(|batch| now >= batch.send_time + 40 * MILLISECOND);
+        if is_due || sum_costs(queue) >= admission.get_batch_cost_us() {
+            let mut cost_us = 0;
+            while let Some(entry) = queue.pop_front_if(|_| cost_us < admission.get_batch_cost_us()) {
+                cost_us += entry.1;
+            }
+            let digest = Digest(blake3::hash(&now.as_nanos().to_le_bytes()).into());
+            admission.insert_batch(now, BatchedRequests { digest, cost_us, size: 0, queue_delay: now - admission_time });
+            self.running.push_back(ModelBatch { member: index, digest, cost_us, admission_time, progress: cost_us });
+        }
+    }
+}
+
+#[test]
+fn overload_keeps_the_goodput_and_short_delays_whatever_the_error_of_the_estimate() {
+    for capacity_us in [120, 300, 1200] {
+        let mut model = Model::new(capacity_us, 2);
+        let start = model.run_load(2000, 5 * capacity_us);
+        assert!(start.max_latency_ms < 900 && start.goodput_percent >= 90, "{capacity_us}: {start:?}");
+        for _ in 0..3 {
+            let steady = model.run_load(10_000, 5 * capacity_us);
+            assert!(steady.max_latency_ms < 350 && steady.goodput_percent >= 95, "{capacity_us}: {steady:?}");
+            assert!(steady.min_share_percent >= 50, "{capacity_us}: {steady:?}");
+        }
+        model.run_load(1500, capacity_us * 8 / 10);
+        let end = model.run_load(5000, capacity_us * 8 / 10);
+        assert!(end.max_latency_ms < 100 && end.declined_cost_us == 0, "{capacity_us}: {end:?}");
+        assert!(model.members.iter().all(|member| member.admission.get_queue_percent(model.time) == 100));
+    }
+}
+
+#[test]
+fn backlog_of_a_stall_is_not_declined() {
+    let mut model = Model::new(300, 2);
+    model.capacity_us = 0;
+    let stall = model.run_load(1000, 180);
+    model.capacity_us = 300;
+    let recovery = model.run_load(3000, 180);
+    assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{recovery:?}");
+    assert!(model.run_load(1000, 180).max_latency_ms < 50);
+}
+
+#[test]
+fn network_delay_does_not_starve_the_window_even_if_it_rises_during_an_overload() {
+    for (initial_delay_ms, min_goodput_percent) in [(150, 95), (2, 70)] {
+        let mut model = Model::new(600, initial_delay_ms);
+        model.network_delay = 150 * MILLISECOND;
+        model.run_load(3000, 3000);
+        let outcome = model.run_load(5000, 3000);
+        assert!(outcome.goodput_percent >= min_goodput_percent, "{initial_delay_ms}: {outcome:?}");
+    }
+}
+
+#[test]
+fn execution_backlog_shrinks_the_window_until_it_ends() {
+    let mut model = Model::new(600, 2);
+    model.members.iter_mut().for_each(|member| member.admission.observe_backlog(MAX_BACKLOGGED_SERVICE_COUNT));
+    model.run_load(2000, 60);
+    assert!(model.members.iter().all(|member| member.admission.scale == MIN_SCALE));
+    model.members.iter_mut().for_each(|member| member.admission.observe_backlog(0));
+    model.run_load(2000, 60);
+    assert!(model.members.iter().all(|member| member.admission.scale >= INITIAL_SCALE * 9 / 10));
+}
