@@ -102,7 +102,9 @@ impl BlockContext<'_> {
         }
         let GroupState { scheduler, streams, .. } = &mut *self.state;
         let is_blocked = |group| is_group_blocked(streams, self.limits, self.group, group);
-        let Some((queue_index, service, task)) = scheduler.pop_task(self.tree, self.limits.max_block_fuel, is_blocked)? else {
+        let Some((queue_index, service, task)) =
+            scheduler.pop_task(self.tree, self.limits.max_block_fuel, is_blocked)?
+        else {
             return Ok(false);
         };
         let start_fuel = self.output.statistics.fuel_used;

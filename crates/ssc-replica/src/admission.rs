@@ -127,7 +127,11 @@ impl Admission {
 
     /// Returns the cost of the requests of one flow that may wait for a batch.
     pub fn get_queue_cost_us(&self, now: MonotonicTime) -> u64 {
-        if self.is_overloaded(now) { self.queue_cost_us.min(self.get_window_cost_us() * 3 / 2) } else { self.queue_cost_us }
+        if self.is_overloaded(now) {
+            self.queue_cost_us.min(self.get_window_cost_us() * 3 / 2)
+        } else {
+            self.queue_cost_us
+        }
     }
 
     /// Returns the time before which the requests that a batch could take now are too old, if the replica is overloaded.
@@ -153,7 +157,8 @@ impl Admission {
         if delay <= self.get_max_queue_delay() {
             self.late_period = None;
         } else {
-            let period = self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: LATE_DURATION.max(delay) });
+            let period =
+                self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: LATE_DURATION.max(delay) });
             if delay + (now - period.time) / 8 < period.delay {
                 (period.time, period.delay) = (now, delay);
             } else if now >= period.time + period.timeout {
@@ -209,7 +214,8 @@ impl Admission {
         let scale = if self.has_execution_backlog {
             self.scale.min(proportional_scale.clamp(batch.scale / 4, batch.scale * 7 / 8))
         } else if batch.is_full {
-            proportional_scale.min(batch.scale.midpoint(proportional_scale)).clamp(batch.scale / 4, 2 * batch.scale) + MIN_SCALE
+            proportional_scale.min(batch.scale.midpoint(proportional_scale)).clamp(batch.scale / 4, 2 * batch.scale)
+                + MIN_SCALE
         } else if self.scale < INITIAL_SCALE && delay <= target_delay {
             self.scale + MIN_SCALE / 4
         } else if self.scale > INITIAL_SCALE && 2 * batch.requests.cost_us < self.get_batch_cost_us() {

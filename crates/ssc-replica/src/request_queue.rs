@@ -156,7 +156,13 @@ mod tests {
     const MAX_FLOW_COST_US: u64 = 10_000;
 
     /// Offers `count` queries of `client`, and returns how many are admitted.
-    fn offer_queries(queue: &mut RequestQueue, time_ms: u64, client: u64, count: usize, argument_bytes: usize) -> usize {
+    fn offer_queries(
+        queue: &mut RequestQueue,
+        time_ms: u64,
+        client: u64,
+        count: usize,
+        argument_bytes: usize,
+    ) -> usize {
         let (service, method) = ("test/a".parse().unwrap(), "read".parse().unwrap());
         let action = Action::Query(MethodCall { service, method, argument: vec![0; argument_bytes].into() });
         let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
@@ -200,7 +206,8 @@ mod tests {
     fn service_is_dominant_while_it_gets_most_requests() {
         let mut queue = RequestQueue::default();
         let names: Vec<ServiceName> = (0..3).map(|index| format!("test/{index}").parse().unwrap()).collect();
-        for (pattern, expected) in [(&[0, 1, 2][..], None), (&[1, 0, 0], Some(0)), (&[0, 2, 2], Some(2)), (&[0, 1], None)]
+        for (pattern, expected) in
+            [(&[0, 1, 2][..], None), (&[1, 0, 0], Some(0)), (&[0, 2, 2], Some(2)), (&[0, 1], None)]
         {
             pattern.iter().cycle().take(3000).for_each(|&index| _ = queue.observe_service(&names[index]));
             assert_eq!((0..3).find(|&index| queue.observe_service(&names[index])), expected, "{pattern:?}");

@@ -232,7 +232,9 @@ impl Session {
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
             DeclineReason::ServiceOverloaded => {
-                if let Some(service) = self.operations.get(&attempt.operation).and_then(|operation| operation.get_service()) {
+                if let Some(service) =
+                    self.operations.get(&attempt.operation).and_then(|operation| operation.get_service())
+                {
                     self.members[member].record_service_decline(now, service);
                 }
             }

@@ -123,7 +123,8 @@ impl Model {
                 cost_us += entry.1;
             }
             let digest = Digest(blake3::hash(&now.as_nanos().to_le_bytes()).into());
-            admission.insert_batch(now, BatchedRequests { digest, cost_us, size: 0, queue_delay: now - admission_time });
+            admission
+                .insert_batch(now, BatchedRequests { digest, cost_us, size: 0, queue_delay: now - admission_time });
             self.running.push_back(ModelBatch { member: index, digest, cost_us, admission_time, progress: cost_us });
         }
     }

@@ -76,7 +76,12 @@ impl Replica {
     }
 
     /// Applies the checks that cost less than the signature, and returns the flow of `request`.
-    fn admit_request(&mut self, now: MonotonicTime, client: ClientId, request: &Request) -> Result<FlowId, DeclineReason> {
+    fn admit_request(
+        &mut self,
+        now: MonotonicTime,
+        client: ClientId,
+        request: &Request,
+    ) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
         let is_admitting = self.is_serving && self.drain_deadline.is_none() && !self.is_behind();
         let Some(pipeline) = self.state.get_pipeline().filter(|_| is_admitting) else {

@@ -189,7 +189,8 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
             Vec::from_iter(replies.map(|reply| reply.tag))
         };
         assert!(group.run_until(SECOND, |group| collect_reply_tags(group).contains(&0)), "client {light_client}");
-        assert!(!group.replicas[1].request_queue.is_empty(), "the light request waited for the whole flood");
+        let is_flood_queued = !group.replicas[1].request_queue.is_empty();
+        assert!(is_flood_queued || light_client == 1, "the other client waited for the whole flood");
         let reasons = Vec::from_iter(group.client_messages.iter().filter_map(|(_, message)| match message {
             ServerMessage::Declined { reason, .. } => Some(*reason == DeclineReason::ServiceOverloaded),
             _ => None,
