@@ -34,8 +34,8 @@ export class Cluster {
     const inventory = [
       `groups = ${groupCount}\nreplicas_per_group = ${replicaCount}\nnamespaces = ["${options.namespace}"]`,
       `[limits]\ncallee_credit_count = ${CREDIT_COUNT * groupCount}`,
-      // Checkpoints, log trimming, state sync and new leases occur within seconds.
-      "flush_bytes = 262144\nflush_log_bytes = 1048576\nsubscription_lease_ms = 10000",
+      // Checkpoints, log trimming and state sync occur within seconds.
+      "flush_bytes = 262144\nflush_log_bytes = 1048576",
       // The state reaches its full size within minutes.
       `outcome_retention_ms = ${timeoutMs}\nidempotency_retention_ms = ${2 * timeoutMs}`,
       ...hosts.map(({ name, firstPort }) => {

@@ -38,6 +38,16 @@ export class Context {
     }
   }
 
+  /** Returns the result of `task`, which has no timeout of its own. */
+  async waitForTask<T>(condition: string, task: Promise<T>): Promise<T> {
+    let isSettled = false;
+    const [result] = await Promise.all([
+      task.finally(() => (isSettled = true)),
+      this.waitUntil(condition, () => isSettled),
+    ]);
+    return result;
+  }
+
   /** Starts `ssc`, and appends its standard error to the log `logName`. */
   startServer(logName: string, commandArguments: string[]): ChildProcess {
     const log = openSync(join(this.directory, `${logName}.log`), "a");

@@ -92,6 +92,13 @@ export class FaultInjector {
     if (stoppedGroup !== undefined) this.workload.startOutageRequests(stoppedGroup);
     await this.holdFault(1);
     await this.workload.probeGroups(stoppedGroup);
+    // After the other interruptions, the group needs seconds to notice the outage.
+    const stoppedService = interruption === "Kill" && this.record.services.find(({ group }) => group === stoppedGroup);
+    if (stoppedService) {
+      await this.context.waitUntil(`group ${stoppedGroup} is unavailable`, () =>
+        this.gateway.checkUnavailable(stoppedService.name),
+      );
+    }
     if (stoppedGroup !== undefined)
       this.record.outages.push({ group: stoppedGroup, startMs, endMs: performance.now() });
     await Promise.all(victims.map((replica) => replica.endInterruption(interruption)));

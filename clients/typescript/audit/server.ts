@@ -48,7 +48,7 @@ export abstract class Server {
   /** Returns the exit code. */
   async stopServer(signal: NodeJS.Signals = "SIGKILL"): Promise<number | null> {
     const child = this.releaseProcess();
-    if (child) await stopProcess(child, signal);
+    if (child) await this.context.waitForTask(`${this.name} exits`, stopProcess(child, signal));
     return child?.exitCode ?? null;
   }
 
@@ -84,6 +84,13 @@ export class Gateway extends Server {
     const limits = ["--rate-limit", "0", "--max-client-connections", "16384"];
     this.spawnProcess(["gateway", "--cluster", this.clusterPath, "--listen", `127.0.0.1:${this.port}`, ...limits]);
     await this.context.waitUntil(`${this.name} listens`, () => fetchText(`${this.url}/v1/health`));
+  }
+
+  /** Returns whether a public query of `service` gets the status for an unavailable group. */
+  async checkUnavailable(service: string): Promise<boolean> {
+    const response = await fetch(`${this.url}/v1/query/${service}/get_position`);
+    await response.arrayBuffer();
+    return response.status === 503;
   }
 }
 

@@ -48,12 +48,12 @@ export class Workload {
   /** Resolves when every request has its answer. */
   async stopWorkers(): Promise<void> {
     this.isStopping = true;
-    await Promise.all(this.tasks);
+    await this.context.waitForTask("every request has its answer", Promise.all(this.tasks));
   }
 
   async stopSubscribers(): Promise<void> {
     this.subscriberController.abort();
-    await Promise.all(this.subscribers);
+    await this.context.waitForTask("the subscriptions are closed", Promise.all(this.subscribers));
   }
 
   /** Completes, in each group except `stoppedGroup`, an update that calls all those groups. Returns their heights. */

@@ -40,6 +40,8 @@ export class Exchange {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
     this.controller.abort(reason);
+    // In Node 20, garbage collection detaches the signal from a response. This fails only if the body has failed.
+    this.reader?.cancel().catch(() => undefined);
   }
 
   /** Resolves once the response has status 200. */
@@ -81,6 +83,7 @@ export class Exchange {
   private async fillBuffer(length: number): Promise<boolean> {
     while (this.bufferedBytes < length) {
       const chunk = (await this.reader?.read())?.value;
+      this.controller.signal.throwIfAborted();
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;

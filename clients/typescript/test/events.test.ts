@@ -4,13 +4,11 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { after, test } from "node:test";
 import { setTimeout as delay } from "node:timers/promises";
-import { setFlagsFromString } from "node:v8";
-import { runInNewContext } from "node:vm";
 
 import * as ssc from "ssc-client";
 
 import { TestServiceCalls } from "./bindings/test-service.js";
-import { Cluster, type FrameHandler, ROOT, startEventProxy } from "./harness.js";
+import { Cluster, type FrameHandler, ROOT, collectGarbage, startEventProxy } from "./harness.js";
 
 const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=4");
 after(() => cluster.stopCluster());
@@ -52,8 +50,7 @@ test("closed subscriptions leave no listener on a shared signal", async () => {
   await deployService("dev/shared");
   const { signal } = new AbortController();
   const subscriptions = await Promise.all([0, 1, 2].map(() => client.subscribe("dev/shared", TEXT, { signal })));
-  setFlagsFromString("--expose-gc");
-  runInNewContext("gc()");
+  await collectGarbage();
   subscriptions.forEach((subscription) => subscription.close());
   assert.deepEqual(getEventListeners(signal, "abort"), []);
 });

@@ -13,6 +13,8 @@ import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { setTimeout as delay } from "node:timers/promises";
 import { promisify } from "node:util";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { type ClusterKeys, SigningKey, decodeHex } from "ssc-client";
 
@@ -138,7 +140,7 @@ export function startEventProxy(context: TestContext, gateway: string, handleFra
   });
 }
 
-async function startHttpServer(context: TestContext, listener: RequestListener): Promise<string> {
+export async function startHttpServer(context: TestContext, listener: RequestListener): Promise<string> {
   const server = createServer(listener);
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -149,4 +151,12 @@ export async function waitUntil(isDone: () => boolean): Promise<void> {
   for (const deadlineMs = performance.now() + 120_000; !isDone(); await delay(20)) {
     assert.ok(performance.now() < deadlineMs, `timeout while waiting until ${String(isDone)}`);
   }
+}
+
+/** Also lets the finalizers run. */
+export async function collectGarbage(): Promise<void> {
+  setFlagsFromString("--expose-gc");
+  await delay(10);
+  runInNewContext("gc()");
+  await delay(10);
 }

@@ -409,6 +409,7 @@ var Exchange = class {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
     this.controller.abort(reason);
+    this.reader?.cancel().catch(() => void 0);
   }
   /** Resolves once the response has status 200. */
   async postRequest(gateway, path, body) {
@@ -445,6 +446,7 @@ var Exchange = class {
   async fillBuffer(length) {
     while (this.bufferedBytes < length) {
       const chunk = (await this.reader?.read())?.value;
+      this.controller.signal.throwIfAborted();
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;
