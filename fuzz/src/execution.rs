@@ -34,6 +34,8 @@ const MANAGEMENT_ACTION_COUNT: u8 = 16;
 
 /// The blocks stay uncommitted, and more of them could wait for a checkpoint.
 const MAX_BLOCK_COUNT: usize = 8;
+/// Only a commit frees the memory of writes that were rolled back, so a fixture serves this many inputs.
+const MAX_FIXTURE_INPUT_COUNT: u32 = 10_000;
 const GROUP: GroupId = GroupId(0);
 const SOURCE_GROUP: GroupId = GroupId(1);
 const OWNER: PublicKey = PublicKey([1; 32]);
@@ -51,6 +53,7 @@ struct Fixture {
     /// Two deployed services, one that is not deployed, and one of the other group.
     names: Vec<ServiceName>,
     module: Digest,
+    input_count: u32,
 }
 
 fn build_limits() -> Limits {
@@ -111,7 +114,7 @@ impl Fixture {
         let module = Digest::hash_parts(Domain::Module, &[&wasm]);
         let tree = StateTree::open(Arc::new(MemoryFileSystem::new()), TreeSettings::default(), &registry.limits);
         let executor = Executor::open(registry.clone(), GROUP, tree.unwrap()).unwrap();
-        let mut fixture = Self { registry, executor, names, module };
+        let mut fixture = Self { registry, executor, names, module, input_count: 0 };
         let actions =
             [Action::UploadModule(wasm.into()), fixture.build_action(DEPLOY, &[0]), fixture.build_action(DEPLOY, &[1])];
         for action in actions {
@@ -266,7 +269,8 @@ pub fn check_input(input: &[u8]) {
         assert_eq!((header, fixture.executor.get_next_work_time()), expected);
     }
     fixture.executor.roll_back(&start_header).unwrap();
-    FIXTURE.set(Some(fixture));
+    fixture.input_count += 1;
+    FIXTURE.set(Some(fixture).filter(|fixture| fixture.input_count < MAX_FIXTURE_INPUT_COUNT));
 }
 
 /// Returns blocks that use every import, every action and every kind of stream item.
