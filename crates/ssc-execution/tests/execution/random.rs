@@ -42,7 +42,7 @@ fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
     }
 }
 
-/// A call from `caller` that makes `callee` append a unique `text`, and whose outcome tells how often it did.
+/// An update that makes a service append, directly or through another one, a unique `text`, and whose outcome tells how often it did.
 struct TracedCall {
     /// Its requests, which share an idempotency key if there are several.
     ids: Vec<RequestId>,
@@ -117,11 +117,17 @@ impl Workload {
             _ => {
                 let text = format!("traced {} {}", self.ids.len(), "x".repeat(*[0, 300, 5000].choose(random).unwrap()));
                 let (should_suspend, should_panic) = (random.random_bool(0.8), random.random_bool(0.3));
-                let arguments = (names[..4].choose(random), "append_and_fail", (&text, should_suspend, should_panic));
-                let (call, has_idempotency_key) = (build_call(service, "forward", arguments), random.random_bool(0.5));
+                let (callee, arguments) = (names[..4].choose(random).unwrap(), (&text, should_suspend, should_panic));
+                let has_idempotency_key = random.random_bool(0.5);
+                let call = match has_idempotency_key && random.random_bool(0.5) {
+                    true => build_call(callee, "append_and_fail", arguments),
+                    false => build_call(service, "forward", (callee, "append_and_fail", arguments)),
+                };
                 let id = match has_idempotency_key {
                     true => submit_keyed(cluster, USER, &text[..text.len().min(16)], &call),
-                    false => cluster.submit_update(service, "forward", arguments),
+                    false => {
+                        cluster.submit_action(cluster.route_name(service), Some(USER), Action::Update(call.clone()))
+                    }
                 };
                 let ids = vec![id];
                 self.traced_calls.push(TracedCall {
@@ -236,19 +242,25 @@ impl Workload {
             // A full table does not keep a large outcome.
             let is_repeated = |other: &RequestOutcome| other == outcome || format!("{other:?}").contains("not kept");
             assert!(outcomes.iter().copied().filter(has_run).all(is_repeated), "{outcomes:?}");
-            let expected_counts = match outcome {
-                RequestOutcome::Completed(CallOutcome::Replied(_)) => match decode_reply(outcome) {
-                    Ok::<Result<(), String>, _>(Err(text)) if text == call.text && !call.should_panic => {
-                        vec![2 * u32::from(call.should_suspend)]
-                    }
-                    // The sleep was refused, so the error discarded the first transaction.
-                    Ok(_) => vec![0],
-                    Err(CallError::Failed(failure)) => vec![failure.has_committed.into()],
-                    Err(_) => vec![0],
-                },
-                RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.has_committed => vec![0, 1, 2],
-                _ => vec![0],
+            let is_forwarded = call.call.method.as_str() == "forward";
+            let count_lines = |result: Result<(), String>| match result {
+                Err(text) if text == call.text && !call.should_panic => 2 * u32::from(call.should_suspend),
+                // The sleep was refused, so the error discarded the first transaction.
+                _ => 0,
             };
+            let expected_counts =
+                match outcome {
+                    RequestOutcome::Completed(CallOutcome::Replied(_)) if is_forwarded => match decode_reply(outcome) {
+                        Ok(result) => vec![count_lines(result)],
+                        Err(CallError::Failed(failure)) => vec![failure.has_committed.into()],
+                        Err(_) => vec![0],
+                    },
+                    RequestOutcome::Completed(CallOutcome::Replied(_)) => vec![count_lines(decode_reply(outcome))],
+                    RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.has_committed => {
+                        if is_forwarded { vec![0, 1, 2] } else { vec![1] }
+                    }
+                    _ => vec![0],
+                };
             assert!(expected_counts.contains(&line_count), "{line_count} lines after {outcome:?}");
         }
     }
