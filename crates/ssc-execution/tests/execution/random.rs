@@ -42,7 +42,7 @@ fn draw_limits(random: &mut ChaCha8Rng) -> Limits {
     }
 }
 
-/// An update that makes a service append, directly or through another one, a unique `text`, and whose outcome tells how often it did.
+/// An update that makes a service append a unique `text`, directly or by a call. Its outcome tells how often it did.
 struct TracedCall {
     /// Its requests, which share an idempotency key if there are several.
     ids: Vec<RequestId>,
