@@ -40,7 +40,8 @@ export class Exchange {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
     this.controller.abort(reason);
-    // In Node 20, garbage collection detaches the signal from a response. This fails only if the body has failed.
+    // In Node 20, the signal ends no read after a garbage collection, or once the whole response has arrived.
+    // The cancellation fails only if the body has failed.
     this.reader?.cancel().catch(() => undefined);
   }
 

@@ -1,10 +1,14 @@
 /** Exchanges with a gateway that stops sending. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 
 import { Exchange } from "../src/transport.js";
 import { collectGarbage, startHttpServer, waitUntil } from "./harness.js";
+
+const FRAME = Uint8Array.of(1, 0, 0, 0, 7);
 
 for (const hasHeaders of [false, true]) {
   const stage = hasHeaders ? "body" : "headers";
@@ -24,3 +28,18 @@ for (const hasHeaders of [false, true]) {
     await waitUntil(() => isClosed);
   });
 }
+
+test("closing ends the reads of a response that has arrived in full", { timeout: 60_000 }, async (context) => {
+  let response: ServerResponse | undefined;
+  const gateway = await startHttpServer(context, (_, newResponse) =>
+    (response = newResponse.writeHead(200)).write(FRAME),
+  );
+  const exchange = new Exchange(undefined);
+  await exchange.postRequest(gateway, "/", new Uint8Array());
+  assert.deepEqual(await exchange.readFrame(), Uint8Array.of(7));
+  await once(response!.end(FRAME), "finish");
+  // The client receives the end of the first response before this one.
+  await (await fetch(gateway)).body!.cancel();
+  exchange.close(new Error("the lease has ended"));
+  await assert.rejects(exchange.readFrame(), /the lease has ended/);
+});
