@@ -238,7 +238,9 @@ export class Operations {
 
   private subscribeToService(service: number, options: Parameters<Client["subscribe"]>[2]) {
     const { name } = this.deployment.services[service]!;
-    return retryExpired(() => this.clients[service % 2]!.subscribe(name, codec.u32, options));
+    // The checker finds a gap in the indices, together with its cause.
+    const onGap = () => undefined;
+    return retryExpired(() => this.clients[service % 2]!.subscribe(name, codec.u32, { ...options, onGap }));
   }
 
   private async submitRequest(operation: Operation, request: PreparedRequest, source: Answer["source"]) {

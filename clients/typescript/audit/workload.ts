@@ -27,11 +27,14 @@ export class Workload {
     const { services, modules } = operations.deployment;
     const names = services.map(({ name }) => name);
     setMaxListeners(names.length, subscriberController.signal);
+    // Under the full load, the latencies of a soak would be those of the audit's own event loop.
+    const intervalMs = this.context.options.isSoak ? 400 : 100;
     for (const service of names.keys()) {
       for (let worker = 0; worker < this.context.options.concurrency; worker++) {
-        this.startWorker(100, (random) => operations.runUpdate(service, generatePlan(random, names)));
+        this.startWorker(intervalMs, (random) => operations.runUpdate(service, generatePlan(random, names)));
       }
-      for (const isAnonymous of [false, true]) this.startWorker(50, () => operations.runRead(service, isAnonymous));
+      for (const isAnonymous of [false, true])
+        this.startWorker(intervalMs / 2, () => operations.runRead(service, isAnonymous));
       this.startWorker(1000, (random) => operations.runControllerUpgrade(service, random.drawInteger(modules.length)));
       this.subscribers.push(this.context.watchTask(operations.runSubscription(service, subscriberController.signal)));
     }
