@@ -1,8 +1,18 @@
 import js from "@eslint/js";
 import typescript from "typescript-eslint";
 
+/** Text of users must never be parsed as HTML. */
+export const htmlRules = {
+  "no-restricted-properties": [
+    "error",
+    { property: "innerHTML" },
+    { property: "outerHTML" },
+    { property: "insertAdjacentHTML" },
+  ],
+};
+
 export default typescript.config(
-  { ignores: ["dist", "eslint.config.js", "**/bindings", "**/bundle"] },
+  { ignores: ["dist", "eslint.*.js", "**/bindings", "**/bundle"] },
   js.configs.recommended,
   typescript.configs.recommendedTypeChecked,
   {
@@ -12,13 +22,7 @@ export default typescript.config(
         "error",
         { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: "test" }] },
       ],
-      // Text of users must never be parsed as HTML.
-      "no-restricted-properties": [
-        "error",
-        { property: "innerHTML" },
-        { property: "outerHTML" },
-        { property: "insertAdjacentHTML" },
-      ],
+      ...htmlRules,
     },
   },
 );

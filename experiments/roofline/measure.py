@@ -39,14 +39,16 @@ CASES = [
 ]
 
 
-def read_loopback_counters():
+def read_loopback_counters() -> tuple[int, int]:
     """Returns the packets and the bytes that were sent."""
     with open("/proc/net/dev") as file:
         fields = next(line for line in file if "lo:" in line).split(":")[1].split()
     return int(fields[1]), int(fields[0])
 
 
-def run_case(binary, group_count, replica_count, rate, operation):
+def run_case(
+    binary: str, group_count: int, replica_count: int, rate: int, operation: str
+) -> tuple[list[float], list[float]]:
     """Returns blocks, CPU microseconds, packets, bytes and fdatasync calls, each per replica and second."""
     with tempfile.TemporaryDirectory() as directory:
         with open(f"{directory}/workload.toml", "w") as file:
@@ -56,6 +58,7 @@ def run_case(binary, group_count, replica_count, rate, operation):
         command += ["bench", f"{directory}/workload.toml", "--json", "--data-dir", directory]
         command += [f"--groups={group_count}", f"--replicas={replica_count}", f"--replica-cores=0-{process_count - 1}"]
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        assert process.stdout is not None
         counters = {line.strip(): read_loopback_counters() for line in process.stdout}
         assert process.wait() == 0, list(counters)
         with open(f"{directory}/syncs") as file:
@@ -71,7 +74,7 @@ def run_case(binary, group_count, replica_count, rate, operation):
     return block_rates, [cpu_us] + [total / duration_s / process_count for total in traffic + [sync_count]]
 
 
-def main():
+def main() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     print("unit          layout  blocks/s     CPU us    packets      bytes  fdatasync")
     for unit, group_count, replica_count, rate, unit_count, operation in CASES:
@@ -81,7 +84,9 @@ def main():
         if unit == "block":
             costs = block_costs = [total / block_rate for total, block_rate in zip(totals, block_rates)]
         else:
-            remainders = [total - cost * block_rate for total, cost, block_rate in zip(totals, block_costs, block_rates)]
+            remainders = [
+                total - cost * block_rate for total, cost, block_rate in zip(totals, block_costs, block_rates)
+            ]
             costs = [remainder / (rate * unit_count) for remainder in remainders]
         columns = "".join(f"{cost:11.3f}" for cost in costs)
         print(f"{unit:14}{group_count} x {replica_count} {block_rates[0]:10.0f}{columns}", flush=True)

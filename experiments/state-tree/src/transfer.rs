@@ -53,7 +53,6 @@ pub fn sync_directory(source: &mut Tree, path: &Path) -> Result<()> {
             Err(_) => {}
         }
     }
-    source.tree.release_lease(0);
     let (fetched_mb, total_mb) = (sync.get_fetched_bytes() as f64 / 1e6, sync.get_progress().total_bytes as f64 / 1e6);
     let (elapsed_s, percent) = (start.elapsed().as_secs_f64(), 100.0 * fetched_mb / total_mb);
     println!(
