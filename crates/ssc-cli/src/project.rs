@@ -8,7 +8,6 @@ use clap::Args;
 use serde_json::json;
 use ssc_client::Client;
 use ssc_types::MAX_MODULE_BYTES;
-use wasmparser::{Parser, Payload};
 
 use crate::output::{ExitStatus, Printer};
 use crate::request::read_bounded;
@@ -78,21 +77,28 @@ fn read_module(path: &Path) -> Result<Vec<u8>> {
 fn build_service(directory: &Path) -> Result<(PathBuf, Vec<u8>)> {
     let path = ssc_build::build_module(directory, false)?;
     let wasm = read_module(&path)?;
-    ssc_runtime::validate_module(&wasm).with_context(|| format!("a group would reject {}", path.display()))?;
-    // Any library compiles to a valid module, which would leave a running service without methods.
-    let is_service = Parser::new(0).parse_all(&wasm).any(|payload| match payload {
-        Ok(Payload::ExportSection(exports)) => {
-            exports.into_iter().flatten().any(|export| export.name.starts_with("ssc_"))
-        }
-        _ => false,
-    });
-    ensure!(is_service, "the crate in {} has no impl block with #[ssc_sdk::service]", directory.display());
+    let method_count =
+        ssc_runtime::count_methods(&wasm).with_context(|| format!("a group would reject {}", path.display()))?;
+    ensure!(
+        method_count > 0,
+        "the crate in {} has no impl block with #[ssc_sdk::service] and a method",
+        directory.display()
+    );
     Ok((path, wasm))
 }
 
 /// Reads the module `path`. If that is a directory, it compiles the crate in it.
+///
+/// Any library compiles to a valid module, which would leave a running service without methods, so that is an error.
 pub fn load_module(path: &Path) -> Result<Vec<u8>> {
-    if path.is_dir() { Ok(build_service(path)?.1) } else { read_module(path) }
+    if path.is_dir() {
+        return Ok(build_service(path)?.1);
+    }
+    let wasm = read_module(path)?;
+    // The group judges an invalid file, so that its rejection is certified.
+    let has_no_method = matches!(ssc_runtime::count_methods(&wasm), Ok(0));
+    ensure!(!has_no_method, "the module {} exports no update or query method", path.display());
+    Ok(wasm)
 }
 
 pub fn run_build(BuildArguments { directory }: BuildArguments, printer: Printer) -> Result<ExitStatus> {

@@ -38,4 +38,4 @@ pub use load_cost::LoadCost;
 pub use module::{CompileJob, CompileResult, Module, is_optimizable};
 pub use runtime::{Compiler, Runtime};
 pub use transaction::*;
-pub use validate::validate_module;
+pub use validate::{count_methods, validate_module};

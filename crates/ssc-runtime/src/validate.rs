@@ -24,6 +24,12 @@ pub fn validate_module(wasm: &[u8]) -> Result<(), ModuleError> {
     ParsedModule::parse(wasm).map(drop)
 }
 
+/// Validates `wasm` like [`validate_module`], and returns the number of its update and query methods.
+pub fn count_methods(wasm: &[u8]) -> Result<usize, ModuleError> {
+    let entry_points = ParsedModule::parse(wasm)?.entry_points;
+    Ok(entry_points.iter().filter(|(entry_point, _)| matches!(entry_point, EntryPoint::Method(..))).count())
+}
+
 impl From<BinaryReaderError> for ModuleError {
     fn from(_: BinaryReaderError) -> Self {
         Self::Invalid

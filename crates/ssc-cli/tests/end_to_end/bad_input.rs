@@ -92,6 +92,12 @@ fn invalid_and_nondeterministic_modules_are_rejected() {
             "InvalidModule"
         );
     }
+    for fields in ["", r#"(func (export "ssc_init"))"#] {
+        fs::write(cluster.get_path("empty.wasm"), compile(&format!(r#"(memory (export "memory") 1) {fields}"#)))
+            .unwrap();
+        let report = cluster.run(&["deploy", &service.name, "empty.wasm", "--json"]).parse_json(1);
+        assert!(report.to_string().contains("empty.wasm exports no update or query method"), "{report}");
+    }
     assert_eq!(service.call("add", json!([1])), 1);
 }
 
