@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ssc_crypto::SigningKey;
 use ssc_types::{PublicKey, Registry, RegistryError};
+use tempfile::NamedTempFile;
 
 /// A file that cannot be read or written. It is displayed as `PATH:LINE: CAUSE`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -131,21 +132,35 @@ fn redact_hex_strings(text: &str) -> String {
 /// Durably and atomically creates a TOML file with mode 0600. It never overwrites a file.
 pub fn save_secret_file<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
-    let write_file = || {
-        let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(path))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        sync_parent_directory(path)
-    };
-    write_file().map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
+    create_private_file(path, text.as_bytes())
+        .map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
+}
+
+/// Durably and atomically creates a file with mode 0600. It fails with `AlreadyExists` instead of overwriting one.
+pub fn create_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = create_temporary_file(path)?;
+    file.write_all(content)?;
+    persist_new_file(file, path)
+}
+
+/// Creates a temporary file with mode 0600 in the directory of `path`, for [`persist_new_file`].
+pub fn create_temporary_file(path: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::new_in(get_parent_directory(path))
+}
+
+/// Durably renames `file` to `path`. It fails with `AlreadyExists` instead of overwriting a file.
+pub fn persist_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    sync_parent_directory(path)
 }
 
 fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
 }
 
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
+/// Makes the creation, renaming or deletion of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()
 }
 

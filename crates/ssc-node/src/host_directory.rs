@@ -12,13 +12,16 @@
 //! while it exists. A copy of the directory can bring it back, so the initialization also asks the peers.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_client::{Client, ClientSettings, FileError, load_registry, save_registry, save_secret_file, save_signing_key};
+use ssc_client::{
+    Client, ClientSettings, FileError, load_registry, save_registry, save_secret_file, save_signing_key,
+    sync_parent_directory,
+};
 use ssc_crypto::{SigningKey, deal_cluster};
 use ssc_replica::{Replica, ReplicaConfig};
 use ssc_store::OsFileSystem;
@@ -166,7 +169,7 @@ impl HostDirectory {
         }
         for path in [build_host_key_path(&self.cluster_path), permit_path].iter().filter(|path| path.exists()) {
             fs::remove_file(path)
-                .and_then(|()| File::open(self.path.join("keys"))?.sync_all())
+                .and_then(|()| sync_parent_directory(path))
                 .map_err(|error| FileError::new(path, format_args!("cannot delete the file: {error}")))?;
         }
         Ok(results)
@@ -232,7 +235,7 @@ pub(crate) fn create_directory(path: &Path, mode: u32) -> Result<(), FileError> 
         let path = std::path::absolute(Path::new(".").join(path))?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-        path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+        path.ancestors().take(missing_count).try_for_each(sync_parent_directory)
     };
     create().map_err(|error| FileError::new(path, format_args!("cannot create the directory: {error}")))
 }

@@ -1,11 +1,11 @@
 //! The key file of a replica, which the replica replaces at each change of its secrets.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use ssc_client::FileError;
+use ssc_client::{FileError, sync_parent_directory};
 use ssc_replica::MemberKeys;
 
 /// Durably and atomically replaces the key file at `path`, or the target of that link, with mode 0600.
@@ -20,7 +20,7 @@ pub(crate) fn replace_key_file(path: &Path, keys: &MemberKeys) -> Result<(), Fil
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&temporary_path, &path)?;
-        File::open(path.parent().expect("a canonical file has a directory"))?.sync_all()
+        sync_parent_directory(&path)
     };
     write_file().map_err(|error| FileError::new(path, format_args!("cannot replace the key file: {error}")))
 }

@@ -1,7 +1,5 @@
 //! Keeps the registry records of the endpoint, of the replica and of the history file equal.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +12,7 @@ use ssc_replica::{MemberKeys, Replica};
 use ssc_transport::{Endpoint, compute_backoff};
 use ssc_types::{Now, PublicKey, Registry, ReplicaId};
 
+use crate::host_directory::create_directory;
 use crate::peers::Peers;
 
 /// The longest interval between two probes, by which a replica without connections finds the records that it lacks.
@@ -36,8 +35,7 @@ pub fn load_replica_history(
 /// Returns the public identity key in the key file at `path`. If there is none, creates that of a new member.
 pub fn load_or_create_identity(path: &Path) -> Result<PublicKey, FileError> {
     if !path.exists() {
-        let result = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(Path::new("")));
-        result.map_err(|error| FileError::new(path, format_args!("cannot create its directory: {error}")))?;
+        create_directory(path.parent().unwrap_or(Path::new("")), 0o700)?;
         save_secret_file(path, &MemberKeys::from_identity(SigningKey::generate()))?;
     }
     Ok(load_secret_file::<MemberKeys>(path)?.identity.get_public_key())

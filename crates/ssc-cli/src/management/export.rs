@@ -1,14 +1,13 @@
 //! `ssc service export` and `ssc service import`.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use ssc_client::{ImportOptions, ManagementError};
+use ssc_client::{ImportOptions, ManagementError, create_temporary_file, persist_new_file};
 use ssc_types::ImportProgress;
-use tempfile::NamedTempFile;
 
 use super::service::ServiceArguments;
 use crate::output::{ExitStatus, Printer};
@@ -43,20 +42,15 @@ pub async fn run_export(arguments: ExportArguments, printer: Printer) -> Result<
     let ExportArguments { service: ServiceArguments { name, request }, file: path, allow_suspended } = arguments;
     let describe_error = || format!("cannot export {name} to {}", path.display());
     ensure!(!path.exists(), "{}: the file exists", describe_error());
-    let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-    let file = NamedTempFile::new_in(directory).with_context(describe_error)?;
+    let file = create_temporary_file(&path).with_context(describe_error)?;
     let (client, key, mut signals) = (request.create_client()?, request.load_key()?, StopSignals::install()?);
     let result = tokio::select! {
         result = client.export_service(&key, name.clone(), allow_suspended, file.as_file()) => result,
         () = signals.wait_for_signal() => Err(ManagementError::Invalid("interrupted by a signal".into())),
     };
     let (header, checksum) = result.with_context(describe_error)?;
-    let persist_file = || {
-        file.as_file().sync_all()?;
-        let bytes = file.persist_noclobber(&path)?.metadata()?.len();
-        File::open(directory)?.sync_all().map(|()| bytes)
-    };
-    let bytes = persist_file().with_context(describe_error)?;
+    let bytes = file.as_file().metadata().with_context(describe_error)?.len();
+    persist_new_file(file, &path).with_context(describe_error)?;
     let report = json!({
         "bytes": bytes,
         "checksum": checksum,

@@ -3,7 +3,6 @@
 //! A process that exited would be restarted and could exit again between any two scrapes, or run on as if nothing had
 //! happened. So the process stays, without a replica, and reports the divergence until an operator deletes its record.
 
-use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
@@ -26,14 +25,8 @@ pub(crate) fn has_diverged(data_path: &Path) -> bool {
 
 pub(crate) fn record_divergence(data_path: &Path, error: &ReplicaError) {
     tracing::error!("{error}");
-    let write_file = || {
-        let mut file = std::fs::File::create(data_path.join(RECORD_FILE))?;
-        writeln!(file, "{error}")?;
-        file.sync_all()?;
-        std::fs::File::open(data_path)?.sync_all()
-    };
-    if let Err(error) = write_file() {
-        tracing::error!("cannot record the divergence in {}: {error}", data_path.display());
+    if let Err(error) = ssc_client::replace_file(&data_path.join(RECORD_FILE), format!("{error}\n").as_bytes()) {
+        tracing::error!("cannot record the divergence: {error}");
     }
 }
 

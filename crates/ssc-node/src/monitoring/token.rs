@@ -1,9 +1,9 @@
 //! The secret that authorizes requests to an HTTP endpoint for operators.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::Path;
 
-use ssc_client::FileError;
+use ssc_client::{FileError, create_private_file};
 use subtle::ConstantTimeEq;
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -52,11 +52,8 @@ impl BearerToken {
 
 /// The replicas of a host may all start at once. The first one to finish its file wins.
 fn create_token_file(path: &Path) -> std::io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
-    writeln!(file, "{}", BearerToken::generate().0)?;
-    file.as_file().sync_all()?;
-    match file.persist_noclobber(path) {
-        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
+    match create_private_file(path, format!("{}\n", BearerToken::generate().0).as_bytes()) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => Ok(()),
     }
 }
