@@ -60,4 +60,3 @@ query may load a module runs all its reads.
 - One false `Trimmed` starts a state sync at a replica that is a checkpoint behind and has applied nothing for 2 s.
 - With a disk that never completes a write, block and certificate records still accumulate in the log buffer.
 - During views without any certificate, each view leaves its blocks in memory: one empty block under an honest leader.
-- `StateTree::release_lease` is never called. Leases end by their timeout or their checkpoint count.

@@ -76,7 +76,7 @@ impl Group {
                 Action::Commit { certificate, .. } => {
                     replica.set_applied_height(now, certificate.unwrap().header.height)
                 }
-                Action::CatchUp(_) | Action::EndEpoch(_) => unreachable!("no message is lost, and no epoch ends"),
+                Action::EndEpoch(_) => unreachable!("no epoch ends"),
             }
         }
         self.cpu_times[usize::from(member)] += start.elapsed();

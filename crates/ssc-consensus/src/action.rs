@@ -44,9 +44,6 @@ pub enum Action {
         /// for a handover block that only the certificate of a descendant proves.
         certificate: Option<Certificate>,
     },
-    /// Consensus lacks blocks that this certificate covers. The replica fetches them and calls
-    /// [`crate::Consensus::handle_certified_blocks`], or fetches state and calls [`crate::Consensus::reset_root`].
-    CatchUp(Certificate),
     /// This verified certificate has a handover. The replica stores it and calls [`crate::Consensus::reconfigure`].
     EndEpoch(Certificate),
 }

@@ -140,8 +140,8 @@ pub struct Consensus {
     highest_certificate: Option<Certificate>,
     last_certificate_time: MonotonicTime,
     applied_height: Height,
-    /// The height of the last [`Action::CatchUp`].
-    catch_up_height: Height,
+    /// The certified height at which the incomplete chain was last evicted.
+    evicted_height: Height,
     /// The tip of the last [`Action::Execute`].
     executed_tip: Option<Digest>,
     /// The blocks that were requested from peers since the last resend.
@@ -215,7 +215,7 @@ impl Consensus {
             highest_certificate: None,
             last_certificate_time: now.monotonic,
             applied_height,
-            catch_up_height: 0,
+            evicted_height: 0,
             executed_tip: None,
             requested_blocks: Vec::new(),
             view_state: ViewState::default(),

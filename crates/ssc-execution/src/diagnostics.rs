@@ -9,7 +9,7 @@ use ssc_messaging::visit_unacknowledged_messages;
 use ssc_types::{
     Action, Bytes, CallOutcome, Caller, DiagnosticQuery, GroupId, InvocationOrigin, InvocationPage, InvocationProgress,
     InvocationReport, InvocationWait, MAX_REPORTED_INVOCATION_COUNT, MAX_REPORTED_WAIT_COUNT, MethodName, PublicKey,
-    Request, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnacknowledgedCall, codec,
+    Request, RequestOutcome, ServiceName, StateError, Timestamp, UnacknowledgedCall, codec,
 };
 
 use crate::context::BlockContext;
@@ -83,8 +83,7 @@ impl BlockContext<'_> {
             } else {
                 let outcome = self.run_diagnostic_query(sender, query, &mut visited_bytes)?;
                 self.output.replies.push_reply(&origin, RequestOutcome::Completed(outcome));
-                let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
-                self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
+                self.record_answered_read(&origin);
             }
         }
         Ok(())

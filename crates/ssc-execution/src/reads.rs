@@ -158,10 +158,15 @@ impl BlockContext<'_> {
             }
         }
         if request.authentication.is_some() {
-            let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
-            self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
+            self.record_answered_read(origin);
         }
         Ok(true)
+    }
+
+    /// Makes [`Self::check_freshness`] refuse a replay of the signed read `origin`.
+    pub fn record_answered_read(&mut self, origin: &RequestOrigin) {
+        let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
+        self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
     }
 
     /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the

@@ -167,7 +167,7 @@ pub struct BatchList {
 impl BatchList {
     /// Decodes the payload of a block and checks it against `limits`.
     pub fn decode(payload: &[u8], limits: &Limits) -> Result<Self, BatchError> {
-        let list: Self = if payload.is_empty() { Self::default() } else { codec::decode(payload)? };
+        let list: Self = codec::decode(payload)?;
         let (size, count) = (list.compute_size(), list.batches.len());
         let max_size = if count == 1 { MAX_BATCH_BYTES as u64 } else { limits.max_block_bytes };
         if count > MAX_BLOCK_BATCH_COUNT || size > max_size {

@@ -1,6 +1,7 @@
 //! The state of a replica, and the dispatch of its inputs to the steps in the submodules.
 
 mod admin;
+mod availability;
 mod balancing;
 mod batching;
 mod drain;
@@ -8,6 +9,7 @@ mod epochs;
 mod fetching;
 mod key_generation;
 mod ordering;
+mod peers;
 mod progress;
 mod queues;
 mod registry;
@@ -21,14 +23,11 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use ssc_consensus::{Consensus, Phase};
+use ssc_consensus::Consensus;
 use ssc_crypto::RandomSource;
 use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
-use ssc_types::{
-    Bytes, Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations,
-    ReplicaId, ReplicaPhase, codec,
-};
+use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations};
 
 use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
 use crate::admission::Admission;
@@ -38,7 +37,7 @@ use crate::block_log::{BlockKey, BlockLog};
 use crate::block_window::BlockWindow;
 use crate::catch_up::CatchUp;
 use crate::config::ReplicaConfig;
-use crate::error::{PeerError, ReplicaError};
+use crate::error::ReplicaError;
 use crate::held_deployments::HeldDeployments;
 use crate::leader_monitor::LeaderMonitor;
 use crate::load_balancer::LoadBalancer;
@@ -55,8 +54,6 @@ use syncing::State;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time that a record stays unwritten when no message waits for it.
 const MAX_LOG_DELAY: Duration = Duration::from_millis(100);
-/// How far the applied block time may trail the certified one while the replica accepts requests.
-const MAX_SERVING_LAG_MS: u64 = 1000;
 
 /// A consensus message that waits until the log is durable up to `position`.
 struct HeldMessage {
@@ -221,91 +218,6 @@ impl Replica {
         };
         replica.follow_opened_state(now);
         Ok(replica)
-    }
-
-    /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.
-    pub fn handle_peer_connected(&mut self, now: Now, peer: ReplicaId) {
-        if peer == self.config.id {
-            // A joining member has no use for the member that it replaces.
-            return;
-        } else if peer.member >= JOINING_MEMBER_OFFSET {
-            return self.add_group_peer(now, peer.member);
-        }
-        self.exchange.handle_peer_connected(now, peer);
-        if peer.group != self.config.id.group {
-            return;
-        }
-        self.outbox.set_connected(peer.member, true);
-        self.add_group_peer(now, peer.member);
-        self.outbox.send_member(peer.member, &self.build_load_report());
-        let budget = &mut self.serve_budgets[usize::from(peer.member)];
-        if !budget.admit_request(now.monotonic) {
-            return;
-        }
-        for pooled in self.pool.iter_sender(self.config.id.member) {
-            budget.charge_item(now.monotonic, pooled.batch.encoded.len());
-            self.outbox.send_member(peer.member, &PeerMessage::Batch(pooled.batch.encoded.clone()));
-        }
-    }
-
-    /// Handles the loss of the connection to `peer`.
-    pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
-        if peer.group == self.config.id.group {
-            self.peer_epochs.remove(&peer.member);
-        }
-        if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
-            return;
-        }
-        self.exchange.handle_peer_disconnected(now, peer);
-        if peer.group != self.config.id.group {
-            return;
-        }
-        self.outbox.set_connected(peer.member, false);
-        self.consensus.handle_peer_disconnected(now, peer.member);
-        self.catch_up.finish_request(now.monotonic, peer.member, true);
-        if let Some(sync) = self.state.get_sync_mut() {
-            sync.handle_peer_disconnected(peer.member);
-        }
-    }
-
-    /// Handles an encoded [`PeerMessage`] from the authenticated replica `peer`.
-    pub fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, message: Bytes) -> Result<(), PeerError> {
-        let (is_member, member) = (peer.group == self.config.id.group, peer.member);
-        match codec::decode(&message)? {
-            PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
-            PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
-            _ if !is_member => return Err(PeerError::WrongSender(peer)),
-            // The sender may already be a member in an epoch that this replica has yet to enter.
-            message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
-            _ if peer == self.config.id => {}
-            PeerMessage::OfferBatch { .. }
-            | PeerMessage::KeyGeneration(_)
-            | PeerMessage::GetBatches { .. }
-            | PeerMessage::GetBlocks { .. }
-            | PeerMessage::Ping(_)
-                if !self.serve_budgets[usize::from(member)].admit_request(now.monotonic) => {}
-            PeerMessage::Epoch(epoch) => self.handle_peer_epoch(now, member, epoch),
-            PeerMessage::Certificate(certificate) => self.handle_forwarded_certificate(now, member, *certificate)?,
-            PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
-            PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
-            PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
-            PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
-            PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
-            PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
-            PeerMessage::GetBlocks { start_height } => self.serve_blocks(now, member, start_height),
-            PeerMessage::Blocks { blocks, certificates } => self.handle_blocks(now, member, blocks, certificates)?,
-            PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
-            PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
-            PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
-            PeerMessage::Load(report) => self.handle_load_report(member, report),
-            PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
-            PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
-            PeerMessage::Pong(serial_number) => {
-                let quorum_size = self.config.get_group().get_quorum_size();
-                self.leader_monitor.handle_pong(now.monotonic, member, serial_number, quorum_size);
-            }
-        }
-        Ok(())
     }
 
     /// Handles the result of a job.
@@ -473,49 +385,6 @@ impl Replica {
         self.pool.remove_expired(now.monotonic);
         self.decline_waiters(now.monotonic, ssc_types::DeclineReason::WaitExpired);
         self.monitor_leader(now);
-    }
-
-    fn is_lagging(&self) -> bool {
-        let Some(applied) = self.get_applied_header() else { return true };
-        // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
-        self.consensus.get_highest_certificate().is_some_and(|certificate| {
-            certificate.header.height > applied.height + 8
-                && certificate.header.time.get_ms_since(applied.time) > MAX_SERVING_LAG_MS
-        })
-    }
-
-    fn get_phase(&self, now: Now) -> ReplicaPhase {
-        if self.state.get_pipeline().is_none() {
-            return ReplicaPhase::Syncing;
-        }
-        let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
-        let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
-        let phase = self.consensus.get_status().phase;
-        match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
-            Phase::Starting => ReplicaPhase::Starting,
-            Phase::Observing => self.get_observer_phase(),
-            _ if self.is_lagging() => ReplicaPhase::CatchingUp,
-            Phase::CatchingUp => ReplicaPhase::CatchingUp,
-            Phase::Recovering => ReplicaPhase::Recovering,
-            Phase::Active if self.log.may_restart_recovering() => ReplicaPhase::Recovering,
-            Phase::Active if !has_quorum || (is_stalled && !self.pool.is_empty()) => ReplicaPhase::NoQuorum,
-            Phase::Active => ReplicaPhase::Serving,
-        }
-    }
-
-    fn update_availability(&mut self, now: Now) {
-        if self.pool.is_empty() {
-            self.last_progress_time = now.monotonic;
-        }
-        let phase = self.get_phase(now);
-        if self.is_serving != (phase == ReplicaPhase::Serving) {
-            self.is_serving = !self.is_serving;
-            tracing::info!(?phase, height = self.log.get_certified_height(), "availability changed");
-            self.exchange.set_active(now, self.is_serving);
-            if !self.is_serving {
-                self.decline_all_requests();
-            }
-        }
     }
 
     /// Returns the newest header that is both certified and executed, unless the state is being fetched.

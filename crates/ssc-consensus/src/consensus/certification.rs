@@ -70,7 +70,7 @@ impl Consensus {
         self.tree.set_root(root.into(), root.time);
         self.tree.cancel_requests();
         self.applied_height = root.height;
-        self.catch_up_height = 0;
+        self.evicted_height = 0;
         self.executed_tip = None;
         self.handle_timeout(now);
     }
@@ -259,7 +259,7 @@ impl Consensus {
         }
     }
 
-    /// Commits up to the highest certificate, or asks the replica to fetch the blocks that are missing for that.
+    /// Commits up to the highest certificate, unless blocks are missing. The replica fetches those.
     pub(super) fn commit_certified_chain(&mut self) {
         self.commit_start_block();
         let root = self.tree.get_root();
@@ -267,11 +267,10 @@ impl Consensus {
         let Some(certificate) = self.highest_certificate.as_ref().filter(is_above_root).cloned() else { return };
         match self.tree.find_chain((&certificate.header).into()) {
             Ok(blocks) => self.commit_blocks(blocks, Some(certificate)),
-            Err(ChainError::Missing(_)) if certificate.header.height > self.catch_up_height => {
-                self.catch_up_height = certificate.header.height;
+            Err(ChainError::Missing(_)) if certificate.header.height > self.evicted_height => {
+                self.evicted_height = certificate.header.height;
                 // A complete chain is never evicted, because no peer may have committed it yet.
                 self.tree.evict_certified_blocks(certificate.header.height);
-                self.actions.push_back(Action::CatchUp(certificate));
             }
             Err(ChainError::Missing(_)) => {}
             Err(ChainError::Conflict) => panic!(

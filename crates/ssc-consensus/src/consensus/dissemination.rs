@@ -229,7 +229,7 @@ impl Consensus {
             rejoins.into_iter().for_each(|rejoin| self.send(leader, Message::Rejoin(rejoin)));
         }
         self.requested_blocks.clear();
-        self.catch_up_height = 0;
+        self.evicted_height = 0;
     }
 
     fn request_commitments(&mut self) {

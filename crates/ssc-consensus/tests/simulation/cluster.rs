@@ -318,7 +318,18 @@ impl Cluster {
             let Some(action) = self.get_process(index).consensus.poll_action() else { break };
             self.perform_action(index, action);
         }
+        self.schedule_catch_up(index);
         self.schedule_sync_and_wake(index);
+    }
+
+    /// Compares the certified height with the committed one, as the replica does.
+    fn schedule_catch_up(&mut self, index: usize) {
+        let height = self.nodes[index].get_height();
+        let process = self.get_process(index);
+        if process.consensus.get_certified_height() > height && !std::mem::replace(&mut process.is_catching_up, true) {
+            let delay = self.draw_delay(self.delays.network * 2);
+            self.schedule_event(delay, index, Event::CatchUp);
+        }
     }
 
     fn propose_block(&mut self, index: usize) {
@@ -356,12 +367,6 @@ impl Cluster {
             Action::Execute(blocks) => self.execute_blocks(index, &blocks),
             Action::Commit { blocks, certificate } => self.commit_blocks(index, blocks, certificate.unwrap()),
             Action::EndEpoch(_) => unreachable!("no header has a handover"),
-            Action::CatchUp(_) => {
-                if !std::mem::replace(&mut self.get_process(index).is_catching_up, true) {
-                    let delay = self.draw_delay(self.delays.network * 2);
-                    self.schedule_event(delay, index, Event::CatchUp);
-                }
-            }
         }
     }
 

@@ -74,8 +74,6 @@ impl Replica {
                 }
             }
             Action::Commit { blocks, certificate } => self.handle_commit(now, &blocks, certificate)?,
-            // `fetch_missing` compares the highest certificate with the log.
-            Action::CatchUp(_) => {}
             Action::EndEpoch(certificate) => self.add_own_handover(now, certificate),
         }
         Ok(())

@@ -4,9 +4,10 @@ use ssc_consensus::Message;
 use ssc_crypto::deal_cluster;
 use ssc_execution::Payload;
 use ssc_store::MemoryFileSystem;
-use ssc_types::{Authentication, ClientMessage, GroupId, Limits, MethodCall, Nonce, Registry, Request, Timestamp};
-
-use ssc_types::{DeclineReason, ServerMessage};
+use ssc_types::{
+    Authentication, ClientMessage, DeclineReason, GroupId, Limits, MethodCall, Nonce, Registry, ReplicaId, Request,
+    ServerMessage, Timestamp, codec,
+};
 
 use super::*;
 use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};

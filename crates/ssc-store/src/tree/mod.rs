@@ -377,11 +377,6 @@ impl StateTree {
         self.checkpointer.retention.renew_lease(now, peer);
     }
 
-    /// Ends the lease of `peer` before its timeout, once the peer has caught up.
-    pub fn release_lease(&mut self, peer: MemberIndex) {
-        self.checkpointer.retention.release_lease(peer);
-    }
-
     /// Expires leases, and returns the height above which the log must keep all blocks, for a restart and for
     /// syncing peers. It is never above the durable checkpoint.
     pub fn get_log_retention_height(&mut self, now: MonotonicTime) -> Height {

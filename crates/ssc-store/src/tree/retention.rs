@@ -77,10 +77,6 @@ impl Retention {
         }
     }
 
-    pub fn release_lease(&mut self, peer: MemberIndex) {
-        self.leases.retain(|(holder, _), _| *holder != peer);
-    }
-
     /// Drops the expired leases, and returns the height of the oldest checkpoint that is or can be leased.
     pub fn get_oldest_height(&mut self, now: MonotonicTime) -> Height {
         self.leases.retain(|_, lease| now < lease.expiry);

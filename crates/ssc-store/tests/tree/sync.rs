@@ -70,7 +70,8 @@ fn sync_survives_random_faults_while_the_group_writes() {
             sync.set_target(source.tree.get_durable_checkpoint());
             match random.random_range(0..100) {
                 0 => file_system.fail_after(Some(random.random_range(0..20))),
-                1..5 => source.tree.release_lease(0),
+                // Every lease expires.
+                1..5 => _ = source.tree.get_log_retention_height(Duration::MAX),
                 _ => {}
             }
             if network.run_tick(&mut sync, &mut source).is_err() {

@@ -1,0 +1,54 @@
+//! The phase of a replica, which decides whether it accepts requests and carries streams.
+
+use ssc_consensus::Phase;
+use ssc_types::{Now, ReplicaPhase};
+
+use super::Replica;
+
+/// How far the applied block time may trail the certified one while the replica accepts requests.
+const MAX_SERVING_LAG_MS: u64 = 1000;
+
+impl Replica {
+    pub(super) fn is_lagging(&self) -> bool {
+        let Some(applied) = self.get_applied_header() else { return true };
+        // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
+        self.consensus.get_highest_certificate().is_some_and(|certificate| {
+            certificate.header.height > applied.height + 8
+                && certificate.header.time.get_ms_since(applied.time) > MAX_SERVING_LAG_MS
+        })
+    }
+
+    pub(super) fn get_phase(&self, now: Now) -> ReplicaPhase {
+        if self.state.get_pipeline().is_none() {
+            return ReplicaPhase::Syncing;
+        }
+        let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
+        let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
+        let phase = self.consensus.get_status().phase;
+        match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
+            Phase::Starting => ReplicaPhase::Starting,
+            Phase::Observing => self.get_observer_phase(),
+            _ if self.is_lagging() => ReplicaPhase::CatchingUp,
+            Phase::CatchingUp => ReplicaPhase::CatchingUp,
+            Phase::Recovering => ReplicaPhase::Recovering,
+            Phase::Active if self.log.may_restart_recovering() => ReplicaPhase::Recovering,
+            Phase::Active if !has_quorum || (is_stalled && !self.pool.is_empty()) => ReplicaPhase::NoQuorum,
+            Phase::Active => ReplicaPhase::Serving,
+        }
+    }
+
+    pub(super) fn update_availability(&mut self, now: Now) {
+        if self.pool.is_empty() {
+            self.last_progress_time = now.monotonic;
+        }
+        let phase = self.get_phase(now);
+        if self.is_serving != (phase == ReplicaPhase::Serving) {
+            self.is_serving = !self.is_serving;
+            tracing::info!(?phase, height = self.log.get_certified_height(), "availability changed");
+            self.exchange.set_active(now, self.is_serving);
+            if !self.is_serving {
+                self.decline_all_requests();
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The connections to other replicas, and the dispatch of their messages.
+
+use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, Now, ReplicaId, codec};
+
+use super::Replica;
+use crate::error::PeerError;
+use crate::message::PeerMessage;
+
+impl Replica {
+    /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.
+    pub fn handle_peer_connected(&mut self, now: Now, peer: ReplicaId) {
+        if peer == self.config.id {
+            // A joining member has no use for the member that it replaces.
+            return;
+        } else if peer.member >= JOINING_MEMBER_OFFSET {
+            return self.add_group_peer(now, peer.member);
+        }
+        self.exchange.handle_peer_connected(now, peer);
+        if peer.group != self.config.id.group {
+            return;
+        }
+        self.outbox.set_connected(peer.member, true);
+        self.add_group_peer(now, peer.member);
+        self.outbox.send_member(peer.member, &self.build_load_report());
+        let budget = &mut self.serve_budgets[usize::from(peer.member)];
+        if !budget.admit_request(now.monotonic) {
+            return;
+        }
+        for pooled in self.pool.iter_sender(self.config.id.member) {
+            budget.charge_item(now.monotonic, pooled.batch.encoded.len());
+            self.outbox.send_member(peer.member, &PeerMessage::Batch(pooled.batch.encoded.clone()));
+        }
+    }
+
+    /// Handles the loss of the connection to `peer`.
+    pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
+        if peer.group == self.config.id.group {
+            self.peer_epochs.remove(&peer.member);
+        }
+        if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
+            return;
+        }
+        self.exchange.handle_peer_disconnected(now, peer);
+        if peer.group != self.config.id.group {
+            return;
+        }
+        self.outbox.set_connected(peer.member, false);
+        self.consensus.handle_peer_disconnected(now, peer.member);
+        self.catch_up.finish_request(now.monotonic, peer.member, true);
+        if let Some(sync) = self.state.get_sync_mut() {
+            sync.handle_peer_disconnected(peer.member);
+        }
+    }
+
+    /// Handles an encoded [`PeerMessage`] from the authenticated replica `peer`.
+    pub fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, message: Bytes) -> Result<(), PeerError> {
+        let (is_member, member) = (peer.group == self.config.id.group, peer.member);
+        match codec::decode(&message)? {
+            PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
+            PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
+            _ if !is_member => return Err(PeerError::WrongSender(peer)),
+            // The sender may already be a member in an epoch that this replica has yet to enter.
+            message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
+            _ if peer == self.config.id => {}
+            PeerMessage::OfferBatch { .. }
+            | PeerMessage::KeyGeneration(_)
+            | PeerMessage::GetBatches { .. }
+            | PeerMessage::GetBlocks { .. }
+            | PeerMessage::Ping(_)
+                if !self.serve_budgets[usize::from(member)].admit_request(now.monotonic) => {}
+            PeerMessage::Epoch(epoch) => self.handle_peer_epoch(now, member, epoch),
+            PeerMessage::Certificate(certificate) => self.handle_forwarded_certificate(now, member, *certificate)?,
+            PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
+            PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
+            PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
+            PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
+            PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
+            PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
+            PeerMessage::GetBlocks { start_height } => self.serve_blocks(now, member, start_height),
+            PeerMessage::Blocks { blocks, certificates } => self.handle_blocks(now, member, blocks, certificates)?,
+            PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
+            PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
+            PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
+            PeerMessage::Load(report) => self.handle_load_report(member, report),
+            PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
+            PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
+            PeerMessage::Pong(serial_number) => {
+                let quorum_size = self.config.get_group().get_quorum_size();
+                self.leader_monitor.handle_pong(now.monotonic, member, serial_number, quorum_size);
+            }
+        }
+        Ok(())
+    }
+}
