@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::Mutex;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -12,11 +12,14 @@ use ssc_client::{Client, ClientSettings};
 use ssc_node::{ClusterDirectory, LocalCluster, LocalClusterOptions};
 use ssc_types::{GroupId, Limits, ReplicaId};
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 const SSC: &str = env!("CARGO_BIN_EXE_ssc");
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
-/// Each test runs a whole cluster, so they run one at a time.
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+const CORES_PER_TEST: usize = 4;
+/// Each test runs a whole cluster and a generator, so a small machine runs one at a time.
+static CLUSTER_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().unwrap().get() / CORES_PER_TEST).max(1)));
 
 /// At 2 groups: 200 users, 6 profiles, 6 feeds, 4 rooms, 1 payments service, and 200 operations/s of every kind.
 const WORKLOAD: &str = r#"
@@ -41,16 +44,16 @@ operation = [
 struct Fixture {
     directory: TempDir,
     workload: PathBuf,
-    _guard: std::sync::MutexGuard<'static, ()>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Fixture {
     fn new(extra_tables: &str) -> Self {
-        let guard = CLUSTER_LOCK.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+        let permit = block_on(CLUSTER_PERMITS.acquire()).unwrap();
         let directory = TempDir::new().unwrap();
         let workload = directory.path().join("workload.toml");
         std::fs::write(&workload, format!("{WORKLOAD}{extra_tables}")).unwrap();
-        Self { directory, workload, _guard: guard }
+        Self { directory, workload, _permit: permit }
     }
 
     /// Returns `ssc bench` with the space-separated `options`, to run in the directory of the fixture.
