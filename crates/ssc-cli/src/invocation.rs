@@ -192,7 +192,7 @@ pub async fn search_group(
     while let Some(cursor) = next_cursor
         && result.invocations.len() + result.unauthorized_origins.len() < min_count
     {
-        let reply = client.diagnose::<InvocationPage>(key, group, build_query(cursor)).await?;
+        let reply = client.run_diagnostic_query::<InvocationPage>(key, group, build_query(cursor)).await?;
         let reports = reply.outcome.reports.into_iter();
         result.invocations.extend(reports.map(|report| (report.origin, Invocation::new(report, group, reply.time))));
         result.unauthorized_origins.extend(reply.outcome.unauthorized_origins);

@@ -39,7 +39,7 @@ pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, pr
     let (mut service_id, mut start_index) = (None, 0);
     loop {
         let query = DiagnosticQuery::Log { service: name.clone(), start_index };
-        match client.diagnose::<LogPage>(&key, group, query).await.map(|reply| reply.outcome) {
+        match client.run_diagnostic_query::<LogPage>(&key, group, query).await.map(|reply| reply.outcome) {
             Ok(page) if *service_id.get_or_insert(page.service_id) != page.service_id => {
                 print_diagnostic(format_args!("{name} was deleted and created again"));
                 (service_id, start_index) = (None, 0);

@@ -66,7 +66,7 @@ enum Command {
     Dev(dev::DevArguments),
     /// Create a service, or replace its module and keep its state
     Deploy(management::deploy::DeployArguments),
-    /// Run an update method exactly once and print its certified reply
+    /// Run an update method at most once and print its certified reply
     Call(request::UpdateArguments),
     /// Run a query method and print its certified reply
     Query(request::QueryArguments),

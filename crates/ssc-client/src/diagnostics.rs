@@ -8,7 +8,7 @@ use crate::{CertifiedOutcome, Client, ClientError, ManagementError};
 
 impl Client {
     /// Runs `query` in `group` as a certified read. `T` is the type of page that its variant names.
-    pub async fn diagnose<T: DeserializeOwned>(
+    pub async fn run_diagnostic_query<T: DeserializeOwned>(
         &self,
         key: &SigningKey,
         group: GroupId,

@@ -37,26 +37,26 @@ impl Client {
     ) -> Result<(ExportHeader, Digest), ManagementError> {
         let mut attempt_count = 0;
         let snapshot: SnapshotDescription = loop {
-            let outcome = self.manage(key, service.clone(), Command::StartExport { allows_suspended }).await?;
+            let outcome = self.manage_service(key, service.clone(), Command::StartExport { allows_suspended }).await?;
             attempt_count += 1;
             if attempt_count == SNAPSHOT_ATTEMPT_COUNT || !outcome.is_rejected_for(RejectionReason::Conflict) {
                 break outcome.decode_reply()?;
             }
         };
         let (group, id) = (self.get_registry().route_service(&service), snapshot.id);
-        let wasm = self.inspect(key, group, Inspection::ReadModule(service.clone(), snapshot.module)).await?;
+        let wasm = self.run_inspection(key, group, Inspection::ReadModule(service.clone(), snapshot.module)).await?;
         let header = ExportHeader { service: service.clone(), snapshot, wasm };
         let mut writer = ExportWriter::start(output, &header)?;
         let mut next_cursor = Some(Bytes::new());
         while let Some(cursor) = next_cursor {
             let inspection = Inspection::ReadSnapshot { service: service.clone(), id, cursor };
-            let page: SnapshotPage = self.inspect(key, group, inspection).await?;
+            let page: SnapshotPage = self.run_inspection(key, group, inspection).await?;
             writer.write_frame(&page.entries)?;
             next_cursor = page.next;
         }
         let checksum = writer.finish()?;
         // The file is complete, and the snapshot expires by itself.
-        if let Err(error) = self.manage(key, service, Command::FinishExport(id)).await {
+        if let Err(error) = self.manage_service(key, service, Command::FinishExport(id)).await {
             tracing::warn!("cannot release snapshot {id}: {error}");
         }
         Ok((header, checksum))

@@ -36,7 +36,7 @@ impl CertifiedOutcome {
 
 impl Client {
     /// Runs `command` on `service` at most once.
-    pub async fn manage(
+    pub async fn manage_service(
         &self,
         key: &SigningKey,
         service: ServiceName,
@@ -46,14 +46,14 @@ impl Client {
         self.submit(self.prepare_request(Some(key), group, Action::Manage { service, command })).await
     }
 
-    /// Like [`Self::manage`], but any outcome other than a reply is an error.
+    /// Like [`Self::manage_service`], but any outcome other than a reply is an error.
     pub(crate) async fn require_success(
         &self,
         key: &SigningKey,
         service: ServiceName,
         command: Command,
     ) -> Result<(), ManagementError> {
-        Ok(self.manage(key, service, command).await?.get_reply().map(drop)?)
+        Ok(self.manage_service(key, service, command).await?.get_reply().map(drop)?)
     }
 
     /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
@@ -69,7 +69,7 @@ impl Client {
         if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
             return Ok(outcome);
         }
-        let upload = self.manage(key, service.clone(), Command::UploadModule(wasm)).await?;
+        let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm)).await?;
         match upload.outcome {
             CallOutcome::Replied(_) => self.submit(self.prepare_request(Some(key), group, action)).await,
             _ => Ok(upload),
@@ -77,7 +77,7 @@ impl Client {
     }
 
     /// Runs `inspection` in `group` as a certified read, and decodes the reply that its variant documents.
-    pub async fn inspect<T: DeserializeOwned>(
+    pub async fn run_inspection<T: DeserializeOwned>(
         &self,
         key: &SigningKey,
         group: GroupId,
@@ -92,7 +92,8 @@ impl Client {
         key: &SigningKey,
         service: ServiceName,
     ) -> Result<ServiceDescription, ManagementError> {
-        self.inspect(key, self.get_registry().route_service(&service), Inspection::DescribeService(service)).await
+        self.run_inspection(key, self.get_registry().route_service(&service), Inspection::DescribeService(service))
+            .await
     }
 
     /// Returns, in the order of their names, the services that start with `prefix` and that `key` may manage.
@@ -105,7 +106,7 @@ impl Client {
             let (mut services, mut start) = (Vec::new(), None);
             loop {
                 let inspection = Inspection::ListServices { prefix: prefix.into(), start };
-                let page: ServicePage = self.inspect(key, group, inspection).await?;
+                let page: ServicePage = self.run_inspection(key, group, inspection).await?;
                 services.extend(page.services);
                 start = page.next;
                 if start.is_none() {
@@ -124,7 +125,7 @@ impl Client {
             let mut modules = Vec::<ModuleDescription>::new();
             loop {
                 let inspection = Inspection::ListModules(modules.last().map(|last| last.module));
-                let page: Vec<ModuleDescription> = self.inspect(key, group, inspection).await?;
+                let page: Vec<ModuleDescription> = self.run_inspection(key, group, inspection).await?;
                 if page.is_empty() {
                     return Ok(modules);
                 }

@@ -64,7 +64,7 @@ impl<T: Into<ExecutionError>> From<T> for CommandError {
 
 type CommandResult<T = CallOutcome> = Result<T, CommandError>;
 
-fn reject(reason: RejectionReason, message: String) -> CommandError {
+fn build_command_error(reason: RejectionReason, message: String) -> CommandError {
     CommandError::Outcome(build_rejection(reason, message))
 }
 
@@ -219,7 +219,7 @@ impl BlockContext<'_> {
 
     fn require_free_name(&mut self, name: &ServiceName) -> CommandResult<()> {
         match self.state.services.find_service(self.tree, name)? {
-            Some(_) => Err(reject(RejectionReason::Conflict, format!("service {name} already exists"))),
+            Some(_) => Err(build_command_error(RejectionReason::Conflict, format!("service {name} already exists"))),
             None => Ok(()),
         }
     }
@@ -254,7 +254,7 @@ fn check_controllers(controllers: &[Caller]) -> CommandResult<()> {
     let is_valid = |controller: &Caller| matches!(controller, Caller::User(_) | Caller::Service(_));
     if controllers.len() > MAX_CONTROLLER_COUNT || !controllers.iter().all(is_valid) {
         let message = format!("a service has at most {MAX_CONTROLLER_COUNT} controllers, each a key or a service");
-        return Err(reject(RejectionReason::InvalidRequest, message));
+        return Err(build_command_error(RejectionReason::InvalidRequest, message));
     }
     Ok(())
 }

@@ -87,7 +87,7 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
         ensure!(description.module == undone, "{service} runs module {}, not {undone}", description.module);
         let Some(previous_module) = description.previous_module else { bail!("{service} has no previous module") };
         module = previous_module;
-        client.manage(&key, service.clone(), arguments.build_upgrade(module, argument, Some(undone))).await
+        client.manage_service(&key, service.clone(), arguments.build_upgrade(module, argument, Some(undone))).await
     } else if arguments.unchecked_fields.is_empty() {
         client.deploy(&key, service.clone(), wasm, argument).await
     } else {

@@ -3,7 +3,7 @@
 use ssc_runtime::Entry;
 use ssc_types::{Bytes, Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
-use super::{CommandResult, Metadata, check_controllers, reject};
+use super::{CommandResult, Metadata, build_command_error, check_controllers};
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
 use crate::invocation::Frame;
@@ -61,7 +61,7 @@ impl BlockContext<'_> {
         let current_module = self.read_module_digest(service.module_id)?;
         if let Some(expected) = upgrade.expected_module.filter(|expected| *expected != current_module) {
             let message = format!("service {name} runs module {current_module}; expected {expected}");
-            return Err(reject(RejectionReason::Conflict, message));
+            return Err(build_command_error(RejectionReason::Conflict, message));
         }
         let module_id = self.require_module(&upgrade.module)?;
         let mut metadata = self.read_metadata(&service)?;

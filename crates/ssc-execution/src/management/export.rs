@@ -11,7 +11,7 @@ use ssc_types::{
     StateWrite, Timestamp, codec,
 };
 
-use super::{CommandResult, SUCCESS, build_reply, reject};
+use super::{CommandResult, SUCCESS, build_command_error, build_reply};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{
@@ -59,7 +59,7 @@ impl BlockContext<'_> {
             let message = format!(
                 "service {name} has suspended invocations; pause it until they end, or allow the export without them"
             );
-            return Err(reject(RejectionReason::Conflict, message));
+            return Err(build_command_error(RejectionReason::Conflict, message));
         }
         service.snapshot_id = self.state.counters.allocate_sequence();
         self.state.services.set_service(name, Some(service));
@@ -123,7 +123,7 @@ impl BlockContext<'_> {
         let service = self.require_service(name)?;
         if service.snapshot_id != id || self.tree.get(&Table::Snapshot.build_key(&[id]))?.is_none() {
             let message = format!("snapshot {id} of {name} has expired, was outgrown by writes or was replaced");
-            return Err(reject(RejectionReason::Conflict, message));
+            return Err(build_command_error(RejectionReason::Conflict, message));
         }
         let storage_prefix = build_storage_prefix(service.id);
         let timer_end = Table::MethodTimer.build_key(&[service.id + 1]);

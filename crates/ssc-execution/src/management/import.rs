@@ -10,7 +10,7 @@ use ssc_types::{
 };
 
 use super::retention::{Retained, Retention};
-use super::{CommandError, CommandResult, Metadata, SUCCESS, build_reply, reject};
+use super::{CommandError, CommandResult, Metadata, SUCCESS, build_command_error, build_reply};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{Table, build_storage_prefix, join_key, read_record};
@@ -37,7 +37,7 @@ struct Import {
 }
 
 fn reject_page(cause: impl std::fmt::Display) -> CommandError {
-    reject(RejectionReason::InvalidRequest, format!("invalid page of an import: {cause}"))
+    build_command_error(RejectionReason::InvalidRequest, format!("invalid page of an import: {cause}"))
 }
 
 impl BlockContext<'_> {
@@ -57,7 +57,8 @@ impl BlockContext<'_> {
         {
             return Ok(build_reply(&ImportProgress::Staged(import.page_count)));
         }
-        super::schema::check_formats(&plan.formats).map_err(|cause| reject(RejectionReason::InvalidRequest, cause))?;
+        super::schema::check_formats(&plan.formats)
+            .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
         let module_id = self.require_module(&plan.module)?;
         self.load_schema(name, module_id)?;
         if let Some(import) = earlier_import {
@@ -145,7 +146,7 @@ impl BlockContext<'_> {
         let import = self.require_import(name, checksum)?;
         if import.checksum != *checksum {
             let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
-            return Err(reject(RejectionReason::InvalidRequest, message));
+            return Err(build_command_error(RejectionReason::InvalidRequest, message));
         }
         let mut controllers = Vec::new();
         if may_replace && let Some(replaced) = self.state.services.find_service(self.tree, name)? {
@@ -203,7 +204,10 @@ impl BlockContext<'_> {
 
     fn require_import(&self, name: &ServiceName, checksum: &Digest) -> CommandResult<Import> {
         self.find_import(name)?.filter(|import| import.plan.checksum == *checksum).ok_or_else(|| {
-            reject(RejectionReason::Conflict, format!("the import into {name} was finished, cancelled or replaced"))
+            build_command_error(
+                RejectionReason::Conflict,
+                format!("the import into {name} was finished, cancelled or replaced"),
+            )
         })
     }
 }

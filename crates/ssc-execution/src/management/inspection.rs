@@ -7,7 +7,7 @@ use ssc_types::{
     ServiceName, ServicePage,
 };
 
-use super::{CommandError, CommandResult, build_reply, convert_result, reject, reject_unauthorized};
+use super::{CommandError, CommandResult, build_command_error, build_reply, convert_result, reject_unauthorized};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DESCRIPTION_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
@@ -46,7 +46,10 @@ impl BlockContext<'_> {
             Inspection::ReadModule(name, module) => {
                 let description = self.describe_service(name)?;
                 if description.module != *module && description.previous_module != Some(*module) {
-                    return Err(reject(RejectionReason::NoSuchModule, format!("{name} does not use module {module}")));
+                    return Err(build_command_error(
+                        RejectionReason::NoSuchModule,
+                        format!("{name} does not use module {module}"),
+                    ));
                 }
                 build_reply(&read_required(self.tree, &Table::ModuleCode.build_key(&[self.require_module(module)?]))?)
             }
@@ -115,7 +118,7 @@ impl BlockContext<'_> {
 
     fn list_modules(&mut self, sender: &PublicKey, after: Option<&Digest>) -> CommandResult<Vec<ModuleDescription>> {
         if !self.owns_any_namespace(sender) {
-            return Err(reject(RejectionReason::NotAuthorized, format!("key {sender} owns no namespace")));
+            return Err(build_command_error(RejectionReason::NotAuthorized, format!("key {sender} owns no namespace")));
         }
         let start = after
             .map_or(Table::ModuleId.build_key(&[]), |digest| join_key(&Table::ModuleId.build_digest_key(digest), &[0]));

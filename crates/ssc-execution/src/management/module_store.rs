@@ -14,7 +14,7 @@ use ssc_types::{
 };
 
 use super::retention::{Retained, Retention};
-use super::{CommandResult, SUCCESS, reject};
+use super::{CommandResult, SUCCESS, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, MODULE_BYTE_FUEL};
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, read_required};
@@ -99,7 +99,7 @@ impl BlockContext<'_> {
 
     pub(super) fn require_module(&self, module: &Digest) -> CommandResult<u64> {
         let id = read_record(self.tree, &Table::ModuleId.build_digest_key(module))?;
-        id.ok_or_else(|| reject(RejectionReason::NoSuchModule, self.describe_missing_module(module)))
+        id.ok_or_else(|| build_command_error(RejectionReason::NoSuchModule, self.describe_missing_module(module)))
     }
 
     pub(super) fn read_module_digest(&self, id: u64) -> Result<Digest, StateError> {

@@ -16,7 +16,7 @@ use ssc_types::{
     Bytes, CallOutcome, Caller, FieldFormat, MethodCall, RejectionReason, ServiceName, StateError, StateWrite, codec,
 };
 
-use super::{CommandResult, reject};
+use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{Table, build_storage_prefix, join_key, read_record, scan_records};
@@ -122,7 +122,10 @@ impl BlockContext<'_> {
         let result = self.run_resident_query(&call, &caller, service, SCHEMA_QUERY_FUEL)?;
         self.charge_fuel(load_fuel + result.fuel);
         let schema = parse_schema(result.outcome).map_err(|cause| {
-            reject(RejectionReason::InvalidModule, format!("the query {SCHEMA_METHOD} of the module failed: {cause}"))
+            build_command_error(
+                RejectionReason::InvalidModule,
+                format!("the query {SCHEMA_METHOD} of the module failed: {cause}"),
+            )
         })?;
         self.tree.put_new(&Table::ModuleSchema.build_key(&[module_id]), codec::encode(&schema));
         Ok(schema)
@@ -140,13 +143,13 @@ impl BlockContext<'_> {
         let is_named = |format: &FieldFormat, field: &str| format.prefix.trim_end_matches('\0') == field;
         if unchecked_fields.len() > MAX_UNCHECKED_FIELD_COUNT {
             let message = format!("an upgrade may have at most {MAX_UNCHECKED_FIELD_COUNT} unchecked fields");
-            return Err(reject(RejectionReason::InvalidRequest, message));
+            return Err(build_command_error(RejectionReason::InvalidRequest, message));
         }
         for field in unchecked_fields {
             if !history.iter().chain(&new_formats).any(|format| is_named(format, field)) {
                 let field = field.as_bytes()[..field.len().min(MAX_NAME_BYTES)].escape_ascii();
                 let message = format!("service {name} has no storage field `{field}`");
-                return Err(reject(RejectionReason::InvalidRequest, message));
+                return Err(build_command_error(RejectionReason::InvalidRequest, message));
             }
         }
         history.retain(|format| !unchecked_fields.iter().any(|field| is_named(format, field)));
@@ -154,7 +157,7 @@ impl BlockContext<'_> {
         let result = new_formats.into_iter().try_for_each(|new| self.add_format(service, history, new, &mut budget));
         self.charge_fuel(CHECK_FUEL - budget.0);
         result?;
-        check_size(history).map_err(|cause| reject(RejectionReason::IncompatibleSchema, cause))
+        check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
     }
 
     fn add_format(
@@ -180,7 +183,7 @@ impl BlockContext<'_> {
                     let field = new.prefix.trim_end_matches('\0');
                     let message =
                         format!("the module cannot read the storage field `{field}`: {mismatch}, and {evidence}");
-                    return Err(reject(RejectionReason::IncompatibleSchema, message));
+                    return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
                 }
             }
         }

@@ -26,14 +26,14 @@ pub fn check_value(nodes: &[Node], value: &[u8], budget: &mut Budget) -> Option<
     checker.check_item(0, 0).map(|()| checker.has_unknown_field)
 }
 
-fn require(condition: bool) -> Option<()> {
+fn check_condition(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
 impl Checker<'_> {
     fn check_item(&mut self, index: NodeIndex, depth: u32) -> Option<()> {
         let node = &self.nodes[index];
-        require(depth < MAX_DEPTH && self.budget.take_steps(1))?;
+        check_condition(depth < MAX_DEPTH && self.budget.take_steps(1))?;
         let (decoder, depth) = (&mut self.decoder, depth + 1);
         match node {
             Node::Any => self.skip_item(),
@@ -45,7 +45,7 @@ impl Checker<'_> {
             Node::Float(_) => decoder.f64().ok().map(drop),
             Node::Char => decoder.char().ok().map(drop),
             Node::Text => decoder.str().ok().map(drop),
-            Node::Bytes(length) => require([0, decoder.bytes().ok()?.len()].contains(length)),
+            Node::Bytes(length) => check_condition([0, decoder.bytes().ok()?.len()].contains(length)),
             Node::Option(_) if decoder.datatype().ok()? == Type::Null => decoder.null().ok(),
             Node::Option(content) => self.check_item(*content, depth),
             Node::List(element) => {
@@ -55,7 +55,7 @@ impl Checker<'_> {
             Node::Tuple(elements) => {
                 let (count, mut elements) = (decoder.array().ok()?, elements.iter());
                 self.check_each(count, |this| this.check_item(*elements.next()?, depth))?;
-                require(elements.next().is_none())
+                check_condition(elements.next().is_none())
             }
             Node::Map(key, value) => {
                 let count = decoder.map().ok()?;
@@ -67,13 +67,13 @@ impl Checker<'_> {
                 self.check_struct(fields, *denies_unknown, count_parts(node), depth)
             }
             Node::Enum(variants) => {
-                require(self.budget.take_steps(variants.len()))?;
+                check_condition(self.budget.take_steps(variants.len()))?;
                 let has_content = decoder.datatype().ok()? != Type::String;
-                require(!has_content || decoder.map().ok()? == Some(1))?;
+                check_condition(!has_content || decoder.map().ok()? == Some(1))?;
                 let name = decoder.str().ok()?;
                 match variants.iter().find(|variant| variant.0 == name)?.1 {
                     Some(content) if has_content => self.check_item(content, depth),
-                    content => require(content.is_none() && !has_content),
+                    content => check_condition(content.is_none() && !has_content),
                 }
             }
         }
@@ -82,14 +82,14 @@ impl Checker<'_> {
     fn skip_item(&mut self) -> Option<()> {
         let start = self.decoder.position();
         self.decoder.skip().ok()?;
-        require(self.budget.take_steps((self.decoder.position() - start) / 4))
+        check_condition(self.budget.take_steps((self.decoder.position() - start) / 4))
     }
 
     /// `magnitude_bits` excludes the sign.
     fn check_integer(&mut self, magnitude_bits: u8, is_signed: bool) -> Option<()> {
         let (is_negative, magnitude) = if self.decoder.datatype().ok()? == Type::Tag {
             let (tag, bytes) = (self.decoder.tag().ok()?.as_u64(), self.decoder.bytes().ok()?);
-            require(
+            check_condition(
                 [POSITIVE_BIGNUM_TAG, NEGATIVE_BIGNUM_TAG].contains(&tag) && bytes.len() <= 16 && magnitude_bits > 64,
             )?;
             (tag == NEGATIVE_BIGNUM_TAG, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte)))
@@ -97,7 +97,7 @@ impl Checker<'_> {
             let value = i128::from(self.decoder.int().ok()?);
             (value < 0, value.max(!value) as u128)
         };
-        require((is_signed || !is_negative) && u128::BITS - magnitude.leading_zeros() <= magnitude_bits.into())
+        check_condition((is_signed || !is_negative) && u128::BITS - magnitude.leading_zeros() <= magnitude_bits.into())
     }
 
     /// A stored field that the type does not know is an error if the type also misses one: it may be a renamed field.
@@ -108,23 +108,23 @@ impl Checker<'_> {
         name_count: usize,
         depth: u32,
     ) -> Option<()> {
-        require(self.budget.take_steps(name_count))?;
+        check_condition(self.budget.take_steps(name_count))?;
         let (count, mut is_present, mut has_unknown_field) =
             (self.decoder.map().ok()?, vec![false; fields.len()], false);
         self.check_each(count, |this| {
-            require(this.budget.take_steps(name_count))?;
+            check_condition(this.budget.take_steps(name_count))?;
             let name = this.decoder.str().ok()?;
             match fields.iter().position(|field| field.names.iter().any(|known| known == name)) {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,
                 Some(index) => this.check_item(fields[index].node, depth),
                 None => {
                     has_unknown_field = true;
-                    require(!denies_unknown).and_then(|()| this.skip_item())
+                    check_condition(!denies_unknown).and_then(|()| this.skip_item())
                 }
             }
         })?;
         self.has_unknown_field |= has_unknown_field;
-        require(
+        check_condition(
             fields
                 .iter()
                 .zip(is_present)
