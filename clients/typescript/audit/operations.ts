@@ -305,7 +305,7 @@ function convertOutcome(operation: Operation, certified: CertifiedOutcome): Obse
     case "expired":
       return { height, outcome: "Expired" };
     default:
-      throw new Error(`${JSON.stringify(operation)} has the indefinite outcome ${JSON.stringify(certified)}`);
+      return { height, outcome: "Unknown", reason: certified.kind === "unknown" ? certified.reason : "Pending" };
   }
 }
 

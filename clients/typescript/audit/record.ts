@@ -7,10 +7,10 @@ export const ID_STRIDE = 256;
 
 export interface Answer {
   timeMs: number;
-  /** `Denied` is a refusal by every gateway. It is the only outcome without a certificate. */
-  outcome: Outcome | "Expired" | "Denied";
+  /** `Denied` is a refusal by every gateway, and the only outcome without a certificate. No rule permits `Unknown`. */
+  outcome: Outcome | "Expired" | "Denied" | "Unknown";
   position?: Position | null;
-  /** The `RejectionReason` of a request. */
+  /** Why a request is `Rejected` or `Unknown`. */
   reason?: string;
   height?: number;
   /** `Retry` is a newly signed request with the same idempotency key. */

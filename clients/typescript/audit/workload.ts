@@ -27,7 +27,7 @@ export class Workload {
     const { services, modules } = operations.deployment;
     const names = services.map(({ name }) => name);
     setMaxListeners(names.length, subscriberController.signal);
-    // Under the full load, the latencies of a soak would be those of the audit's own event loop.
+    // The latencies of a soak include the delays of the audit's own event loop, which the full load saturates.
     const intervalMs = this.context.options.isSoak ? 400 : 100;
     for (const service of names.keys()) {
       for (let worker = 0; worker < this.context.options.concurrency; worker++) {
