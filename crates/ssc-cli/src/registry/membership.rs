@@ -9,7 +9,8 @@ use ssc_client::{build_history_path, save_history};
 use ssc_node::{NodeArguments, parse_replica_id};
 use ssc_types::{Group, GroupId, Member, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId};
 
-use super::submission::{HandoverGoal, Session, UpdateOptions};
+use super::session::{HandoverGoal, Session};
+use super::submission::UpdateOptions;
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 

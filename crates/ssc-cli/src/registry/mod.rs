@@ -2,6 +2,7 @@
 
 mod membership;
 mod proposal;
+mod session;
 mod submission;
 
 use std::path::PathBuf;
@@ -15,7 +16,8 @@ use ssc_types::{GroupId, Operators, PublicKey, Registry, RegistryChange, Replica
 
 pub use self::membership::{JoinArguments, ReplaceArguments, run_node_join, run_node_replace};
 use self::proposal::{describe_update, load_proposal, save_proposal, sign_update};
-use self::submission::{Session, SubmitOptions, UpdateOptions};
+use self::session::Session;
+use self::submission::{SubmitOptions, UpdateOptions};
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 

@@ -1,0 +1,220 @@
+//! The state of the registry in every group, as the statuses of the replicas show it.
+//!
+//! A connection exchanges registry records before any message. So a status request to each replica both fetches the
+//! newest records and delivers an update, and its answer says which version the replica has applied.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use serde_json::json;
+use ssc_client::{Client, ClientSettings, build_history_path, save_history};
+use ssc_types::{Epoch, GroupId, Member, Registry, RegistryUpdate, ReplicaId, ReplicaPhase, ReplicaStatus};
+use tokio::task::JoinSet;
+
+use crate::cluster::ClusterArguments;
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+
+/// A replica that takes longer to answer counts as down.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A client, and the last status of each replica that has answered.
+pub struct Session {
+    pub client: Client,
+    history_path: PathBuf,
+    saved_record_count: usize,
+    statuses: BTreeMap<ReplicaId, ReplicaStatus>,
+    poll_interval: Duration,
+}
+
+impl Session {
+    /// Fetches the newest registry.
+    pub async fn connect(cluster: &ClusterArguments) -> Result<Self> {
+        let client = cluster.create_client(ClientSettings::default())?;
+        let (history_path, saved_record_count) =
+            (build_history_path(cluster.get_path()), client.get_history().get_records().len());
+        let mut session = Self {
+            client,
+            history_path,
+            saved_record_count,
+            statuses: BTreeMap::new(),
+            poll_interval: MIN_POLL_INTERVAL,
+        };
+        loop {
+            let registry = session.get_registry();
+            session.fetch_statuses().await?;
+            if Arc::ptr_eq(&registry, &session.get_registry()) {
+                break;
+            }
+        }
+        ensure!(!session.statuses.is_empty(), "no replica in {} answers", cluster.get_path().display());
+        session.store_history();
+        Ok(session)
+    }
+
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.client.get_history().get_registry().clone()
+    }
+
+    /// Waits for the poll interval, and asks all replicas again.
+    pub async fn poll_statuses(&mut self) -> Result<()> {
+        tokio::time::sleep(self.poll_interval).await;
+        self.poll_interval = MAX_POLL_INTERVAL.min(2 * self.poll_interval);
+        self.fetch_statuses().await
+    }
+
+    async fn fetch_statuses(&mut self) -> Result<()> {
+        let mut tasks = JoinSet::from_iter(self.get_registry().iter_replicas().map(|(id, _)| {
+            let client = self.client.clone();
+            async move { Some((id, tokio::time::timeout(STATUS_TIMEOUT, client.get_status(id)).await.ok()?.ok()?)) }
+        }));
+        self.statuses.clear();
+        while let Some(result) = tasks.join_next().await {
+            self.statuses.extend(result?);
+        }
+        Ok(())
+    }
+
+    /// Stores the records beside the cluster file, so that later commands know the current addresses.
+    fn store_history(&mut self) {
+        let history = self.client.get_history();
+        if std::mem::replace(&mut self.saved_record_count, history.get_records().len()) < history.get_records().len()
+            && let Err(error) = save_history(&self.history_path, &history)
+        {
+            print_diagnostic(format_args!("warning: {error}"));
+        }
+    }
+
+    fn iter_statuses(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
+        let range = ReplicaId { group, member: 0 }..=ReplicaId { group, member: u8::MAX };
+        self.statuses.range(range).map(|(_, status)| status)
+    }
+
+    /// Returns the highest version that f + 1 members of `group` have applied, of which one is honest.
+    pub fn find_applied_version(&self, group: GroupId) -> Option<u64> {
+        let mut versions = Vec::from_iter(self.iter_statuses(group).map(|status| status.registry_version));
+        versions.sort_unstable_by(|left, right| right.cmp(left));
+        versions.get(self.get_registry().get_group(group)?.get_fault_tolerance()).copied()
+    }
+
+    fn has_answering_quorum(&self, group: GroupId) -> bool {
+        self.iter_statuses(group).count() >= self.get_registry().groups[group.to_index()].get_quorum_size()
+    }
+
+    /// Refuses an activation unless a quorum of each group answers and every answer supports its version.
+    pub fn check_activation(&self, update: &RegistryUpdate) -> Result<()> {
+        let Some(version) = update.find_activated_version() else { return Ok(()) };
+        let mut outdated =
+            self.statuses.iter().filter(|(_, status)| !status.supported_protocol_versions.contains(&version));
+        if let Some((replica, ReplicaStatus { supported_protocol_versions: supported, .. })) = outdated.next() {
+            bail!(
+                "cannot activate protocol version {version}: {} replicas do not support it, such as replica {replica}, \
+                 which supports versions {} to {}; install the new release on them first",
+                1 + outdated.count(),
+                supported.start(),
+                supported.end()
+            );
+        }
+        match self.get_registry().iter_groups().find(|(group, _)| !self.has_answering_quorum(*group)) {
+            Some((group, _)) => bail!("cannot activate protocol version {version}: no quorum of group {group} answers"),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns why the handover of `goal` is not complete, or an error if it will not happen.
+    fn find_handover_obstacle(&self, goal: &HandoverGoal) -> Result<Option<String>> {
+        let (registry, id) = (self.get_registry(), goal.group);
+        let group = &registry.groups[id.to_index()];
+        let members = if group.epoch < goal.epoch { group.next_members.as_ref() } else { Some(&group.members) };
+        let has_member = |(index, member): &(u8, Member)| {
+            members.and_then(|members| members.get(usize::from(*index))).is_some_and(|entry| entry.key == member.key)
+        };
+        ensure!(
+            members.is_some() && goal.members.iter().all(has_member),
+            "another update has overridden the replacement in group {id}; see `ssc registry show`"
+        );
+        if group.epoch < goal.epoch {
+            let status = self
+                .iter_statuses(id)
+                .filter(|status| status.phase == ReplicaPhase::Serving)
+                .max_by_key(|status| status.height);
+            let awaited =
+                status.iter().flat_map(|status| &status.awaited_members).map(|member| format!(" {id}.{member}"));
+            let awaited = String::from_iter(awaited);
+            let detail =
+                if awaited.is_empty() { awaited } else { format!(", and its key generation waits for{awaited}") };
+            return Ok(Some(format!("group {id} has not handed over{detail}")));
+        }
+        let is_serving = |status: &ReplicaStatus| status.epoch >= goal.epoch && status.phase == ReplicaPhase::Serving;
+        let mut replicas = goal.members.iter().map(|(member, _)| ReplicaId { group: id, member: *member });
+        if let Some(replica) = replicas.find(|replica| !self.statuses.get(replica).is_some_and(is_serving)) {
+            return Ok(Some(format!("group {id} has handed over, but replica {replica} is not serving yet")));
+        }
+        let has_quorum = self.iter_statuses(id).filter(|status| is_serving(status)).count() >= group.get_quorum_size();
+        Ok((!has_quorum).then(|| format!("group {id} has handed over, but no quorum is serving yet")))
+    }
+
+    /// Waits until each group that has a quorum has applied `version`, and until all `goals` are reached.
+    pub async fn wait_for_effect(
+        mut self,
+        version: u64,
+        goals: &[HandoverGoal],
+        timeout: Duration,
+        printer: Printer,
+    ) -> Result<ExitStatus> {
+        let (deadline, mut last_obstacle) = (Instant::now() + timeout, None);
+        loop {
+            let registry = self.get_registry();
+            let groups = registry.iter_groups().map(|(group, _)| group);
+            let pending = Vec::from_iter(groups.filter(|group| self.find_applied_version(*group) < Some(version)));
+            let is_applied = pending.len() < registry.groups.len();
+            let mut obstacle = (!is_applied).then(|| format!("no group has applied version {version}"));
+            if is_applied {
+                self.store_history();
+                for goal in goals {
+                    obstacle = obstacle.or(self.find_handover_obstacle(goal)?);
+                }
+                if obstacle != last_obstacle {
+                    obstacle.iter().for_each(|obstacle| print_diagnostic(format_args!("waiting: {obstacle}")));
+                    last_obstacle.clone_from(&obstacle);
+                }
+            }
+            let is_late = Instant::now() >= deadline;
+            if let Some(obstacle) = obstacle.as_ref().filter(|_| is_late) {
+                let message =
+                    format!("{obstacle} after {timeout:?}; the update stays valid, so repeat the command to wait");
+                print_diagnostic(format_args!("unknown: {message}"));
+                printer.print_json(&json!({ "error": message, "version": version }));
+                return Ok(ExitStatus::Unknown);
+            }
+            if obstacle.is_none() && (is_late || !pending.iter().any(|group| self.has_answering_quorum(*group))) {
+                let group_count = registry.groups.len();
+                let applied_count = group_count - pending.len();
+                printer
+                    .print_text(format_args!("{applied_count} of {group_count} groups have applied version {version}"));
+                for group in &pending {
+                    printer.print_text(format_args!("group {group} applies it by itself when it has a quorum"));
+                }
+                let epochs =
+                    BTreeMap::from_iter(goals.iter().map(|goal| (goal.group.0, registry.get_scope(goal.group).epoch)));
+                epochs.iter().for_each(|(group, epoch)| {
+                    printer.print_text(format_args!("group {group} serves in epoch {epoch}"))
+                });
+                printer.print_json(&json!({ "version": version, "pending_groups": pending, "epochs": epochs }));
+                return Ok(ExitStatus::Success);
+            }
+            self.poll_statuses().await?;
+        }
+    }
+}
+
+/// A command waits until `group` serves in `epoch` or a later one, with `members` at their indices.
+pub struct HandoverGoal {
+    pub group: GroupId,
+    pub epoch: Epoch,
+    pub members: Vec<(u8, Member)>,
+}
