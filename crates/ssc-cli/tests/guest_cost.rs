@@ -42,13 +42,13 @@ impl Host for TestHost {
     fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
         Ok(self.values.get(key).cloned())
     }
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
         self.values.insert(key.into(), Bytes::copy_from_slice(value));
-        Ok(())
+        Ok(0)
     }
-    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
+    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
         self.values.remove(key);
-        Ok(())
+        Ok(0)
     }
     fn scan_values(&mut self, _: &[u8], _: Option<&[u8]>, _: Direction, _: &mut ScanVisitor) -> Result<(), HostError> {
         panic!("unexpected scan")

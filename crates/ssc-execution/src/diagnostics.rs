@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use ssc_messaging::visit_unacknowledged_messages;
 use ssc_types::{
-    Action, Bytes, CallOutcome, Caller, DiagnosticQuery, GroupId, InvocationOrigin, InvocationPage, InvocationProgress,
-    InvocationReport, InvocationWait, MAX_REPORTED_INVOCATION_COUNT, MAX_REPORTED_WAIT_COUNT, MethodName, PublicKey,
-    Request, RequestOutcome, ServiceName, StateError, Timestamp, UnacknowledgedCall, codec,
+    Action, Bytes, CallOutcome, Caller, DiagnosticQuery, Digest, Domain, GroupId, InvocationOrigin, InvocationPage,
+    InvocationProgress, InvocationReport, InvocationWait, MAX_REPORTED_INVOCATION_COUNT, MAX_REPORTED_WAIT_COUNT,
+    MethodName, PublicKey, Request, RequestOutcome, ServiceName, StateError, Timestamp, UnacknowledgedCall, codec,
 };
 
 use crate::context::BlockContext;
@@ -29,6 +29,8 @@ const BLOCK_BYTES: usize = 4 << 20;
 const MESSAGE_BYTES: usize = 8 << 20;
 /// What visiting a record counts beside its size.
 const RECORD_COST_BYTES: usize = 256;
+/// What hashing and sorting the name of a queue counts.
+const ORDERING_COST_BYTES: usize = 64;
 
 // A trace visits these tables as one range, in the order in which an invocation moves through them.
 const _: () =
@@ -57,6 +59,10 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    fn is_full(&self) -> bool {
+        self.visited_bytes >= PAGE_BYTES || self.reports.len() >= MAX_REPORTED_INVOCATION_COUNT
+    }
+
     fn is_selected(&self, origin: Origin) -> bool {
         self.origins.is_none_or(|origins| origins.contains(&origin.into()))
     }
@@ -138,20 +144,18 @@ impl BlockContext<'_> {
 
     /// Visits the queues, their segments and the invocations from `start` to `end`, and returns the first key that it left out.
     fn search_page(&self, start: &[u8], end: &[u8], search: &mut Search) -> Result<Option<Bytes>, StateError> {
-        let mut next_cursor = None;
-        scan_records(self.tree, start, end, |key, value| {
-            if search.visited_bytes >= PAGE_BYTES || search.reports.len() >= MAX_REPORTED_INVOCATION_COUNT {
+        let segment_start = Table::Segment.build_key(&[]);
+        let mut next_cursor = if start < &segment_start[..] { self.search_queues(start, search) } else { None };
+        if next_cursor.is_some() {
+            return Ok(next_cursor);
+        }
+        scan_records(self.tree, start.max(&segment_start[..]), end, |key, value| {
+            if search.is_full() {
                 next_cursor = Some(Bytes::copy_from_slice(key));
                 return Ok(false);
             }
             search.visited_bytes += value.len() + RECORD_COST_BYTES;
-            if key[0] == Table::Queue as u8 {
-                let service =
-                    String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?;
-                for task in self.state.scheduler.iter_tail_tasks(&service) {
-                    self.report_task(task, || Some(&service), search);
-                }
-            } else if key[0] == Table::Segment as u8 {
+            if key[0] == Table::Segment as u8 {
                 self.search_segment(key, value, search)?;
             } else {
                 let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
@@ -160,6 +164,31 @@ impl BlockContext<'_> {
             Ok(true)
         })?;
         Ok(next_cursor)
+    }
+
+    /// Visits the queues in the order of the digests of their names, so that the returned cursor names no service.
+    fn search_queues(&self, start: &[u8], search: &mut Search) -> Option<Bytes> {
+        let build_cursor =
+            |name: &ServiceName| Table::Queue.build_digest_key(&Digest::hash_value(Domain::ServiceName, name));
+        let mut queues =
+            Vec::from_iter(self.state.scheduler.iter_backlogged_services().map(|name| (build_cursor(name), name)));
+        let ordering_bytes = queues.len() * ORDERING_COST_BYTES;
+        queues.retain(|(cursor, _)| &cursor[..] >= start);
+        queues.sort_unstable();
+        let mut next_cursor = None;
+        for (cursor, service) in queues {
+            if search.is_full() {
+                next_cursor = Some(Bytes::copy_from_slice(&cursor));
+                break;
+            }
+            search.visited_bytes += RECORD_COST_BYTES;
+            for task in self.state.scheduler.iter_tail_tasks(service) {
+                search.visited_bytes += RECORD_COST_BYTES;
+                self.report_task(task, || Some(service), search);
+            }
+        }
+        search.visited_bytes += ordering_bytes;
+        next_cursor
     }
 
     fn search_segment(&self, key: &[u8], segment: &[u8], search: &mut Search) -> Result<(), StateError> {

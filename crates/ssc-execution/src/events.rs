@@ -11,6 +11,7 @@ use ssc_types::{
     RequestId, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
 };
 
+use crate::capacity::RingUsage;
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, read_record};
 use crate::requests::build_rejection;
@@ -32,6 +33,10 @@ pub struct EventHead {
     pub revocation_count: u64,
     /// Whether the service has ever admitted a subscriber. Until then its events need no leaf.
     pub has_been_subscribed: bool,
+    /// What the events count against the quota and the capacity.
+    pub usage: RingUsage,
+    /// The expiry of the newest event.
+    last_expiry: Timestamp,
 }
 
 /// What one transaction does to the events of its service.
@@ -119,14 +124,33 @@ fn create_batch(service: &Service, first_index: EventIndex) -> EventBatch {
 }
 
 impl BlockContext<'_> {
+    /// Returns what the events of `service` count once `effects` have committed.
+    pub fn compute_event_usage(&self, service: &Service, effects: &EventEffects) -> RingUsage {
+        let EventHead { next_index, mut usage, last_expiry, .. } = service.events;
+        if !effects.values.is_empty() && last_expiry < self.time {
+            usage = RingUsage::default();
+        }
+        for (index, value) in (next_index..).zip(&effects.values) {
+            usage.add_record(index, self.limits.max_retained_event_count, value.len());
+        }
+        usage
+    }
+
     /// Stores the events of a transaction that commits, and advances the head in `service`.
     pub fn commit_events(&mut self, name: &ServiceName, service: &mut Service, effects: EventEffects) {
         if effects.revokes_subscriptions {
             service.events.revocation_count += 1;
             self.output.events.revoke_leases(name, service);
         }
+        if effects.values.is_empty() {
+            return;
+        }
+        let (usage, expiry) =
+            (self.compute_event_usage(service, &effects), self.time.add_ms(self.limits.event_retention_ms));
+        self.add_group_bytes(usage.compute_growth_bytes(&service.events.usage));
+        (service.events.usage, service.events.last_expiry) = (usage, expiry);
         for value in effects.values {
-            let (event, expiry) = (Event { time: self.time, value }, self.time.add_ms(self.limits.event_retention_ms));
+            let event = Event { time: self.time, value };
             let key = self.build_event_key(service, service.events.next_index);
             self.tree.put_expiring(&key, codec::encode(&event), expiry);
             if service.events.has_been_subscribed {

@@ -76,6 +76,12 @@ impl Effects {
         }
     }
 
+    /// Returns whether a commit changes nothing but the log.
+    pub fn is_empty(&self) -> bool {
+        let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
+        !self.storage.has_writes() && !has_events && self.calls.is_empty() && self.timers.is_empty()
+    }
+
     pub fn get_growth_bytes(&self) -> i64 {
         self.storage.get_growth_bytes() + self.timer_bytes as i64
     }
@@ -238,7 +244,7 @@ impl Host for TransactionHost<'_, '_> {
         Ok(self.transaction.effects.storage.get_value(self.tree, &mut self.state.rows, key)?)
     }
 
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
         Ok(self.transaction.effects.storage.set_value(
             self.tree,
             &mut self.state.rows,
@@ -247,7 +253,7 @@ impl Host for TransactionHost<'_, '_> {
         )?)
     }
 
-    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
+    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
         Ok(self.transaction.effects.storage.set_value(self.tree, &mut self.state.rows, key, None)?)
     }
 

@@ -2,19 +2,22 @@
 //!
 //! The others get its outcome, at once or when it completes. An outcome is kept for `idempotency_retention_ms` after
 //! the completion and is never evicted earlier, so a full table refuses new keys. A rejection, which proves that
-//! nothing ran, frees the key.
+//! nothing ran, frees the key, and so does a `StorageFull` before the first commit.
+//!
+//! Once half of the share of a service is used, it is *contended*. An account then holds at most as much as it leaves
+//! free. Anybody can create accounts, so the rest is also reserved for updates that the service lets have an effect.
 //!
 //! Records expire in the state tree without a write, so their size is counted in buckets that expire with them.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    CallOutcome, Digest, Domain, FailureReason, IdempotencyKey, MethodCall, PublicKey, RejectionReason, ServiceName,
-    StateError, StateWrite, Timestamp, codec,
+    CallOutcome, Digest, Domain, Failure, FailureReason, IdempotencyKey, MethodCall, PublicKey, RejectionReason,
+    ServiceName, StateError, StateWrite, Timestamp, codec,
 };
 
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
-use crate::keys::{Key, Table, decode_record, read_record, read_required};
+use crate::keys::{Key, Table, decode_record, join_key, read_record, read_required};
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::RequestOrigin;
 use crate::transaction::build_failure;
@@ -49,10 +52,19 @@ impl Usage {
     }
 }
 
+/// The unexpired usages that limit a new key, each with its key in the state tree.
+struct Usages {
+    service: (Key, Usage),
+    group: (Key, Usage),
+    /// `None` unless the share of the service is contended.
+    account: Option<(Key, Usage)>,
+}
+
 /// A key without a record, which [`BlockContext::record_running_key`] stores once its request is queued.
 pub struct NewKey {
     key_digest: Digest,
     call_digest: Digest,
+    account: PublicKey,
 }
 
 /// What an idempotency key means for a new request.
@@ -65,8 +77,17 @@ pub enum KeyStatus {
     Answered,
 }
 
-fn build_usage_keys(service: &ServiceName) -> [Key; 2] {
-    [Table::IdempotencyUsage.build_name_key(service), Table::IdempotencyUsage.build_key(&[])]
+fn build_account_usage_key(account: &PublicKey, service: &ServiceName) -> Key {
+    join_key(&join_key(&[Table::AccountIdempotencyUsage as u8], &account.0), service.as_str().as_bytes())
+}
+
+/// Returns whether `outcome` proves that the update had no effect, and a later attempt can have one.
+fn is_refusal(outcome: &CallOutcome) -> bool {
+    matches!(
+        outcome,
+        CallOutcome::Rejected(_)
+            | CallOutcome::Failed(Failure { reason: FailureReason::StorageFull, has_committed: false, .. })
+    )
 }
 
 impl BlockContext<'_> {
@@ -83,10 +104,13 @@ impl BlockContext<'_> {
         let record_key = Table::Idempotency.build_digest_key(&key_digest);
         self.charge_fuel(RECORD_FUEL);
         let outcome = match read_record::<KeyRecord>(self.tree, &record_key)? {
-            None => match self.check_key_capacity(&self.read_usages(&call.service)?, RECORD_OVERHEAD_BYTES, 0) {
-                Ok(()) => return Ok(KeyStatus::New(NewKey { key_digest, call_digest })),
-                Err(message) => Some(build_failure(FailureReason::StorageFull, false, message)),
-            },
+            None => {
+                let usages = self.read_usages(&call.service, Some(account))?;
+                match self.check_key_capacity(&usages, RECORD_OVERHEAD_BYTES, 0) {
+                    Ok(()) => return Ok(KeyStatus::New(NewKey { key_digest, call_digest, account: *account })),
+                    Err(message) => Some(build_failure(FailureReason::StorageFull, false, message)),
+                }
+            }
             Some(record) if record.call_digest != call_digest => {
                 let message =
                     format!("the idempotency key {:?} was used with another method or argument", key.to_string());
@@ -119,7 +143,7 @@ impl BlockContext<'_> {
         let record = KeyRecord { call_digest: key.call_digest, waiting_requests: Some(Vec::new()) };
         self.tree.put(&Table::Idempotency.build_digest_key(&key.key_digest), codec::encode(&record));
         let request_key = Table::IdempotentRequest.build_request_key(origin.expiry, &origin.id);
-        self.tree.put_new(&request_key, codec::encode(&(key.key_digest, service)));
+        self.tree.put_new(&request_key, codec::encode(&(key.key_digest, service, key.account)));
     }
 
     /// Stores the `outcome` of the request `origin` under its key, and completes the retries that wait for it.
@@ -129,7 +153,7 @@ impl BlockContext<'_> {
         outcome: &CallOutcome,
     ) -> Result<(), StateError> {
         let request_key = Table::IdempotentRequest.build_request_key(origin.expiry, &origin.id);
-        let (key_digest, service): (Digest, ServiceName) =
+        let (key_digest, service, account): (Digest, ServiceName, PublicKey) =
             decode_record(&request_key, &read_required(self.tree, &request_key)?)?;
         self.tree.delete(&request_key);
         let record_key = Table::Idempotency.build_digest_key(&key_digest);
@@ -137,11 +161,11 @@ impl BlockContext<'_> {
         for request in record.waiting_requests.take().into_iter().flatten() {
             self.complete_retry(&request, outcome.clone());
         }
-        if matches!(outcome, CallOutcome::Rejected(_)) {
+        if is_refusal(outcome) {
             self.tree.delete(&record_key);
             return Ok(());
         }
-        let (usages, outcome_bytes) = (self.read_usages(&service)?, measure_outcome(outcome));
+        let (usages, outcome_bytes) = (self.read_usages(&service, Some(&account))?, measure_outcome(outcome));
         let outcome = match self.check_key_capacity(&usages, outcome_bytes, self.limits.max_idempotency_bytes / 8) {
             Err(cause) if outcome_bytes > MAX_RESERVED_OUTCOME_BYTES => {
                 let message = format!("the update ran, but its outcome of {outcome_bytes} bytes was not kept: {cause}");
@@ -152,7 +176,7 @@ impl BlockContext<'_> {
         let expiry = self.time.add_ms(self.limits.idempotency_retention_ms);
         self.tree.put_expiring(&record_key, codec::encode(&record), expiry);
         self.tree.put_expiring(&Table::IdempotentOutcome.build_digest_key(&key_digest), codec::encode(outcome), expiry);
-        self.add_usage(&service, usages, RECORD_OVERHEAD_BYTES + measure_outcome(outcome), expiry);
+        self.add_usage(usages, RECORD_OVERHEAD_BYTES + measure_outcome(outcome), expiry);
         Ok(())
     }
 
@@ -161,33 +185,59 @@ impl BlockContext<'_> {
         self.complete_request(origin, outcome);
     }
 
-    /// Returns the unexpired usage of `service` and that of the group.
-    fn read_usages(&self, service: &ServiceName) -> Result<[Usage; 2], StateError> {
-        let [service_usage, group_usage] = build_usage_keys(service).map(|key| {
-            let mut usage: Usage = read_record(self.tree, &key)?.unwrap_or_default();
-            usage.buckets.retain(|(end_time, _)| *end_time >= self.time);
-            Ok::<_, StateError>(usage)
-        });
-        Ok([service_usage?, group_usage?])
+    /// Returns the outcome that replaces that of a keyed update without effects, if the share of `service` is contended.
+    pub fn refuse_key_without_effects(&self, service: &ServiceName) -> Result<Option<CallOutcome>, StateError> {
+        Ok(self.is_contended(&self.read_usages(service, None)?).then(|| {
+            let message = format!(
+                "the update had no effect, and the idempotency keys use over half of the service's share of \
+                 max_idempotency_bytes = {}, so its outcome is not kept",
+                self.limits.max_idempotency_bytes
+            );
+            build_failure(FailureReason::StorageFull, false, message)
+        }))
     }
 
-    /// Checks that, with `bytes` more, the records of a service are not larger than the unused part of the limit.
-    fn check_key_capacity(&self, usages: &[Usage; 2], bytes: u64, extra_capacity_bytes: u64) -> Result<(), String> {
-        let ([service_bytes, group_bytes], max_bytes) =
-            (usages.each_ref().map(Usage::get_bytes), self.limits.max_idempotency_bytes);
-        if service_bytes + group_bytes + 2 * bytes <= max_bytes + extra_capacity_bytes {
+    fn read_usage(&self, key: Key) -> Result<(Key, Usage), StateError> {
+        let mut usage: Usage = read_record(self.tree, &key)?.unwrap_or_default();
+        usage.buckets.retain(|(end_time, _)| *end_time >= self.time);
+        Ok((key, usage))
+    }
+
+    fn read_usages(&self, service: &ServiceName, account: Option<&PublicKey>) -> Result<Usages, StateError> {
+        let mut usages = Usages {
+            service: self.read_usage(Table::IdempotencyUsage.build_name_key(service))?,
+            group: self.read_usage(Table::IdempotencyUsage.build_key(&[]))?,
+            account: None,
+        };
+        if let Some(account) = account.filter(|_| self.is_contended(&usages)) {
+            usages.account = Some(self.read_usage(build_account_usage_key(account, service))?);
+        }
+        Ok(usages)
+    }
+
+    fn is_contended(&self, usages: &Usages) -> bool {
+        usages.service.1.get_bytes() + usages.group.1.get_bytes() > self.limits.max_idempotency_bytes / 2
+    }
+
+    /// Checks that, with `bytes` more, the records of a service are not larger than the unused part of the limit, and
+    /// the counted records of an account not larger than the unused part of the share of the service.
+    fn check_key_capacity(&self, usages: &Usages, bytes: u64, extra_capacity_bytes: u64) -> Result<(), String> {
+        let (service_bytes, group_bytes) = (usages.service.1.get_bytes(), usages.group.1.get_bytes());
+        let account_bytes = usages.account.as_ref().map_or(0, |(_, usage)| usage.get_bytes());
+        let max_bytes = self.limits.max_idempotency_bytes;
+        if service_bytes + group_bytes + 2 * (account_bytes + bytes) <= max_bytes + extra_capacity_bytes {
             return Ok(());
         }
         Err(format!(
-            "the idempotency keys exceed the service's share of max_idempotency_bytes = {max_bytes}: the service uses \
-             {service_bytes} bytes and the group {group_bytes}"
+            "the idempotency keys exceed their share of max_idempotency_bytes = {max_bytes}: the account counts \
+             {account_bytes} bytes, the service {service_bytes} and the group {group_bytes}"
         ))
     }
 
-    fn add_usage(&mut self, service: &ServiceName, usages: [Usage; 2], bytes: u64, expiry: Timestamp) {
+    fn add_usage(&mut self, usages: Usages, bytes: u64, expiry: Timestamp) {
         let bucket_ms = self.limits.idempotency_retention_ms.div_ceil(BUCKET_COUNT);
         let end_time = Timestamp(expiry.0.next_multiple_of(bucket_ms));
-        for (key, mut usage) in build_usage_keys(service).into_iter().zip(usages) {
+        for (key, mut usage) in [usages.service, usages.group].into_iter().chain(usages.account) {
             match usage.buckets.last_mut() {
                 Some((last_end_time, last_bytes)) if *last_end_time >= end_time => *last_bytes += bytes,
                 _ => usage.buckets.push((end_time, bytes)),

@@ -33,12 +33,14 @@ pub enum Table {
     Idempotency = 0x09,
     /// The same digest → the outcome of the first request.
     IdempotentOutcome = 0x0a,
-    /// Expiry, request ID → that digest and the service, until the request completes.
+    /// Expiry, request ID → that digest, the service and the account, until the request completes.
     IdempotentRequest = 0x0b,
     /// Name, or nothing for the whole group → the size of the idempotency keys.
     IdempotencyUsage = 0x0c,
     /// Service ID, event index modulo `max_retained_event_count` → event.
     Event = 0x0d,
+    /// Account, name → the size of its idempotency keys, while the share of that service is contended.
+    AccountIdempotencyUsage = 0x0e,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one.
@@ -59,13 +61,13 @@ pub enum Table {
     Timer = 0x36,
     /// Service ID → the key of the next invocation of a deleted service to abort.
     AbortingService = 0x37,
-    /// Service ID → the next storage key of a deleted service to delete.
+    /// Service ID → the next event or storage key of a deleted service to delete.
     ErasingService = 0x38,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
     MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
-    /// Service ID → the number of lines that it has logged. Service ID, index in the ring → line.
+    /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.
     Log = 0x68,
     /// Service ID → its controllers, previous module and storage formats.
     Metadata = 0x50,
@@ -83,6 +85,8 @@ pub enum Table {
     Import = 0x56,
     /// Public key, name → nothing, for each service of which that key is a controller.
     Controlled = 0x57,
+    /// Service ID → what the events of a deleted service count against the capacity, until they are erased.
+    DeletedEventBytes = 0x58,
 }
 
 impl Table {

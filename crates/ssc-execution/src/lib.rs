@@ -19,6 +19,7 @@
 
 mod abort;
 mod block;
+mod capacity;
 mod commit;
 mod context;
 mod cost;

@@ -13,33 +13,58 @@ mod schema;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Command, Digest, FieldFormat, MAX_CONTROLLER_COUNT, MethodName, RejectionReason,
-    ServiceName, StateError, StateWrite, Timestamp, Upgrade, codec,
+    Bytes, CallOutcome, Caller, Command, Digest, FailureReason, FieldFormat, MAX_CONTROLLER_COUNT, MethodName,
+    PublicKey, RejectionReason, ServiceName, StateError, StateWrite, Timestamp, Upgrade, codec,
 };
 
 use self::deployment::Deployment;
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::cost::DATA_BYTE_FUEL;
+use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
 use crate::keys::{Table, build_controller_prefix, decode_record, join_key, read_required};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::Origin;
-use crate::transaction::reject_missing_service;
+use crate::transaction::{build_failure, reject_missing_service};
 
 /// The outcome of a command without a result: CBOR `null`.
 pub const SUCCESS: CallOutcome = CallOutcome::Replied(Bytes::from_static(&[0xf6]));
 
+/// A key or a service that manages one service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Controller {
+    caller: Caller,
+    /// The owner that added it, directly or through other controllers. The controller is valid while that key owns the
+    /// namespace. `None` for the service that created the service.
+    grantor: Option<PublicKey>,
+}
+
 /// What only management reads of a service. It is kept apart from [`Service`], which blocks rewrite.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Metadata {
-    controllers: Vec<Caller>,
+    controllers: Vec<Controller>,
     previous_module_id: Option<u64>,
     deployed_time: Timestamp,
     /// Every format in which a stored value may have been written.
     formats: Vec<FieldFormat>,
     /// The checksum of the import that created the service.
     import_checksum: Option<Digest>,
+}
+
+impl Metadata {
+    /// Returns what the records of the service count against the capacity.
+    fn measure_records(&self) -> i64 {
+        measure_records(&self.formats) + (self.controllers.len() as u64 * CONTROLLER_BYTES) as i64
+    }
+}
+
+/// Returns what the records of a service or an import with `formats` count, without controllers.
+fn measure_records(formats: &[FieldFormat]) -> i64 {
+    (SERVICE_OVERHEAD_BYTES + codec::encode(&formats).len() as u64) as i64
+}
+
+fn fail_storage_full(message: String) -> CommandError {
+    CommandError::Outcome(build_failure(FailureReason::StorageFull, false, message))
 }
 
 /// What a request or a call asks of the group about one service.
@@ -118,16 +143,35 @@ impl BlockContext<'_> {
     ///
     /// The owners of its namespace and its controllers may. A service may also take a free name below its own.
     pub fn may_manage(&mut self, caller: &Caller, name: &ServiceName) -> Result<bool, StateError> {
-        if matches!(caller, Caller::User(key) if self.registry.is_namespace_owner(name.get_namespace(), key)) {
+        if self.find_owner_key(caller, name).is_some() {
             return Ok(true);
         }
         Ok(match (self.state.services.find_service(self.tree, name)?, caller) {
-            (Some(service), _) => self.read_metadata(&service)?.controllers.contains(caller),
+            (Some(service), _) => self.find_controller(&self.read_metadata(&service)?, caller, name).is_some(),
             (None, Caller::Service(parent)) => {
                 name.as_str().strip_prefix(parent.as_str()).is_some_and(|suffix| suffix.starts_with('/'))
             }
             (None, _) => false,
         })
+    }
+
+    /// Returns the key of `caller` if it owns the namespace of `name`.
+    fn find_owner_key(&self, caller: &Caller, name: &ServiceName) -> Option<PublicKey> {
+        let Caller::User(key) = caller else { return None };
+        self.registry.is_namespace_owner(name.get_namespace(), key).then_some(*key)
+    }
+
+    fn is_valid_controller(&self, controller: &Controller, name: &ServiceName) -> bool {
+        controller.grantor.is_none_or(|key| self.registry.is_namespace_owner(name.get_namespace(), &key))
+    }
+
+    fn find_controller<'a>(
+        &self,
+        metadata: &'a Metadata,
+        caller: &Caller,
+        name: &ServiceName,
+    ) -> Option<&'a Controller> {
+        metadata.controllers.iter().find(|entry| entry.caller == *caller && self.is_valid_controller(entry, name))
     }
 
     /// Runs `instruction` and sends its outcome. `depth` is that of the call which carries it.
@@ -166,7 +210,7 @@ impl BlockContext<'_> {
             Command::Pause => self.set_paused(name, true),
             Command::Resume => self.set_paused(name, false),
             Command::SetController { controller, is_controller } => {
-                self.set_controller(name, controller, is_controller)
+                self.set_controller(name, &deployment.caller, controller, is_controller)
             }
             Command::StartExport { allows_suspended } => self.start_export(name, allows_suspended),
             Command::FinishExport(id) => self.finish_export(name, id),
@@ -186,21 +230,36 @@ impl BlockContext<'_> {
         Ok(SUCCESS)
     }
 
-    fn set_controller(&mut self, name: &ServiceName, controller: Caller, is_controller: bool) -> CommandResult {
+    fn set_controller(
+        &mut self,
+        name: &ServiceName,
+        sender: &Caller,
+        caller: Caller,
+        is_controller: bool,
+    ) -> CommandResult {
         let service = self.require_service(name)?;
         let mut metadata = self.read_metadata(&service)?;
-        metadata.controllers.retain(|other| *other != controller);
-        metadata.controllers.extend(is_controller.then(|| controller.clone()));
+        let old_bytes = metadata.measure_records();
+        let grantor =
+            self.find_owner_key(sender, name).or_else(|| self.find_controller(&metadata, sender, name)?.grantor);
+        let is_removed = |other: &mut Controller| other.caller == caller || !self.is_valid_controller(other, name);
+        let removed = Vec::from_iter(metadata.controllers.extract_if(.., is_removed));
+        let added = is_controller.then_some(Controller { caller, grantor });
+        metadata.controllers.extend(added.clone());
         check_controllers(&metadata.controllers)?;
-        self.index_controllers(name, &[controller], is_controller);
-        self.write_metadata(&service, &metadata);
+        self.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
+        self.index_controllers(name, &removed, false);
+        self.index_controllers(name, added.as_slice(), true);
+        self.write_metadata(&service, &metadata, old_bytes);
         Ok(SUCCESS)
     }
 
     /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
     fn delete_service(&mut self, name: &ServiceName) -> CommandResult {
         let service = self.require_service(name)?;
-        let Metadata { controllers, previous_module_id, .. } = self.read_metadata(&service)?;
+        let metadata = self.read_metadata(&service)?;
+        self.add_group_bytes(-metadata.measure_records());
+        let Metadata { controllers, previous_module_id, .. } = metadata;
         self.index_controllers(name, &controllers, false);
         for module_id in [service.module_id].into_iter().chain(previous_module_id) {
             self.release_module(module_id)?;
@@ -208,7 +267,7 @@ impl BlockContext<'_> {
         self.tree.delete(&Table::Metadata.build_key(&[service.id]));
         self.state.services.set_service(name, None);
         self.state.scheduler.set_paused(name, false);
-        self.start_reclaiming(service.id);
+        self.start_reclaiming(&service);
         Ok(SUCCESS)
     }
 
@@ -230,9 +289,9 @@ impl BlockContext<'_> {
     }
 
     /// Adds the service `name` to the listings of the keys among `controllers`, or removes it.
-    fn index_controllers(&mut self, name: &ServiceName, controllers: &[Caller], is_controller: bool) {
+    fn index_controllers(&mut self, name: &ServiceName, controllers: &[Controller], is_controller: bool) {
         for controller in controllers {
-            let Caller::User(key) = controller else { continue };
+            let Caller::User(key) = &controller.caller else { continue };
             let key = join_key(&build_controller_prefix(key), name.as_str().as_bytes());
             if is_controller { self.tree.put(&key, Bytes::new()) } else { self.tree.delete(&key) }
         }
@@ -243,15 +302,17 @@ impl BlockContext<'_> {
         decode_record(&key, &read_required(self.tree, &key)?)
     }
 
-    fn write_metadata(&mut self, service: &Service, metadata: &Metadata) {
+    /// Replaces metadata whose records counted `old_bytes`.
+    fn write_metadata(&mut self, service: &Service, metadata: &Metadata, old_bytes: i64) {
+        self.add_group_bytes(metadata.measure_records() - old_bytes);
         let value = codec::encode(metadata);
         self.charge_fuel(value.len() as u64 * DATA_BYTE_FUEL);
         self.tree.put(&Table::Metadata.build_key(&[service.id]), value);
     }
 }
 
-fn check_controllers(controllers: &[Caller]) -> CommandResult<()> {
-    let is_valid = |controller: &Caller| matches!(controller, Caller::User(_) | Caller::Service(_));
+fn check_controllers(controllers: &[Controller]) -> CommandResult<()> {
+    let is_valid = |controller: &Controller| matches!(controller.caller, Caller::User(_) | Caller::Service(_));
     if controllers.len() > MAX_CONTROLLER_COUNT || !controllers.iter().all(is_valid) {
         let message = format!("a service has at most {MAX_CONTROLLER_COUNT} controllers, each a key or a service");
         return Err(build_command_error(RejectionReason::InvalidRequest, message));

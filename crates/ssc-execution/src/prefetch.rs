@@ -162,12 +162,12 @@ impl Host for ProbeHost<'_> {
         self.storage.get_value(self.tree, self.rows, key).map_err(|_| self.stop_probe())
     }
 
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
-        self.set_value(key, Some(Bytes::copy_from_slice(value)))
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
+        self.set_value(key, Some(Bytes::copy_from_slice(value))).map(|()| 0)
     }
 
-    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
-        self.set_value(key, None)
+    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
+        self.set_value(key, None).map(|()| 0)
     }
 
     fn scan_values(

@@ -1,11 +1,12 @@
-//! The gradual removal of deleted services: first their invocations are aborted, then their storage is deleted.
+//! The gradual removal of deleted services: first their invocations are aborted, then their events and storage are deleted.
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
-use ssc_types::{Bytes, StateError, StateWrite};
+use ssc_types::{Bytes, StateError, StateWrite, codec};
 
 use crate::context::BlockContext;
-use crate::keys::{Key, Table, build_storage_end, build_storage_prefix, read_key_number, scan_records};
+use crate::keys::{Key, Table, build_storage_end, build_storage_prefix, read_key_number, read_record, scan_records};
+use crate::services::Service;
 use crate::storage::compute_entry_bytes;
 use crate::task::InvocationKey;
 
@@ -21,8 +22,12 @@ pub struct Page {
 }
 
 impl BlockContext<'_> {
-    /// Starts the removal of the service `service_id`, to which no name refers.
-    pub fn start_reclaiming(&mut self, service_id: u64) {
+    /// Starts the removal of `service`, to which no name refers.
+    pub fn start_reclaiming(&mut self, service: &Service) {
+        let (service_id, event_bytes) = (service.id, service.events.usage.get_bytes());
+        if event_bytes > 0 {
+            self.tree.put(&Table::DeletedEventBytes.build_key(&[service_id]), codec::encode(&event_bytes));
+        }
         self.state.counters.deleted_service_count += 1;
         self.advance_cursor(Table::AbortingService, service_id, Some(Table::Invocation.build_key(&[service_id])));
     }
@@ -40,10 +45,17 @@ impl BlockContext<'_> {
             if !self.advance_cursor(Table::AbortingService, service_id, page.next_key) {
                 break;
             }
-            self.advance_cursor(Table::ErasingService, service_id, Some(build_storage_prefix(service_id)));
+            self.advance_cursor(Table::ErasingService, service_id, Some(Table::Event.build_key(&[service_id])));
         }
         let mut budget_bytes = STAGE_BUDGET_BYTES;
-        for (service_id, cursor) in self.list_cursors(Table::ErasingService)? {
+        for (service_id, mut cursor) in self.list_cursors(Table::ErasingService)? {
+            if cursor[0] == Table::Event as u8 {
+                if let next_key @ Some(_) = self.erase_events(service_id, &cursor, &mut budget_bytes)? {
+                    self.advance_cursor(Table::ErasingService, service_id, next_key);
+                    break;
+                }
+                cursor = build_storage_prefix(service_id);
+            }
             let page = self.read_page(&cursor, &build_storage_end(service_id), &mut budget_bytes)?;
             for (key, entry_bytes) in page.entries {
                 self.tree.delete(&key);
@@ -59,6 +71,24 @@ impl BlockContext<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Deletes one page of events from `cursor` on, and returns the next key. The last page frees their capacity.
+    fn erase_events(
+        &mut self,
+        service_id: u64,
+        cursor: &[u8],
+        budget_bytes: &mut u64,
+    ) -> Result<Option<Key>, StateError> {
+        let bytes_key = Table::DeletedEventBytes.build_key(&[service_id]);
+        let Some(event_bytes) = read_record::<u64>(self.tree, &bytes_key)? else { return Ok(None) };
+        let page = self.read_page(cursor, &Table::Event.build_key(&[service_id + 1]), budget_bytes)?;
+        page.entries.iter().for_each(|(key, _)| self.tree.delete(key));
+        if page.next_key.is_none() {
+            self.tree.delete(&bytes_key);
+            self.state.counters.storage_bytes -= event_bytes;
+        }
+        Ok(page.next_key)
     }
 
     /// Returns the first services in the stage `table`, each with its next key.

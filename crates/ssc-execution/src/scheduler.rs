@@ -213,6 +213,11 @@ impl Scheduler {
         self.queues.iter().find(|queue| queue.record.lanes.iter().any(holds_task)).map(|queue| &queue.service)
     }
 
+    /// Iterates over the services that have queued tasks, in a local order.
+    pub fn iter_backlogged_services(&self) -> impl Iterator<Item = &ServiceName> {
+        self.queues.iter().filter(|queue| !queue.record.lanes.is_empty()).map(|queue| &queue.service)
+    }
+
     /// Iterates over the queued tasks of `service` that are in no segment.
     pub fn iter_tail_tasks(&self, service: &ServiceName) -> impl Iterator<Item = &Task> {
         self.find_record(service).into_iter().flat_map(|record| &record.lanes).flat_map(Lane::iter_tail)

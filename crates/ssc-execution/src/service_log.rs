@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use ssc_types::{LogEntry, LogPage, MAX_LOG_LINE_COUNT, ServiceName, StateError, StateWrite, codec};
 
 use crate::LogLine;
+use crate::capacity::RingUsage;
 use crate::context::{BlockContext, BlockOutput};
 use crate::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL};
 use crate::keys::{Key, Table, decode_record, read_record, read_required};
@@ -46,32 +48,51 @@ impl LogBuffer {
     }
 }
 
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct LogHead {
+    /// The number of lines that the service has logged.
+    length: u64,
+    /// What the lines count against the capacity.
+    usage: RingUsage,
+}
+
 fn build_line_key(service_id: u64, index: u64) -> Key {
     Table::Log.build_key(&[service_id, index % MAX_LOG_LINE_COUNT])
 }
 
 impl BlockContext<'_> {
-    fn read_log_length(&self, service_id: u64) -> Result<u64, StateError> {
-        Ok(read_record(self.tree, &Table::Log.build_key(&[service_id]))?.unwrap_or(0))
+    fn read_log_head(&self, service_id: u64) -> Result<LogHead, StateError> {
+        Ok(read_record(self.tree, &Table::Log.build_key(&[service_id]))?.unwrap_or_default())
     }
 
     /// Appends `buffer` to the log of a service that exists, and returns the fuel of the writes.
+    ///
+    /// The lines are dropped if they exceed the headroom of the capacity, so a log never fails a transaction.
     #[cold]
     pub fn append_log(&mut self, service_id: u64, buffer: LogBuffer) -> Result<u64, StateError> {
-        let (mut length, mut fuel) = (self.read_log_length(service_id)? + buffer.dropped_count, LOG_LINE_FUEL);
+        let head = self.read_log_head(service_id)?;
+        let (mut length, mut usage, mut fuel) = (head.length + buffer.dropped_count, head.usage, LOG_LINE_FUEL);
+        for (index, (text, _)) in (length..).zip(&buffer.lines) {
+            usage.add_record(index, MAX_LOG_LINE_COUNT, text.len());
+        }
+        let growth_bytes = usage.compute_growth_bytes(&head.usage);
+        if self.check_capacity(growth_bytes, true).is_err() {
+            return Ok(fuel);
+        }
+        self.add_group_bytes(growth_bytes);
         for (text, is_failure) in buffer.lines {
             fuel += LOG_LINE_FUEL + text.len() as u64 * DATA_BYTE_FUEL;
             let entry = LogEntry { time: self.time, is_failure, text };
             self.tree.put(&build_line_key(service_id, length), codec::encode(&entry));
             length += 1;
         }
-        self.tree.put(&Table::Log.build_key(&[service_id]), codec::encode(&length));
+        self.tree.put(&Table::Log.build_key(&[service_id]), codec::encode(&LogHead { length, usage }));
         Ok(fuel)
     }
 
     /// Returns the lines from `start_index` that the ring still has.
     pub fn read_log(&self, service_id: u64, start_index: u64) -> Result<LogPage, StateError> {
-        let length = self.read_log_length(service_id)?;
+        let length = self.read_log_head(service_id)?.length;
         let start_index = start_index.clamp(length.saturating_sub(MAX_LOG_LINE_COUNT), length);
         let entries = (start_index..length).map(|index| {
             let key = build_line_key(service_id, index);
@@ -82,7 +103,9 @@ impl BlockContext<'_> {
 
     /// Deletes the log of a deleted service, and returns the number of its lines.
     pub fn delete_log(&mut self, service_id: u64) -> Result<u64, StateError> {
-        let line_count = self.read_log_length(service_id)?.min(MAX_LOG_LINE_COUNT);
+        let head = self.read_log_head(service_id)?;
+        self.state.counters.storage_bytes -= head.usage.get_bytes();
+        let line_count = head.length.min(MAX_LOG_LINE_COUNT);
         if line_count > 0 {
             (0..line_count).for_each(|index| self.tree.delete(&build_line_key(service_id, index)));
             self.tree.delete(&Table::Log.build_key(&[service_id]));

@@ -74,29 +74,30 @@ impl StorageBuffer {
         Ok(value)
     }
 
-    /// Sets the value of `key`, or deletes it if `value` is `None`.
+    /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the stored value if that
+    /// had to be read, which depends on no cache.
     pub fn set_value(
         &mut self,
         state: &impl StateRead,
         rows: &mut RowCache,
         key: &[u8],
         value: Option<Bytes>,
-    ) -> Result<(), StateError> {
+    ) -> Result<usize, StateError> {
         let fixed_bytes = self.space.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
         let measure = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
         self.growth_bytes += measure(value.as_ref().map(Bytes::len));
         if let Some(write) = self.writes.get_mut(key) {
             self.growth_bytes -= measure(write.value.as_ref().map(Bytes::len));
             write.value = value;
-            return Ok(());
+            return Ok(0);
         }
-        let stored_length = match &self.last_read {
-            Some((read_key, length)) if &read_key[..] == key => *length,
-            _ => rows.get_value_length(state, &self.space, key)?,
+        let (stored_length, was_read) = match &self.last_read {
+            Some((read_key, length)) if &read_key[..] == key => (*length, true),
+            _ => (rows.get_value_length(state, &self.space, key)?, false),
         };
         self.growth_bytes -= measure(stored_length);
         self.writes.insert(Key::from_slice(key), Write { value, was_stored: stored_length.is_some() });
-        Ok(())
+        Ok(if was_read { 0 } else { stored_length.unwrap_or(0) })
     }
 
     pub fn scan_values(

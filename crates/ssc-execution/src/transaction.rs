@@ -203,7 +203,17 @@ impl BlockContext<'_> {
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 
-        let verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
+        let mut verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
+        if matches!(frame.origin, Origin::Request(origin) if origin.holds_idempotency_key) && frame.await_count == 0 {
+            let has_effects = match verdict {
+                Verdict::Commit(_) => !transaction.effects.is_empty(),
+                Verdict::Discard(_) => false,
+                Verdict::Suspend { .. } => true,
+            };
+            if !has_effects && let Some(refusal) = self.refuse_key_without_effects(name)? {
+                verdict = Verdict::Discard(refusal);
+            }
+        }
         let is_committed = !matches!(verdict, Verdict::Discard(_));
         let is_ended = !matches!(verdict, Verdict::Suspend { .. });
         if let Verdict::Discard(CallOutcome::Failed(failure)) = &verdict {
@@ -324,7 +334,10 @@ impl BlockContext<'_> {
                 Err(handle) => return discard(FailureReason::Trapped, format!("handle {handle} is not open")),
             },
         };
-        match self.check_growth(&transaction.service, transaction.effects.get_growth_bytes(), has_committed) {
+        let TransactionState { service, effects, .. } = transaction;
+        let event_bytes =
+            self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
+        match self.check_growth(service, effects.get_growth_bytes() + event_bytes, has_committed) {
             Ok(()) => verdict,
             Err(message) => discard(FailureReason::StorageFull, message),
         }
@@ -343,22 +356,5 @@ impl BlockContext<'_> {
             "a suspension of {bytes} bytes exceeds the service's share of max_suspended_bytes = {max_bytes}: the \
              service uses {service_bytes} bytes and the group {total_bytes}"
         ))
-    }
-
-    /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new
-    /// work is refused before started work fails.
-    pub fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
-        let Ok(growth_bytes @ 1..) = u64::try_from(growth_bytes) else { return Ok(()) };
-        for (subject, used_bytes, limit_bytes) in [
-            ("the storage quota of the service", service.storage_bytes, self.limits.service_storage_bytes),
-            ("the storage capacity of the group", self.state.counters.storage_bytes, self.limits.group_storage_bytes),
-        ] {
-            if used_bytes + growth_bytes > limit_bytes + if has_committed { limit_bytes / 8 } else { 0 } {
-                return Err(format!(
-                    "{growth_bytes} more bytes exceed {subject}: {used_bytes} of {limit_bytes} are used"
-                ));
-            }
-        }
-        Ok(())
     }
 }

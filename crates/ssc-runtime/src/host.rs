@@ -66,10 +66,12 @@ pub trait Host {
     fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError>;
 
     /// Sets the value of `key`.
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError>;
+    ///
+    /// Returns the size of the old value if the host had to read it, and otherwise 0. It must be deterministic.
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError>;
 
-    /// Removes the value of `key`, if it has one.
-    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError>;
+    /// Removes the value of `key`, if it has one. Returns the same size as [`Self::put_value`].
+    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError>;
 
     /// Visits the entries with `start <= key < end`, with the keys that the guest used, until `visit` breaks.
     /// If `end` is given, it is greater than `start`.

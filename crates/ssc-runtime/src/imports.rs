@@ -150,14 +150,16 @@ fn storage_put(guest: &mut Guest, key: Span, value: Span) -> ImportResult<()> {
     check_limit("the value size in bytes", value.length as usize, MAX_VALUE_BYTES)?;
     guest.fuel.charge_cost(fuel::STORAGE_WRITE + fuel::compute_store_cost((key.length + value.length) as usize))?;
     let memory = &guest.instance.memory;
-    Ok(guest.host.put_value(key.read_from(memory)?, value.read_from(memory)?)?)
+    let read_bytes = guest.host.put_value(key.read_from(memory)?, value.read_from(memory)?)?;
+    guest.fuel.charge_cost(fuel::compute_copy_cost(read_bytes))
 }
 
 fn storage_delete(guest: &mut Guest, key: Span) -> ImportResult<()> {
     guest.require_update("storage_delete")?;
     check_key(key)?;
     guest.fuel.charge_cost(fuel::STORAGE_WRITE + fuel::compute_store_cost(key.length as usize))?;
-    Ok(guest.host.delete_value(key.read_from(&guest.instance.memory)?)?)
+    let read_bytes = guest.host.delete_value(key.read_from(&guest.instance.memory)?)?;
+    guest.fuel.charge_cost(fuel::compute_copy_cost(read_bytes))
 }
 
 fn storage_scan(

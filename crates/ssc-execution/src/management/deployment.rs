@@ -3,7 +3,7 @@
 use ssc_runtime::Entry;
 use ssc_types::{Bytes, Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
-use super::{CommandResult, Metadata, build_command_error, check_controllers};
+use super::{CommandResult, Controller, Metadata, build_command_error, check_controllers, fail_storage_full};
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
 use crate::invocation::Frame;
@@ -42,15 +42,18 @@ impl BlockContext<'_> {
     ) -> CommandResult<()> {
         let name = deployment.name;
         self.require_free_name(name)?;
+        let grantor = self.find_owner_key(&deployment.caller, name);
+        let controllers = Vec::from_iter(controllers.into_iter().map(|caller| Controller { caller, grantor }));
         check_controllers(&controllers)?;
         let module_id = self.require_module(module)?;
         let formats = self.load_schema(name, module_id)?.formats;
+        let metadata = Metadata { controllers, deployed_time: self.time, formats, ..Metadata::default() };
+        self.check_capacity(metadata.measure_records(), false).map_err(fail_storage_full)?;
         let service = self.allocate_service(module_id);
         if self.run_deployment(deployment, service, Entry::Init, argument)? {
             self.acquire_module(module_id)?;
-            self.index_controllers(name, &controllers, true);
-            let metadata = Metadata { controllers, deployed_time: self.time, formats, ..Metadata::default() };
-            self.write_metadata(&service, &metadata);
+            self.index_controllers(name, &metadata.controllers, true);
+            self.write_metadata(&service, &metadata, 0);
         }
         Ok(())
     }
@@ -65,8 +68,11 @@ impl BlockContext<'_> {
         }
         let module_id = self.require_module(&upgrade.module)?;
         let mut metadata = self.read_metadata(&service)?;
+        let old_bytes = metadata.measure_records();
         let new_formats = self.load_schema(name, module_id)?.formats;
         self.add_formats(name, &service, &mut metadata.formats, new_formats, &upgrade.unchecked_fields)?;
+        // An upgrade can be what frees storage.
+        self.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
         if !self.run_deployment(deployment, Service { module_id, ..service }, Entry::PostUpgrade, &upgrade.argument)? {
             return Ok(());
         }
@@ -77,7 +83,7 @@ impl BlockContext<'_> {
             }
         }
         metadata.deployed_time = self.time;
-        self.write_metadata(&service, &metadata);
+        self.write_metadata(&service, &metadata, old_bytes);
         Ok(())
     }
 

@@ -5,19 +5,21 @@
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use ssc_types::{
-    Bytes, Digest, FailureReason, ImportPlan, ImportProgress, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName,
-    StateEntry, StateError, StateWrite, Timestamp, codec, extend_export_checksum,
+    Bytes, Digest, ImportPlan, ImportProgress, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName, StateEntry, StateError,
+    StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
 use super::retention::{Retained, Retention};
-use super::{CommandError, CommandResult, Metadata, SUCCESS, build_command_error, build_reply};
+use super::{
+    CommandError, CommandResult, Metadata, SUCCESS, build_command_error, build_reply, fail_storage_full,
+    measure_records,
+};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{Table, build_storage_prefix, join_key, read_record};
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
 use crate::task::{MethodTimer, compute_task_bytes};
-use crate::transaction::build_failure;
 use crate::waits::{Timer, TimerKey};
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.
@@ -61,9 +63,12 @@ impl BlockContext<'_> {
             .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
         let module_id = self.require_module(&plan.module)?;
         self.load_schema(name, module_id)?;
+        let record_bytes = measure_records(&plan.formats);
+        self.check_capacity(record_bytes, false).map_err(fail_storage_full)?;
         if let Some(import) = earlier_import {
             self.discard_import(name, import)?;
         }
+        self.add_group_bytes(record_bytes);
         self.acquire_module(module_id)?;
         let service = self.allocate_service(module_id);
         self.schedule_reclaim(self.time, &Retained::Import(name.clone(), service.id));
@@ -125,8 +130,7 @@ impl BlockContext<'_> {
             }
         }
         // An exported service may have used the headroom of suspended invocations.
-        self.check_growth(&import.service, growth_bytes as i64, true)
-            .map_err(|message| CommandError::Outcome(build_failure(FailureReason::StorageFull, false, message)))?;
+        self.check_growth(&import.service, growth_bytes as i64, true).map_err(fail_storage_full)?;
         writes.into_iter().for_each(|(key, value)| self.tree.put_new(&key, value));
         self.state.counters.storage_bytes += growth_bytes;
         import.service.storage_bytes += growth_bytes;
@@ -163,6 +167,7 @@ impl BlockContext<'_> {
         self.write_metadata(
             &service,
             &Metadata { controllers, previous_module_id: None, deployed_time, formats, import_checksum },
+            0,
         );
         Ok(SUCCESS)
     }
@@ -186,12 +191,13 @@ impl BlockContext<'_> {
     /// Treats the staged state as a deleted service, whose timers do nothing but free their space.
     fn discard_import(&mut self, name: &ServiceName, import: Import) -> Result<(), StateError> {
         self.close_import(name, &import);
-        self.start_reclaiming(import.service.id);
+        self.start_reclaiming(&import.service);
         self.release_module(import.service.module_id)
     }
 
     fn close_import(&mut self, name: &ServiceName, import: &Import) {
         self.tree.delete(&Table::Import.build_name_key(name));
+        self.add_group_bytes(-measure_records(&import.plan.formats));
         self.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
         for key in &import.timers {
             self.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));

@@ -91,7 +91,9 @@ impl BlockContext<'_> {
         let (mut names, mut services) = (names.into_iter(), Vec::new());
         for name in names.by_ref().take(PAGE_ENTRY_COUNT) {
             self.output.statistics.query_fuel_used += DESCRIPTION_FUEL;
-            if self.state.services.find_service(self.tree, &name)?.is_some() {
+            if self.state.services.find_service(self.tree, &name)?.is_some()
+                && self.may_manage(&Caller::User(*sender), &name)?
+            {
                 services.push(self.describe_service(&name)?);
             }
         }
@@ -101,13 +103,15 @@ impl BlockContext<'_> {
     fn describe_service(&mut self, name: &ServiceName) -> CommandResult<ServiceDescription> {
         let service = self.require_service(name)?;
         let metadata = self.read_metadata(&service)?;
+        let controllers = metadata.controllers.into_iter().filter(|entry| self.is_valid_controller(entry, name));
+        let controllers = controllers.map(|entry| entry.caller).collect();
         Ok(ServiceDescription {
             name: name.clone(),
             service_type: self.find_schema(service.module_id)?.unwrap_or_default().service_type,
             module: self.read_module_digest(service.module_id)?,
             previous_module: metadata.previous_module_id.map(|id| self.read_module_digest(id)).transpose()?,
             is_paused: self.state.scheduler.is_paused(name),
-            controllers: metadata.controllers,
+            controllers,
             deployed_time_ms: metadata.deployed_time.0,
             storage_bytes: service.storage_bytes,
             timer_count: service.timer_count,

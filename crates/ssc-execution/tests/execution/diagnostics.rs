@@ -253,3 +253,16 @@ fn searches_continue_across_pages() {
     let origins = list_invocations(&mut cluster, &name).into_iter().map(|report| report.origin);
     assert!(origins.eq(ids.into_iter().map(InvocationOrigin::Request)));
 }
+
+#[test]
+fn trace_cursor_names_no_service() {
+    let mut cluster = Cluster::new(1, Limits { max_block_fuel: 1, ..Limits::default() });
+    let ids = Vec::from_iter((0..9000).map(|index| cluster.submit_update(&format!("dev/secret{index}"), "append", ())));
+    cluster.run_rounds(1);
+    let query = DiagnosticQuery::Trace { origins: vec![InvocationOrigin::Timer], cursor: Bytes::new() };
+    let cursor = decode_page::<InvocationPage>(run_query(&mut cluster, GroupId(0), USER, query)).next_cursor.unwrap();
+    assert!(cursor[0] == 0x31 && !String::from_utf8_lossy(&cursor).contains("secret"), "{cursor:?}");
+    for id in &ids[8990..] {
+        assert_eq!(trace_origin(&mut cluster, 0, InvocationOrigin::Request(*id)).0.len(), 1);
+    }
+}

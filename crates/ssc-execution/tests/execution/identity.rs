@@ -159,15 +159,49 @@ fn rejection_frees_the_key_and_an_abort_keeps_it() {
     cluster.finish_test();
 }
 
+fn run_from_account(cluster: &mut Cluster, account_index: u8, key: &str, call: &MethodCall) -> RequestOutcome {
+    let id = submit_keyed(cluster, PublicKey([100 + account_index; 32]), key, call);
+    cluster.wait_for_outcome(id)
+}
+
+#[test]
+fn one_account_cannot_block_the_keys_of_another() {
+    let limits = Limits { max_idempotency_bytes: 8192, ..build_limits() };
+    let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
+    let call = build_call(&service, "append", ("x",));
+    let outcomes = Vec::from_iter((0..40).map(|index| run_from_account(&mut cluster, 0, &index.to_string(), &call)));
+    assert_eq!(expect_failure(&outcomes[39]), (FailureReason::StorageFull, false));
+    let outcome = run_keyed(&mut cluster, "k", &call);
+    assert_eq!((decode_reply::<u64>(&outcome), &run_keyed(&mut cluster, "k", &call)), (25, &outcome));
+    cluster.finish_test();
+}
+
+#[test]
+fn fresh_accounts_without_effects_cannot_block_the_keys_of_another() {
+    let limits = Limits { max_idempotency_bytes: 8192, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1]);
+    let calls = [build_call(&services[0], "emit_and_fail", (false,)), build_call(&services[1], "list_lines", ())];
+    for (service, call) in services.iter().zip(&calls) {
+        let outcomes = Vec::from_iter((0..40).map(|index| run_from_account(&mut cluster, index, "k", call)));
+        assert_eq!(expect_failure(&outcomes[39]), (FailureReason::StorageFull, false));
+        assert_eq!(run_from_account(&mut cluster, 0, "k", call), outcomes[0]);
+        let payment = build_call(service, "append", ("pay",));
+        for _ in 0..2 {
+            assert_eq!(decode_reply::<u64>(&run_from_account(&mut cluster, 39, "k", &payment)), 1);
+        }
+    }
+    cluster.finish_test();
+}
+
 #[test]
 fn full_table_refuses_new_keys_and_evicts_none() {
     let limits = Limits { max_idempotency_bytes: 4096, ..build_limits() };
     let (mut cluster, [service, other_service]) = Cluster::with_services(limits, [0, 0]);
     let call = build_call(&service, "append", ("x",));
-    let outcomes = Vec::from_iter((0..20).map(|index| run_keyed(&mut cluster, &index.to_string(), &call)));
+    let outcomes = Vec::from_iter((0..20).map(|index| run_from_account(&mut cluster, index, "k", &call)));
     assert_eq!(cluster.list_lines(&service).len(), 15);
     assert_eq!(expect_failure(&outcomes[15]), (FailureReason::StorageFull, false));
-    assert_eq!(run_keyed(&mut cluster, "0", &call), outcomes[0]);
+    assert_eq!(run_from_account(&mut cluster, 0, "k", &call), outcomes[0]);
 
     // The first request gets a reply that is too large to keep, and its retry does not run again.
     let large = Bytes::from(vec![7; 5000]);
@@ -177,6 +211,6 @@ fn full_table_refuses_new_keys_and_evicts_none() {
     assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &replace)), (FailureReason::StorageFull, true));
 
     cluster.time = cluster.time.add_ms(25 * HOUR_MS);
-    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "15", &call)), 16);
+    assert_eq!(decode_reply::<u64>(&run_from_account(&mut cluster, 15, "k", &call)), 16);
     cluster.finish_test();
 }

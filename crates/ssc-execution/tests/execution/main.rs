@@ -1,6 +1,7 @@
 //! Tests with real Wasm services on several executors that exchange real slices.
 
 mod calls;
+mod capacity;
 mod credits;
 mod diagnostics;
 mod events;

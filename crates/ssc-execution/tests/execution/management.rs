@@ -78,7 +78,7 @@ fn deletion_answers_open_calls_and_isolates_a_later_service() {
 
 #[test]
 fn quota_and_capacity_stop_growth_but_not_shrinking() {
-    let group_storage_bytes = TEST_SERVICE.len() as u64 + 15_000;
+    let group_storage_bytes = TEST_SERVICE.len() as u64 + 18_000;
     let limits = Limits { service_storage_bytes: 10_000, group_storage_bytes, ..build_limits() };
     let (mut cluster, [first, second]) = Cluster::with_services(limits, [0, 0]);
     let mut store_blob = |service, bytes| cluster.run_update(service, "replace_blob", (Bytes::from(vec![1; bytes]),));

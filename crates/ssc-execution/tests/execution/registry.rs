@@ -8,11 +8,11 @@ use ssc_types::*;
 
 use crate::harness::*;
 
-fn build_payload(records: &[&RegistryRecord]) -> Payload {
+pub fn build_payload(records: &[&RegistryRecord]) -> Payload {
     Payload { records: records.iter().map(|record| Arc::new((*record).clone())).collect(), ..Payload::default() }
 }
 
-fn sign_change(registry: &Registry, change: RegistryChange) -> RegistryRecord {
+pub fn sign_change(registry: &Registry, change: RegistryChange) -> RegistryRecord {
     sign_changes(registry, vec![change], &[SigningKey::from_seed(OPERATOR_SEED)])
 }
 

@@ -98,12 +98,12 @@ impl Host for TestHost {
         Ok(self.get_state()?.get(key)?)
     }
 
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), HostError> {
-        self.get_state().map(|state| state.put(key, Bytes::copy_from_slice(value)))
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
+        self.get_state().map(|state| state.put(key, Bytes::copy_from_slice(value))).map(|()| 0)
     }
 
-    fn delete_value(&mut self, key: &[u8]) -> Result<(), HostError> {
-        self.get_state().map(|state| state.delete(key))
+    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
+        self.get_state().map(|state| state.delete(key)).map(|()| 0)
     }
 
     fn scan_values(

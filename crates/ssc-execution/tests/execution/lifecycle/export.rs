@@ -215,8 +215,8 @@ fn transaction_that_deletes_many_large_values_ends_the_snapshot_and_not_the_memo
     assert!(cluster.describe_service(service).storage_bytes > VALUE_COUNT << 20);
     let snapshot = start_export(&mut cluster, service);
     cluster.run_update(service, "clear", ());
-    // Each saved byte costs one unit of fuel.
-    let saved_bytes = cluster.groups[0].statistics.fuel_used;
+    // Each saved byte costs one unit of fuel, and each deleted byte an eighth.
+    let saved_bytes = cluster.groups[0].statistics.fuel_used - (VALUE_COUNT << 20) / 8;
     assert!(saved_bytes < 34 << 20, "{saved_bytes}");
     assert_eq!(cluster.describe_service(service).storage_bytes, 0);
     assert_eq!(

@@ -8,6 +8,7 @@ use ssc_sdk::{CallError, ModuleDigest};
 use ssc_types::*;
 
 use crate::harness::*;
+use crate::registry::{build_payload, sign_change};
 
 const NOTEBOOK_V1: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v1.wasm");
 const NOTEBOOK_V2: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v2.wasm");
@@ -85,6 +86,32 @@ fn controller_manages_only_its_service_and_only_until_it_is_revoked() {
     let same_block = cluster.submit_command(USER, &service, Command::Resume);
     assert_eq!(expect_rejection(&cluster.wait_for_outcome(same_block)), RejectionReason::NotAuthorized);
     cluster.call_command::<()>(&service, Command::Resume);
+    cluster.finish_test();
+}
+
+#[test]
+fn controllers_end_with_the_grant_of_the_owner_that_added_them() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let [other_owner, kept, indirect] = [5, 6, 7].map(|byte| PublicKey([byte; 32]));
+    let set_owners = |cluster: &mut Cluster, keys| {
+        let change = RegistryChange::SetNamespace { namespace: "dev".into(), keys };
+        let record = sign_change(cluster.groups[0].replica.executor.get_registry(), change);
+        cluster.run_block(0, Some(build_payload(&[&record])));
+    };
+    set_owners(&mut cluster, vec![OWNER, other_owner]);
+    for (sender, key) in [(OWNER, kept), (other_owner, other_owner), (other_owner, USER), (USER, indirect)] {
+        let command = Command::SetController { controller: Caller::User(key), is_controller: true };
+        let id = cluster.submit_command(sender, &service, command);
+        cluster.wait_for_reply::<()>(id);
+    }
+    set_owners(&mut cluster, vec![OWNER]);
+    for key in [other_owner, USER, indirect] {
+        let id = cluster.submit_command(key, &service, Command::Pause);
+        assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::NotAuthorized);
+        let inspection = Inspection::ListServices { prefix: "dev/".into(), start: None };
+        assert!(decode_reply::<ServicePage>(&cluster.run_inspection(key, inspection)).services.is_empty());
+    }
+    assert_eq!(cluster.describe_service(&service).controllers, [Caller::User(kept)]);
     cluster.finish_test();
 }
 
