@@ -34,15 +34,27 @@ it starts, so it accepts one handover per group without them.
 The cost: a group that cannot apply an update, because it has another one of that version or lacks the activated protocol
 version, cannot follow the handovers that later updates authorize. Its streams from those groups pause.
 
+## Fixed later
+
+| Finding | Fix | Test |
+|---|---|---|
+| One dishonest operator key could split the registries, because two majorities can share just one key | The default threshold is above two thirds, and one that allows a single common signer is refused | `any_two_updates_have_at_least_two_common_signers` |
+| One operator key could force a rejoin or drain a whole group | The replica counts equal commands up to the threshold, and refuses such a drain if too few peers serve | `a_restart_needs_a_threshold_of_the_operators`, `remote_drain_needs_a_threshold_of_operators_and_a_remaining_quorum` |
+
+Letting one group order the updates would prevent a split with any number of dishonest keys, but that group's death would
+block the update that repairs it or any other. A quorum of groups has the same fault in a cluster of one or two groups, and
+needs a second consensus to release a version that two updates have half won. Without an orderer, 2t - n is the exact bound.
+Its price is that 3 keys need all 3 signatures; 4 keys tolerate one dishonest and one lost key.
+
+A signed certificate for a rejoin would need a nonce against replays and a file to carry between operators. Counting the
+commands at the replica needs no new format, because each connection has already proved its key.
+
 ## Open
 
-- **Two updates of one version.** Only the `.signed` file of each operator key prevents them. Two majorities can share just
-  one key, so one dishonest operator splits the registries. Each group still agrees internally. The remedy is to let one
-  group order the updates, or a threshold above two thirds.
+- **Two updates of one version** remain possible with 2t - n dishonest operator keys, which can be fewer than the threshold t.
 - **Two chains of a faulty group.** An update that names a later epoch of that group is refused where the other chain is
   known, and so are all later updates. History files with different chains do not merge, so one must be deleted.
-- **One operator key,** below the threshold, can drain every member of a group, or force the rejoin of a recovering
-  member, which then counts as a fault.
+- **One operator key** can cancel a drain. Replicas that are asked to drain within one report interval do not see each other.
 - **A data directory from an earlier epoch** yields a fresh safety record, because a crash just after the write of the key
   file looks the same. It is an unproven rollback in the sense of R4.
 

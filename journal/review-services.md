@@ -28,16 +28,32 @@ event that reaches a revoked subscriber or one of an earlier service, and no eff
 - **The cursor.** Replicated state holds no secret with which to encrypt it, and a scan without a bound would have to reach
   the next managed name. The index costs one write per controller.
 
+## Fixed later
+
+| Finding | Fix | Test |
+|---|---|---|
+| Events, logs and service records counted against no capacity | They count, and a deletion erases the events | `capacity.rs` |
+| A write or deletion read an old value of up to 1 MiB for 1,000 fuel | It pays what a read of that value costs | `write_and_deletion_pay_for_reading_the_old_value` |
+| Any caller could fill a service's share of the idempotency keys | Beyond half of it, an account gets half of the rest, and updates without effects get nothing | `one_account_cannot_block_the_keys_of_another`, `fresh_accounts_without_effects_cannot_block_the_keys_of_another` |
+| Controllers outlasted the grant of the key that set them | Each names the owner at the root of its chain | `controllers_end_with_the_grant_of_the_owner_that_added_them` |
+| The cursor of a trace named a service with a queue | Queues are visited in the order of the digests of their names. A digest only confirms a guess, as a call does | `trace_cursor_names_no_service` |
+
+- **Counting a ring.** Expiry buckets would count overwritten events for a day: 345 GB for 20,000 events of 200 B per second.
+  Reading the overwritten record costs a read per event, and finds nothing once it has expired. Two counters, for the current
+  and the previous pass, need no read and no further write, but count up to two rings.
+- **A bound per account** alone stops nobody, because accounts are free, and it costs each keyed update a write. So accounts are
+  counted only in a contended share, and there the service decides who is worth a key: by letting the update have an effect.
+  The caller of any other update gets `StorageFull` in place of the `Err`, because an `Err` promises that no retry runs.
+
 ## Open
 
 | Severity | Finding |
 |---|---|
-| Medium | Events (1 GiB per service), logs and service records count against no capacity, and a service can create services. So whoever may deploy can fill a group's disks at the rate that fuel allows. Expiring records have no write at which to subtract their size; the buckets of the idempotency keys would count overwritten events for a day. |
-| Medium | A write or deletion reads the old value for its size, at 1,000 fuel for up to 1 MiB. A service with many large uncached values can make a transaction read far more from the disk than its fuel covers. |
+| Low | Fresh accounts can fill the idempotency share of a service that lets any account change its state. Several services with half-full shares shrink those of the others. |
 | Low | A retry under an idempotency key does not run the service. A device that the service refuses can read an outcome if it guesses the key and the argument, or occupy a predictable key. A key per device would end retries from another device. |
-| Low | Any key can make a trace scan about 6 MiB per block without fuel. In a group with over 2 MiB of queue records, its cursor names a service with a queue. |
 | Low | A lookup by a device has no scope, because a request record does not name its service. It needs the reference. |
-| Low | Controllers and pins outlast the grant of the key that set them. Any caller that makes a service fail 512 times overwrites its log. |
+| Low | Any key can make a trace scan about 6 MiB per block without fuel. |
+| Low | Pins outlast the grant of the key that set them. Any caller that makes a service fail 512 times overwrites its log. |
 
 ## Random tests
 

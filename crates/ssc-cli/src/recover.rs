@@ -28,7 +28,7 @@ pub struct RecoverArguments {
     /// The group that has halted
     #[arg(long, value_name = "GROUP")]
     group: u16,
-    /// The key file of an operator
+    /// The key file of an operator. A restart needs the same command from a threshold of the operators within 10 minutes
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// Restart the group. Without it, the command only says what a restart can lose
@@ -262,7 +262,8 @@ impl Recovery<'_> {
             }
             if Instant::now() >= deadline {
                 bail!(
-                    "group {} has certified no block after {:?}; see `ssc status`, and repeat the command",
+                    "group {} has certified no block after {:?}; a restart needs this command from a threshold of the operators within \
+                     10 minutes; see `ssc status`, and repeat the command",
                     self.group,
                     self.timeout
                 );

@@ -15,14 +15,14 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let (mut genesis, keys) = deal_cluster(&[4, 7], |id| format!("host{id}:1"), [1; 32]);
-        let operators = Vec::from_iter((1..=3).map(|seed| SigningKey::from_seed([seed; 32])));
+        let operators = Vec::from_iter((1..=4).map(|seed| SigningKey::from_seed([seed; 32])));
         genesis.operators = Operators::new(operators.iter().map(SigningKey::get_public_key));
         let shares = keys.into_iter().map(|keys| keys.into_iter().map(|keys| keys.group_share).collect()).collect();
         Self { history: genesis.clone().into(), genesis, operators, shares }
     }
 
     fn sign_change(&self, change: RegistryChange) -> RegistryRecord {
-        sign_changes(self.history.get_registry(), vec![change], &self.operators[..2])
+        sign_changes(self.history.get_registry(), vec![change], &self.operators[..3])
     }
 
     fn apply_change(&mut self, change: RegistryChange) {
@@ -62,9 +62,9 @@ fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
     let mut refuse = |registry: &Registry, keys: &[SigningKey]| {
         fixture.history.add_record(sign_changes(registry, vec![build_grant("a")], keys)).unwrap_err()
     };
-    assert_eq!(refuse(&registry, &operators[..1]), RecordError::BelowThreshold { actual: 1, threshold: 2 });
+    assert_eq!(refuse(&registry, &operators[..2]), RecordError::BelowThreshold { actual: 2, threshold: 3 });
     assert_eq!(
-        refuse(&registry, &[operators[0].clone(), stranger.clone()]),
+        refuse(&registry, &[operators[0].clone(), operators[1].clone(), stranger.clone()]),
         RecordError::UnknownOperator(stranger.get_public_key())
     );
     assert!(matches!(
@@ -197,6 +197,21 @@ fn changes_are_checked_before_they_are_signed() {
         assert!(matches!(check(RegistryChange::SetOperators(operators)), Err(RegistryError::Operators { .. })));
     }
     assert!(matches!(check(RegistryChange::ActivateProtocol { version: 0 }), Err(RegistryError::ProtocolOrder { .. })));
+}
+
+#[test]
+fn any_two_updates_have_at_least_two_common_signers() {
+    let registry = Fixture::new().genesis;
+    for key_count in 2..=MAX_OPERATOR_COUNT as u8 {
+        let default = Operators::new((0..key_count).map(|index| PublicKey([index; 32])));
+        assert!(3 * default.threshold > 2 * key_count);
+        for threshold in 0..=key_count {
+            let change = RegistryChange::SetOperators(Operators { threshold, ..default.clone() });
+            let is_accepted = RegistryUpdate::new(&registry, vec![change]).check_changes(&registry).is_ok();
+            assert_eq!(is_accepted, 2 * threshold >= key_count + 2, "{threshold} of {key_count}");
+            assert!(is_accepted || threshold < default.threshold, "{threshold} of {key_count}");
+        }
+    }
 }
 
 #[test]

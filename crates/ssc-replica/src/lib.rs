@@ -11,6 +11,7 @@
 
 mod action;
 mod admission;
+mod approvals;
 mod batch;
 mod batch_pool;
 mod block_log;

@@ -93,6 +93,7 @@ pub struct Replica {
     is_serving: bool,
     /// Set during a drain: when the admitted requests are given back to their clients.
     drain_deadline: Option<MonotonicTime>,
+    approvals: crate::approvals::Approvals,
     /// When a block was last applied, or there was last no work.
     last_progress_time: MonotonicTime,
 
@@ -194,6 +195,7 @@ impl Replica {
             exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),
             is_serving: false,
             drain_deadline: None,
+            approvals: Default::default(),
             last_progress_time: now.monotonic,
             unverified_batches: Vec::new(),
             verification_deadline: None,

@@ -16,7 +16,8 @@ pub enum AdminRole {
     /// Reads everything.
     #[error("a monitor or an operator")]
     Monitor,
-    /// Also changes what the replica does.
+    /// Also changes what the replica does. A drain or a forced rejoin needs the replica's own key, or the same command
+    /// from a threshold of the operators.
     #[error("an operator or of the replica itself")]
     Operator,
 }

@@ -36,17 +36,18 @@ fn get_first_protocol_version() -> u32 {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Operators {
-    /// The number of signatures that an update needs. It is a majority, so any two updates have a common signer.
+    /// The number of signatures that an update needs. Any two updates have at least two common signers, unless there
+    /// is only one key. So two updates of one version take `2 * threshold - keys.len()` dishonest keys.
     pub threshold: u8,
     /// The keys.
     pub keys: BTreeSet<PublicKey>,
 }
 
 impl Operators {
-    /// Returns `keys` with the smallest majority as their threshold.
+    /// Returns `keys` with the smallest threshold above two thirds of them.
     pub fn new(keys: impl IntoIterator<Item = PublicKey>) -> Self {
         let keys = BTreeSet::from_iter(keys);
-        Self { threshold: (keys.len() / 2 + 1).try_into().unwrap_or(u8::MAX), keys }
+        Self { threshold: (keys.len() * 2 / 3 + 1).try_into().unwrap_or(u8::MAX), keys }
     }
 
     pub(crate) fn build_error(&self) -> RegistryError {
@@ -55,12 +56,9 @@ impl Operators {
 
     pub(crate) fn validate(&self) -> Result<(), RegistryError> {
         let key_count = self.keys.len();
-        let is_majority = (key_count / 2 + 1..=key_count).contains(&self.threshold.into());
-        if key_count == 0 || (is_majority && key_count <= MAX_OPERATOR_COUNT) {
-            Ok(())
-        } else {
-            Err(self.build_error())
-        }
+        let min_threshold = (key_count.div_ceil(2) + 1).min(key_count);
+        let is_safe = (min_threshold..=key_count).contains(&self.threshold.into());
+        if key_count == 0 || (is_safe && key_count <= MAX_OPERATOR_COUNT) { Ok(()) } else { Err(self.build_error()) }
     }
 }
 
@@ -167,10 +165,10 @@ pub enum RegistryError {
     /// A namespace is not a valid name segment.
     #[error("invalid namespace {0:?}: expected characters of a-z, 0-9, '-', '_' and '.'")]
     Namespace(String),
-    /// The threshold of the operators is no majority, or there are too many.
+    /// The threshold of the operators is too low or too high, or there are too many.
     #[error(
         "the operators have threshold {threshold} and {key_count} keys; expected 1 to {MAX_OPERATOR_COUNT} distinct \
-         keys and a threshold of more than half of them"
+         keys and a threshold of at least half of them plus 1, so that one key cannot sign two updates of one version"
     )]
     Operators {
         /// The threshold.

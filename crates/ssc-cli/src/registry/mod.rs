@@ -46,7 +46,7 @@ pub enum RegistryCommand {
         /// All public keys
         #[arg(required = true)]
         keys: Vec<PublicKey>,
-        /// The number of signatures that an update needs [default: the smallest majority]
+        /// The number of signatures that an update needs [default: more than two thirds of the keys]
         #[arg(long, value_name = "N")]
         threshold: Option<u8>,
         #[command(flatten)]

@@ -80,6 +80,23 @@ fn a_group_that_keeps_f_plus_one_disks_restarts_without_a_loss() {
 }
 
 #[test]
+fn a_restart_needs_a_threshold_of_the_operators() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    let counter = hosts.cluster.deploy("counter", 0, COUNTER_MODULE);
+    let [first_key, second_key] = ["first", "second"].map(|name| hosts.cluster.generate_key(name));
+    hosts.cluster.run_line(&format!("registry set-operators {first_key} {second_key}")).parse_json(0);
+    counter.call("add", json!([100]));
+    lose_disks(&hosts, &mut processes, &[2, 3], &[0, 1, 2, 3], || ());
+    let run_confirm = |options: &str| hosts.cluster.run_line(&format!("cluster recover --group 0 --confirm {options}"));
+    hosts.cluster.run_line("cluster recover --group 0 --key first.key").parse_json(0);
+    run_confirm("--key first.key --timeout-s 3").assert_error(1, "from a threshold of the operators");
+    assert_eq!(hosts.cluster.fetch_statuses(0)[2]["phase"], "recovering");
+    assert_eq!(run_confirm("--key second.key").parse_json(0)["is_restarted"], true);
+    assert_eq!(counter.call("add", json!([1])), 101);
+}
+
+#[test]
 fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
     let hosts = Hosts::create();
     let mut processes = hosts.start_all_hosts();

@@ -40,7 +40,7 @@ impl Cluster {
         (directory, addresses)
     }
 
-    fn generate_key(&self, name: &str) -> String {
+    pub fn generate_key(&self, name: &str) -> String {
         self.run_line(&format!("key generate {name}.key")).parse_json(0)["public_key"].as_str().unwrap().into()
     }
 
@@ -90,12 +90,14 @@ fn an_update_reaches_a_group_that_was_down_and_survives_a_restart() {
 #[test]
 fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
     let cluster = Cluster::start(1, 1);
-    let [a, b, c, shop] = ["a", "b", "c", "shop"].map(|name| cluster.generate_key(name));
-    cluster.run_line(&format!("registry set-operators {a} {b} {c} --threshold 1")).assert_error(1, "more than half");
-    assert_eq!(cluster.run_line(&format!("registry set-operators {a} {b} {c}")).parse_json(0)["version"], 2);
+    let [a, b, c, d, shop] = ["a", "b", "c", "d", "shop"].map(|name| cluster.generate_key(name));
+    cluster
+        .run_line(&format!("registry set-operators {a} {b} {c} --threshold 2"))
+        .assert_error(1, "half of them plus 1");
+    assert_eq!(cluster.run_line(&format!("registry set-operators {a} {b} {c} {d}")).parse_json(0)["version"], 2);
     let grant = format!("registry set-namespace shop {shop}");
     cluster.run_line(&grant).assert_error(1, "is not an operator key");
-    cluster.run_line(&format!("{grant} --operator-key a.key --operator-key a.key")).assert_error(1, "1 of the 2");
+    cluster.run_line(&format!("{grant} --operator-key a.key --operator-key a.key")).assert_error(1, "1 of the 3");
 
     assert_eq!(cluster.run_line(&format!("{grant} --propose grant.toml")).parse_json(0)["signature_count"], 0);
     cluster.run_line(&format!("registry set-monitors {shop} --propose rival.toml --operator-key c.key")).parse_json(0);
@@ -103,9 +105,9 @@ fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
     cluster.run_line("registry sign grant.toml --operator-key a.key").parse_json(0);
     assert_eq!(cluster.run_line(&format!("{grant} --propose grant.toml")).parse_json(0)["signature_count"], 1);
     cluster.run_line(&format!("{grant} --propose a.key")).assert_error(1, "exists and is not this proposal");
-    cluster.run_line("registry submit grant.toml").assert_error(1, "1 of the 2");
+    cluster.run_line("registry submit grant.toml").assert_error(1, "1 of the 3");
     for _ in 0..2 {
-        cluster.run_line("registry sign grant.toml --operator-key b.key").parse_json(0);
+        cluster.run_line("registry sign grant.toml --operator-key b.key --operator-key d.key").parse_json(0);
     }
     cluster.run_line("registry sign rival.toml --operator-key b.key").assert_error(1, "has signed another update");
 
@@ -119,7 +121,8 @@ fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
     }
     assert_eq!(cluster.deploy_shop(0), Some(0));
     cluster.run_line("registry submit rival.toml").assert_error(1, "by another update");
-    let monitors = format!("registry set-monitors {shop} --operator-key a.key --operator-key c.key");
+    let monitors =
+        format!("registry set-monitors {shop} --operator-key a.key --operator-key c.key --operator-key d.key");
     assert_eq!(cluster.run_line(&monitors).parse_json(0)["version"], 4);
     assert_eq!(cluster.show_registry()["registry"]["monitors"], json!([shop]));
 }

@@ -1,8 +1,8 @@
 //! The public status of a replica, and the commands that need authentication.
 
 use ssc_types::{
-    AdminCommand, AdminError, AdminIdentity, AdminReply, Now, PublicKey, ReplicaDetails, ReplicaPhase, ReplicaStatus,
-    SUPPORTED_PROTOCOL_VERSIONS, ServiceName,
+    AdminCommand, AdminError, AdminIdentity, AdminReply, MemberIndex, Now, PublicKey, ReplicaDetails, ReplicaPhase,
+    ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, ServiceName,
 };
 
 use super::Replica;
@@ -18,6 +18,7 @@ impl Replica {
     ) -> Result<AdminReply, AdminError> {
         let registry = self.get_history().get_registry().clone();
         let identity = AdminIdentity::authorize_command(&registry, self.config.id, key, &command)?;
+        let is_own_key = registry.get_member(self.config.id).is_some_and(|member| member.key == identity.key);
         match command {
             AdminCommand::GetDetails => {
                 let is_visible = |service: &ServiceName| identity.may_inspect_service(&registry, service);
@@ -27,15 +28,55 @@ impl Replica {
                     ReplicaDetails { hot_services: hot_services.unwrap_or_default(), ..self.get_details(now) };
                 Ok(AdminReply::Details(Box::new(details)))
             }
-            AdminCommand::SetDraining(is_draining) => {
-                self.set_draining(now, is_draining);
+            AdminCommand::SetDraining(false) => {
+                self.set_draining(now, false);
+                Ok(AdminReply::Progress { is_finished: false })
+            }
+            AdminCommand::SetDraining(true) => {
+                if self.drain_deadline.is_none() && !is_own_key {
+                    if !self.approvals.add_approval(now.monotonic, &registry.operators, identity.key, &command) {
+                        return Ok(AdminReply::Progress { is_finished: false });
+                    }
+                    self.check_remaining_quorum()?;
+                    self.approvals.clear_approvals();
+                }
+                self.set_draining(now, true);
                 Ok(AdminReply::Progress { is_finished: self.is_ready_to_stop() })
             }
-            AdminCommand::ForceRejoin { survivors } => {
-                self.consensus.force_rejoin(now, &survivors).map_err(|error| AdminError::Failed(error.to_string()))?;
-                Ok(AdminReply::Progress { is_finished: !self.consensus.get_safety_record().is_recovering })
+            AdminCommand::ForceRejoin { ref survivors } => {
+                let member_count = self.config.get_group().members.len();
+                if survivors.len() > member_count {
+                    return Err(AdminError::Failed(format!("expected at most {member_count} survivors")));
+                }
+                if is_own_key || self.approvals.add_approval(now.monotonic, &registry.operators, identity.key, &command)
+                {
+                    let result = self.consensus.force_rejoin(now, survivors);
+                    result.map_err(|error| AdminError::Failed(error.to_string()))?;
+                }
+                let is_finished = !self.consensus.get_safety_record().is_recovering;
+                if is_finished {
+                    self.approvals.clear_approvals();
+                }
+                Ok(AdminReply::Progress { is_finished })
             }
         }
+    }
+
+    /// Checks that a quorum of peers is connected and not on standby, which a draining peer is.
+    fn check_remaining_quorum(&self) -> Result<(), AdminError> {
+        let (group, leader) = (self.config.get_group(), self.consensus.get_status().leader);
+        let is_serving = |member: &&MemberIndex| {
+            usize::from(**member) < group.members.len()
+                && (**member == leader || !self.load_balancer.is_standby(**member, leader))
+        };
+        let serving_count = self.outbox.get_connected_peers().iter().filter(is_serving).count();
+        let quorum_size = group.get_quorum_size();
+        if serving_count < quorum_size {
+            return Err(AdminError::Failed(format!(
+                "refused to drain: the group needs {quorum_size} serving members and would keep {serving_count}"
+            )));
+        }
+        Ok(())
     }
 
     /// Returns what any client may learn about the replica.

@@ -13,6 +13,7 @@ use super::*;
 use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
 use crate::{ClientId, Job, Lane};
 
+const OPERATOR_KEYS: [ssc_types::PublicKey; 2] = [ssc_types::PublicKey([1; 32]), ssc_types::PublicKey([2; 32])];
 const SECOND: Duration = Duration::from_secs(1);
 const STEP_DURATION: Duration = Duration::from_micros(500);
 
@@ -41,7 +42,7 @@ impl Group {
 
     fn start_with_limits(limits: Limits) -> Self {
         let (registry, mut keys) = deal_cluster(&[4], |_| String::new(), [1; 32]);
-        let registry = Arc::new(Registry { limits, ..registry });
+        let registry = Arc::new(Registry { limits, operators: ssc_types::Operators::new(OPERATOR_KEYS), ..registry });
         let mut group = Self {
             replicas: Vec::new(),
             time: Duration::ZERO,
@@ -306,4 +307,24 @@ fn a_checkpoint_becomes_durable_only_after_its_certificate() {
         group.replicas[3].handle_job_result(now, job.run());
     }
     assert!(group.run_until(SECOND, |group| get_checkpoint_height(group, 3) > 0));
+}
+
+#[test]
+fn remote_drain_needs_a_threshold_of_operators_and_a_remaining_quorum() {
+    let mut group = Group::start();
+    let send_drain = |group: &mut Group, index: usize, key| {
+        let now = group.get_now();
+        let result =
+            group.replicas[index].handle_admin_command(now, Some(key), ssc_types::AdminCommand::SetDraining(true));
+        result.map(|_| group.replicas[index].drain_deadline.is_some()).map_err(|error| error.to_string())
+    };
+    for index in [2, 2, 3] {
+        assert_eq!(send_drain(&mut group, index, OPERATOR_KEYS[0]), Ok(false));
+    }
+    assert_eq!(send_drain(&mut group, 2, OPERATOR_KEYS[1]), Ok(true));
+    assert!(group.run_until(5 * SECOND, |group| group.replicas[3].load_balancer.is_standby(2, 0)));
+    let error = send_drain(&mut group, 3, OPERATOR_KEYS[1]).unwrap_err();
+    assert!(error.contains("needs 3 serving members and would keep 2"), "{error}");
+    let own_key = group.replicas[3].config.get_group().members[3].key;
+    assert_eq!(send_drain(&mut group, 3, own_key), Ok(true));
 }
