@@ -57,8 +57,39 @@ mean, and the room's queue peaked at 37,671 calls and 15 MiB. All misses were ou
 | Beside call cycles, the neighbours' p99 was 1.1 s | A suspension's store writes cost no fuel, so blocks were long | 10,000 fuel per suspension | 710 ms, still a miss. The p50 fell from 183 to 132 ms |
 | Memory grew by about 6 MiB/s under the flood | The cache kept the blocks of deleted tables, which held consumed queue segments | Evict them at each checkpoint | The peak cache of the costly-neighbour run fell from 50 to 22 MiB |
 
-A profile of the hot replica under call cycles was flat: no function had more than 8%. Capping one service at half of a
-block's fuel would shorten those blocks further, at the cost of the hot room's capacity. It was not tried.
+## A budget for heavy services
+
+A profile of the hot replica under call cycles was flat: no function had more than 8%. The neighbours ran first in every
+block, but a request waits for about three blocks, and the backlog filled each to `max_block_fuel`. Heavy services now
+share a part of the block. A cap per service would not help against several of them.
+
+| Part of `max_block_fuel` | Call cycles: neighbours' p50, p99 | Cycles answered | Room flood: neighbours' p50, p99 | Calls answered |
+|---|---|---|---|---|
+| All | 171, 351 ms | 14,900/s | 131, 285 ms | 128,400/s |
+| Half | | | 66, 134 ms | 108,700/s |
+| **A quarter** | 36, 116 ms | 16,400/s | 35, 96 ms | 104,500/s |
+
+These are single runs of 8 s on tmpfs, at load averages of 25 for the cycles and 85 for the flood. The quarter costs a
+flooded room a fifth of its throughput, because each block verifies 59 slices and waits for two round trips. It keeps the
+neighbours within the latency objective, which the whole block does not. Across distant sites it will cost more; that was
+not measured.
+
+## The tail of 20,000 calls/s was in the sources
+
+Requests that stayed in the hot group had a p99 of 27 to 103 ms in every one of these runs. The sources have one replica
+each, so no quorum hides a wait for a core or for the disk that all 66 processes share.
+
+| Sources beside other builds | Load average | p99 of the calls |
+|---|---|---|
+| On the disk, at normal priority | 39 to 80; 56 to 60 | 557 ms; 281 ms |
+| On tmpfs, at normal priority | 53 to 67; 60 to 64 | 89 ms; 125 ms |
+| On the disk, at a higher priority | 45 to 55 | 103 ms |
+
+Two earlier runs, beside a build of nearly the same priority, had 4 s of latency in their first seconds, also inside the
+hot group, and refused calls. Unrelated processes were later seen on the hot group's cores, but the cause was not
+established. It did not recur.
+
+## In the simulator
 
 A wrong first guess in the simulator: a refusal between healthy groups looked like a leak of credits to the dead groups.
 The case's fuel limit was so small that the relay itself was past capacity before the fault began.
