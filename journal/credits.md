@@ -76,14 +76,14 @@ not measured.
 
 ## The tail of 20,000 calls/s was in the sources
 
-Requests that stayed in the hot group had a p99 of 27 to 103 ms in every one of these runs. The sources have one replica
+Requests that stayed in the hot group had a p99 of 16 to 103 ms in every one of these runs. The sources have one replica
 each, so no quorum hides a wait for a core or for the disk that all 66 processes share.
 
 | Sources beside other builds | Load average | p99 of the calls |
 |---|---|---|
 | On the disk, at normal priority | 39 to 80; 56 to 60 | 557 ms; 281 ms |
 | On tmpfs, at normal priority | 53 to 67; 60 to 64 | 89 ms; 125 ms |
-| On the disk, at a higher priority | 45 to 55 | 103 ms |
+| On the disk, at a higher priority | 45 to 55; 67 to 86 | 103 ms; 346 ms |
 
 Two earlier runs, beside a build of nearly the same priority, had 4 s of latency in their first seconds, also inside the
 hot group, and refused calls. Unrelated processes were later seen on the hot group's cores, but the cause was not
