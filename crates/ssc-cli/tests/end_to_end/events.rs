@@ -147,3 +147,12 @@ fn gateway_resumes_from_a_cursor_and_disconnects_a_subscriber_that_does_not_read
     wait_until("the stalled subscriber has lost its slot", || gateway.send_request(&route, "", "").status == 403);
     assert!(std::iter::from_fn(|| stalled.read_message()).count() < EVENT_COUNT as usize);
 }
+
+#[test]
+fn events_beyond_the_quota_of_a_service_fail() {
+    let cluster = Cluster::start_with_limits(&[1], Limits { service_storage_bytes: 50_000, ..Limits::default() });
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    service.call("emit_events", json!(["x", 10_000, 4]));
+    service.run("call", "emit_events", json!(["x", 10_000, 1])).assert_error(5, "the storage quota of the service");
+    assert_eq!(service.call("emit_events", json!(["x", 1, 1])), 4);
+}
