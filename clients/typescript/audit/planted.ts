@@ -51,6 +51,19 @@ class Editor {
     return this.findEntry("Started", (entry) => entry.id === id);
   }
 
+  /** Returns two calls from one service to another, in the order in which they ran. */
+  findCallPair(): Entry[] {
+    for (const { log } of this.record.services) {
+      const firstCalls = new Map<string | null, Entry>();
+      for (const entry of log.filter(({ kind }) => kind === "Received")) {
+        const first = firstCalls.get(entry.caller);
+        if (first) return [first, entry];
+        firstCalls.set(entry.caller, entry);
+      }
+    }
+    return [];
+  }
+
   /** Replaces `entry` in its log with the result of `getReplacements`. */
   replaceEntry(entry: Entry | undefined, getReplacements: (entry: Entry) => Entry[]): void {
     const service = this.record.services.find(({ log }) => log.includes(entry!));
@@ -158,8 +171,7 @@ const MUTATIONS: Mutation[] = [
     "a call overtakes another",
     "Order",
     (it) => {
-      const received = it.record.services[0]!.log.filter(({ kind }) => kind === "Received");
-      const [first, second] = received.filter(({ caller }) => caller === received[0]!.caller);
+      const [first, second] = it.findCallPair();
       it.removeEntry(first);
       it.replaceEntry(second, (second) => [second, first!]);
     },
