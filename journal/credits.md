@@ -89,6 +89,13 @@ Two earlier runs, beside a build of nearly the same priority, had 4 s of latency
 hot group, and refused calls. Unrelated processes were later seen on the hot group's cores, but the cause was not
 established. It did not recur.
 
+## Open questions
+
+The room's limit ranged from 86,500 to 160,000 calls/s within ten minutes on the shared host, so the 90% target for a flood
+is not established. No run with a standing backlog reached 130,000/s, while one without a backlog reached 160,000/s. A
+queued call is written to the state tree and read again, and a call that runs in its first block is not, so part of that gap
+may be real. An idle host would tell.
+
 ## In the simulator
 
 A wrong first guess in the simulator: a refusal between healthy groups looked like a leak of credits to the dead groups.
