@@ -8,6 +8,7 @@ import {
   Client,
   type ClientOptions,
   type Delegation,
+  DelegationExpiredError,
   type DelegationTerms,
   EpochError,
   ExpiredError,
@@ -37,6 +38,8 @@ import {
   type Subscription,
   createRecord,
 } from "./record.js";
+
+type DelegationMisuse = (typeof DELEGATION_MISUSES)[number];
 
 const DAY_MS = 86_400_000;
 const ReplyCodec = codec.defineResult(PositionCodec, codec.unit);
@@ -148,10 +151,13 @@ export class Operations {
     recordAnswer(operation, { outcome }, "Original");
   }
 
-  /** Sends an update that the delegation of its signer does not permit. */
-  async runDelegationMisuse(service: number, variant: (typeof DELEGATION_MISUSES)[number]): Promise<void> {
+  /** Signs `operation` under a delegation that does not permit it. */
+  private async signDelegationMisuse(
+    operation: Operation,
+    variant: DelegationMisuse,
+  ): Promise<[PreparedRequest, number]> {
     const { signer } = this.device;
-    const changes: Record<typeof variant, Partial<DelegationTerms>> = {
+    const changes: Record<DelegationMisuse, Partial<DelegationTerms>> = {
       // The name starts with the scope, but not with all its segments.
       OutOfScope: { scope: this.deployment.controller.slice(0, -1) },
       ReadOnly: { isReadOnly: true },
@@ -162,10 +168,22 @@ export class Operations {
     const terms = { device: signer.publicKey, scope: this.deployment.controller, expiryMs: Date.now() + DAY_MS };
     const signed = await signDelegation(this.deployment.clusterKeys, this.account, { ...terms, ...changes[variant] });
     const delegation = variant === "Forged" ? { ...signed, is_read_only: false } : signed;
+    try {
+      const request = await this.signUpdate({ signer, delegation }, this.buildUpdate(operation, buildProbe([])));
+      return [request, delegation.expiry_ms];
+    } catch (error) {
+      // On a busy machine, the short delegation can expire before the client signs. Nothing has been sent then.
+      if (variant !== "Expired" || !(error instanceof DelegationExpiredError)) throw error;
+      return this.signDelegationMisuse(operation, variant);
+    }
+  }
+
+  /** Sends an update that the delegation of its signer does not permit. */
+  async runDelegationMisuse(service: number, variant: DelegationMisuse): Promise<void> {
     const operation = this.startOperation(service, { kind: "DelegationMisuse", variant });
-    const request = await this.signUpdate({ signer, delegation }, this.buildUpdate(operation, buildProbe([])));
+    const [request, expiryMs] = await this.signDelegationMisuse(operation, variant);
     // The clock of the group decides when a delegation ends.
-    while (variant === "Expired" && (await this.readBlockTimeMs(service)) <= delegation.expiry_ms) await delay(500);
+    while (variant === "Expired" && (await this.readBlockTimeMs(service)) <= expiryMs) await delay(500);
     await this.submitRequest(operation, request, "Original").catch((error: unknown) => {
       if (!(error instanceof UnknownOutcomeError && isRefusal(error.cause))) throw error;
       recordAnswer(operation, { outcome: "Denied" }, "Original");
