@@ -10,7 +10,7 @@
 //!   not depend on the compiler, on the stack of the calling thread or on earlier transactions.
 //! - Nothing that a guest does results in a [`RuntimeError`], and no local failure results in a [`Transaction`].
 //! - The limits, the fuel table, the failure messages and the continuation format enter replicated state, so they
-//!   are part of the protocol. `docs/abi.md` lists them.
+//!   are part of the protocol. `docs/abi.md` and `docs/limits.md` list them.
 
 mod abi;
 mod complexity;
