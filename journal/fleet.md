@@ -1,7 +1,7 @@
 # Beryl on separate machines
 
 The goal was 60 groups of 7 on one-core virtual machines within the latency objective. Throughput and safety held. The
-objective did not, and no change that was tried fixed it. [docs/fleet.md](../docs/fleet.md) has the hardware and the
+objective did not; the [second pass](#second-pass) met it on four-core hosts. [docs/fleet.md](../docs/fleet.md) has the hardware and the
 results. All figures below are single runs on machines whose speed varies from minute to minute.
 
 ## Design of the deployment
@@ -62,7 +62,7 @@ they make the tail worse. The three parts of A were not measured separately. Non
 Also without gain: CUBIC instead of BBR (3 groups at 2.5x, `transfer` 106 / 218 against 111 / 219), and 8-core hosts
 with a spare core (225 / 421). Half the load still misses (213 / 509), so faster execution will not be enough.
 
-## What to try next
+## What the first pass proposed
 
 1. Move a stream away from a slow server or puller. The puller can compare the block time of a slice with its clock.
    It must connect to the new server before it leaves the old one.
@@ -74,3 +74,35 @@ with a spare core (225 / 421). Half the load still misses (213 / 509), so faster
 - Two runs were lost to the build with the replay bug and to the reused keys, and the only run at 2.5x on one-core
   machines to a script that stopped the replicas on a timer.
 - Most large runs are formally invalid, because one of twelve generators exceeded the send lag limit.
+
+## Second pass
+
+Each replica logged every message and round, on 210 and then 420 one-core machines.
+
+| Finding | Evidence | Change | Gain |
+|---|---|---|---|
+| Steal time was mostly self-inflicted | Stalls recurred at multiples of 100 ms, and leaders at 82% busy had a median of 8% against 1% for followers. The host counts its own work for the machine against its quota | The leader carries no streams and no clients | Leaders and followers are both 60% busy, with 1% |
+| Batches delayed the signature shares | The second phase took 9.5 ms | [Batches on the certificate](pacing.md#e-batches-on-the-certificate), and inline log writes | 5.7 ms. Together with the row above, a hop went from 35 to 27 ms and `chat` from 112 / 271 to 86 / 193 |
+| A few machines stall for up to 100 ms | | Standby for slow members | Stalls above 80 ms were 0.15% of the time of members on standby, and 0.004% of the others |
+| One slow leader sets the latency of every `transfer` | The leader of the payments group had four times the response delay of its peers, and 41 blocks/s | It resigns at 1.5 times the median instead of 4 times plus 2 ms; writes go to the leader first | `transfer` p50 from 168 to 148 ms. The p99 of the generators without lag went from about 325 to 295 ms |
+
+The first two rows compare runs on different clusters, of 30 and 60 groups for the phases.
+
+On one-core machines the p99 stayed above 250 ms. Hosts with four cores and four replicas have the same CPU per replica, and
+absorb each other's peaks: the median is worse (162 ms), probably because four replicas share one tunnel thread, and the tail is
+85 ms instead of 150.
+
+Without effect or not built:
+
+- Below 257 machines, the tunnel contacts every peer every 2 s, which showed as a 2 s period in the p99 of 30 groups.
+- Pure TCP acknowledgements are about a quarter of the packets. Leaving one byte unread would suppress most, but invites
+  tail-loss probes. Not tried.
+- Relaying small batches through the leader saves 36 of about 210 packets per block, and costs the leader about as much in bytes.
+  Estimated only.
+
+What to try next: a second subscription for the streams of the hottest group; a `transfer` that needs fewer message delays per
+block, with a relay of the certificate by the signers; and fewer packets from clients, which send nearly one per request.
+
+Mistakes: the preload of 0.7 GB on 60 groups was not rehearsed with four replicas per disk, and cost 45 core-hours without a
+result. At 142 groups one history was missing from the first merge, and the second merge did not finish before the cluster was
+released.

@@ -3,6 +3,7 @@
 
 scripts/plot_reports.py timeline report.json --event 16 partition --output timeline.svg
 scripts/plot_reports.py scaling --series "one core" a.json b.json --output scaling.svg
+scripts/plot_reports.py latency a.json b.json --output latency.svg
 """
 
 import argparse
@@ -24,6 +25,7 @@ class Report:
 
     group_count: int
     updates_per_s: float
+    worst_p50_ms: float
     worst_p99_ms: float
     goodput: list[int]
     refused_counts: list[int]
@@ -31,13 +33,15 @@ class Report:
 
 
 def load_report(path: Path) -> Report:
-    """Reads the last line of `path`. The rate and the worst p99 are those of the first phase, without `post`."""
+    """Reads the last line of `path`. The rate and the worst quantiles are those of the first phase, without `post`."""
     report = json.loads(path.read_text().splitlines()[-1])
     phase, timeline = report["phases"][0], report["timeline"]
+    classes = [entry for entry in phase["operations"] if entry["kind"] != "post"]
     return Report(
         group_count=report["groups"],
         updates_per_s=phase["updates_per_s"],
-        worst_p99_ms=max(entry["p99_ms"] for entry in phase["operations"] if entry["kind"] != "post"),
+        worst_p50_ms=max(entry["p50_ms"] for entry in classes),
+        worst_p99_ms=max(entry["p99_ms"] for entry in classes),
         goodput=[second["goodput"] for second in timeline],
         refused_counts=[second["refused"] for second in timeline],
         p99_ms=[min(second["p99_ms"], MAX_PLOTTED_LATENCY_MS) for second in timeline],
@@ -79,6 +83,20 @@ def plot_scaling(reports_by_label: dict[str, list[Report]]) -> Figure:
     return figure
 
 
+def plot_latency(reports: list[Report]) -> Figure:
+    """Plots the p50 and the p99 of the slowest class against the update rate, with one point per report."""
+    figure = Figure(figsize=(6, 3.2), layout="constrained")
+    axes = figure.add_subplot()
+    rates = [report.updates_per_s for report in reports]
+    axes.plot(rates, [min(report.worst_p99_ms, MAX_PLOTTED_LATENCY_MS) for report in reports], "o", label="p99")
+    axes.plot(rates, [min(report.worst_p50_ms, MAX_PLOTTED_LATENCY_MS) for report in reports], "s", label="p50")
+    axes.axhline(LATENCY_OBJECTIVE_MS, color="gray", linewidth=0.8)
+    axes.set(xlabel="completed updates/s", ylabel="ms", yscale="log")
+    axes.set_xlim(left=0)
+    axes.legend(fontsize=8)
+    return figure
+
+
 def parse_arguments() -> argparse.Namespace:
     """Parses the command line, and exits on a usage error."""
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -88,7 +106,9 @@ def parse_arguments() -> argparse.Namespace:
     timeline.add_argument("--event", nargs=2, action="append", default=[], metavar=("SECONDS", "LABEL"))
     scaling = commands.add_parser("scaling", help="several runs against their group count")
     scaling.add_argument("--series", nargs="+", action="append", required=True, metavar=("LABEL", "REPORT"))
-    for command in (timeline, scaling):
+    latency = commands.add_parser("latency", help="several runs against their update rate")
+    latency.add_argument("reports", nargs="+", type=Path)
+    for command in (timeline, scaling, latency):
         command.add_argument("--output", type=Path, required=True, help="an .svg or .png file")
     return parser.parse_args()
 
@@ -99,6 +119,8 @@ def main() -> None:
     if arguments.command == "timeline":
         events = [(float(time_s), label) for time_s, label in arguments.event]
         figure = plot_timeline(load_report(arguments.report), events)
+    elif arguments.command == "latency":
+        figure = plot_latency([load_report(path) for path in arguments.reports])
     else:
         figure = plot_scaling(
             {label: [load_report(Path(path)) for path in paths] for label, *paths in arguments.series}
