@@ -136,3 +136,22 @@ and the audit met none of those failures in 529 faults.
 
 The audit was repeated after the last fixes, at `dbcbd9d`: seed 9 with groups of 4 and seed 10 with groups of 7, 180 s
 and about 40 faults each. Neither had a violation, and the checker caught all 21 planted ones in both.
+
+## On separate machines, and the soak
+
+Both ran at `ac5733d`, after the last fix to the replica.
+
+The audit used three of 60 groups for 338 s, beside Beryl's peak load, through 22 faults that included two power losses of all
+hosts. It found no violation in 95,000 operations, and caught the 35 planted ones that apply without knowledge of the faults.
+
+The soak ran for 30 minutes on 3 groups of 4, with no violation and every series within its tolerance. Medians of the three thirds:
+
+| Series | First | Middle | Last |
+|---|---|---|---|
+| Resident memory of the largest replica that kept running, MiB | 65 | 71 | 73 |
+| Its file descriptors | 131 | 173 | 165 |
+| Largest data directory, MiB | 97 | 121 | 123 |
+| p99 of updates between faults, ms | 60 | 67 | 115 |
+
+A full build and test run shared the host during the last third, which is the likely cause of that p99. Its last round, on an
+idle host, had 19 ms.
