@@ -115,16 +115,15 @@ impl Replica {
         }
     }
 
-    /// Broadcasts a batch with `message`, unless an own batch with a message of that sender is uncertified.
+    /// Broadcasts a batch with `message`, unless an own batch with a current message of that sender is uncertified. A
+    /// faulty leader can leave one of an earlier attempt uncertified for ever.
     fn submit_key_generation_message(&mut self, now: Now, message: Box<KeyGenerationMessage>) {
-        let mut pooled = self.pool.iter_sender(self.config.id.member);
-        let is_pending =
-            pooled.any(|pooled| {
-                pooled.batch.payload.key_generation.as_ref().is_some_and(|pending| {
-                    (pending.sender, pending.get_phase()) == (message.sender, message.get_phase())
-                })
-            });
-        drop(pooled);
+        let Some(attempt) = self.get_key_generation() else { return };
+        let is_pending = self
+            .pool
+            .iter_sender(self.config.id.member)
+            .filter_map(|pooled| pooled.batch.payload.key_generation.as_deref())
+            .any(|pending| pending.sender == message.sender && attempt.transcript.check_message(pending).is_ok());
         if !is_pending {
             self.broadcast_payload(now, Payload { key_generation: Some(message), ..Payload::default() });
         }
