@@ -84,3 +84,15 @@ up to a checkpoint that nobody could prove. A new block would have repaired this
 member for its quorum. The jobs of the state tree now wait until that certificate is durable.
 
 With both fixes, seeds 0..100800 at `3e20c68` had no violation.
+
+## After membership changes
+
+Of 39,000 seeds at `ac5733d`, one failed, without a violation of safety. In seed 22157 a replacement never finished. A member
+held an uncertified batch with a key generation message, which the faulty leader never ordered, and took it for its pending
+message in every later attempt. It now counts only a message that is valid in the current step. The first guess, that the peers
+had dropped the batch, was wrong: broadcasting it again changed nothing. Such a batch still stays in the pool, and makes its
+member report a lost quorum between blocks while that leader lasts.
+
+Three further ranges of 200 seeds timed out because of one slow seed each. Seeds 10387 and 36121 pass, in 57 s and 268 s. Seed
+12805 did not finish in 280 s; its scenario cuts the power of the cluster about 60 times per simulated second, and each restart
+compiles modules again.
