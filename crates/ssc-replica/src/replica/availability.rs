@@ -10,11 +10,16 @@ const MAX_SERVING_LAG_MS: u64 = 1000;
 
 impl Replica {
     pub(super) fn is_lagging(&self) -> bool {
+        self.exceeds_lag(8, MAX_SERVING_LAG_MS)
+    }
+
+    /// Returns whether execution trails the certificates by more than `block_count` blocks and `duration_ms` of block time.
+    pub(super) fn exceeds_lag(&self, block_count: ssc_types::Height, duration_ms: u64) -> bool {
         let Some(applied) = self.get_applied_header() else { return true };
         // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
         self.consensus.get_highest_certificate().is_some_and(|certificate| {
-            certificate.header.height > applied.height + 8
-                && certificate.header.time.get_ms_since(applied.time) > MAX_SERVING_LAG_MS
+            certificate.header.height > applied.height + block_count
+                && certificate.header.time.get_ms_since(applied.time) > duration_ms
         })
     }
 

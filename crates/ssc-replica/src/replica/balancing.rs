@@ -30,11 +30,7 @@ impl Replica {
 
     /// A quorum does not wait for its slowest members, and their replies and slices would be late by their lag.
     pub(super) fn is_behind(&self) -> bool {
-        let Some(applied) = self.get_applied_header() else { return true };
-        self.consensus.get_highest_certificate().is_some_and(|certificate| {
-            certificate.header.height > applied.height + MAX_LAG_BLOCK_COUNT
-                && certificate.header.time.get_ms_since(applied.time) > MAX_LAG_MS
-        })
+        self.exceeds_lag(MAX_LAG_BLOCK_COUNT, MAX_LAG_MS)
     }
 
     pub(super) fn is_standby(&self, member: MemberIndex) -> bool {
