@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 /// `ssc-sdk`, `ssc-test` and their dependencies.
-const CRATES: [&str; 10] = [
+const CRATES: [&str; 11] = [
     "ssc-build",
     "ssc-crypto",
     "ssc-execution",
@@ -16,6 +16,7 @@ const CRATES: [&str; 10] = [
     "ssc-store",
     "ssc-test",
     "ssc-types",
+    "ssc-value",
 ];
 
 fn list_files(path: &Path, files: &mut Vec<PathBuf>) {

@@ -23,7 +23,7 @@ fn hash_files(root: &Path, relative_path: &Path, lines: &mut BTreeSet<String>) {
 fn committed_modules_match_their_sources() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut actual = BTreeSet::new();
-    for directory in ["examples", "crates/ssc-sdk", "crates/ssc-sdk-macros"] {
+    for directory in ["examples", "crates/ssc-sdk", "crates/ssc-sdk-macros", "crates/ssc-value"] {
         hash_files(&root, Path::new(directory), &mut actual);
     }
     let recorded =

@@ -24,7 +24,7 @@ pub fn encode_cbor<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, CborError>
 
 /// Decodes one CBOR value that spans all of `bytes`.
 pub fn decode_cbor<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CborError> {
-    ssc_sdk::cbor::decode(bytes).map_err(|error| CborError { action: "decode", cause: error.into_message() })
+    ssc_value::cbor::decode(bytes).map_err(|error| CborError { action: "decode", cause: error.into_message() })
 }
 
 /// Returns the call of `method` on `service`. `arguments` is a tuple of the parameters, or a struct with their names.

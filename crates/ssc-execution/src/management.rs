@@ -94,7 +94,7 @@ fn build_command_error(reason: RejectionReason, message: String) -> CommandError
 }
 
 fn build_reply(value: &impl Serialize) -> CallOutcome {
-    CallOutcome::Replied(ssc_sdk::cbor::encode(value).into())
+    CallOutcome::Replied(ssc_value::cbor::encode(value).into())
 }
 
 fn convert_result(result: CommandResult) -> Result<CallOutcome, ExecutionError> {

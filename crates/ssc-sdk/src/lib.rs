@@ -38,7 +38,6 @@
 //! The crate compiles on every target, so that clients can share types with services. Functions that need the host
 //! panic outside `wasm32`.
 
-pub mod cbor;
 pub mod schema;
 pub mod storage;
 
@@ -65,6 +64,7 @@ pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, Rejection
 pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
 pub use lifecycle::{ModuleDigest, create_service, delete_service, upgrade_service};
 pub use ssc_sdk_macros::{Key, describe, interface, service};
+pub use ssc_value::cbor;
 pub use storage::{Cell, Key, Log, Map};
 pub use timer::{Wait, set_timer, sleep};
 pub use types::{Bytes, Caller, PublicKey, ServiceName};

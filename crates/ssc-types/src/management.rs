@@ -102,7 +102,7 @@ pub struct Upgrade {
 pub struct FieldFormat {
     /// The prefix of the field's keys.
     pub prefix: String,
-    /// The CBOR encoding of an `ssc_sdk::schema::FieldSchema`.
+    /// The CBOR encoding of an `ssc_value::schema::FieldSchema`.
     pub schema: Bytes,
 }
 

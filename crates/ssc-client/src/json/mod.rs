@@ -77,11 +77,11 @@ mod tests {
     /// Generates CBOR in the form that `convert_to_cbor` writes.
     fn generate_cbor() -> impl Strategy<Value = Vec<u8>> {
         let leaf = prop_oneof![
-            any::<i128>().prop_map(|value| ssc_sdk::cbor::encode(&value)),
-            any::<i64>().prop_map(|value| ssc_sdk::cbor::encode(&value)),
-            any::<u64>().prop_map(|bits| ssc_sdk::cbor::encode(&f64::from_bits(bits))),
-            prop_oneof![any::<String>(), "\\$(bytes|map|cbor)", "[ab]"].prop_map(|text| ssc_sdk::cbor::encode(&text)),
-            any::<Vec<u8>>().prop_map(|bytes| ssc_sdk::cbor::encode(&ssc_sdk::Bytes(bytes))),
+            any::<i128>().prop_map(|value| ssc_value::cbor::encode(&value)),
+            any::<i64>().prop_map(|value| ssc_value::cbor::encode(&value)),
+            any::<u64>().prop_map(|bits| ssc_value::cbor::encode(&f64::from_bits(bits))),
+            prop_oneof![any::<String>(), "\\$(bytes|map|cbor)", "[ab]"].prop_map(|text| ssc_value::cbor::encode(&text)),
+            any::<Vec<u8>>().prop_map(|bytes| ssc_value::cbor::encode(&ssc_sdk::Bytes(bytes))),
         ];
         leaf.prop_recursive(4, 32, 6, |item| {
             (prop::collection::vec(item, 0..6), any::<bool>()).prop_map(|(items, is_map)| {

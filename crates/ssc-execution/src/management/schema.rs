@@ -10,11 +10,11 @@ mod values;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use ssc_sdk::cbor;
-use ssc_sdk::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, SCHEMA_METHOD, Schema};
 use ssc_types::{
     Bytes, CallOutcome, Caller, FieldFormat, MethodCall, RejectionReason, ServiceName, StateError, StateWrite, codec,
 };
+use ssc_value::cbor;
+use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, SCHEMA_METHOD, Schema};
 
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ssc_sdk::schema::{FieldSchema, Node, NodeIndex, StructField};
+use ssc_value::schema::{FieldSchema, Node, NodeIndex, StructField};
 
 use super::Budget;
 

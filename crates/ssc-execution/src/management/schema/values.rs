@@ -2,7 +2,7 @@
 
 use minicbor::Decoder;
 use minicbor::data::Type;
-use ssc_sdk::schema::{Node, NodeIndex, StructField};
+use ssc_value::schema::{Node, NodeIndex, StructField};
 
 use super::Budget;
 use super::compatibility::count_parts;

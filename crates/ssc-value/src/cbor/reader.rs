@@ -10,23 +10,32 @@ const MAX_DEPTH: u32 = 64;
 
 /// The start of an item. A count of `None` means that a break ends the container.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Head<'a> {
+pub enum Head<'a> {
+    /// A non-negative integer.
     Unsigned(u64),
     /// The integer `-1 - n`.
     Negative(u64),
+    /// A byte string.
     Bytes(&'a [u8]),
     /// Not yet validated as UTF-8.
     Text(&'a [u8]),
+    /// An array of this many elements.
     Array(Option<usize>),
+    /// A map of this many entries.
     Map(Option<usize>),
+    /// A tag, which applies to the next item.
     Tag(u64),
+    /// A boolean.
     Bool(bool),
+    /// Null.
     Null,
+    /// A float of any width.
     Float(f64),
 }
 
+/// A position in CBOR input.
 #[derive(Clone)]
-pub(crate) struct Reader<'a> {
+pub struct Reader<'a> {
     input: &'a [u8],
     depth: u32,
 }
@@ -48,14 +57,17 @@ fn convert_half_float(bits: u16) -> f64 {
 }
 
 impl<'a> Reader<'a> {
+    /// Starts at the first byte of `input`.
     pub fn new(input: &'a [u8]) -> Self {
         Self { input, depth: 0 }
     }
 
+    /// Returns whether all input is consumed.
     pub fn is_at_end(&self) -> bool {
         self.input.is_empty()
     }
 
+    /// Fails unless all input is consumed.
     pub fn check_end(&self) -> Result<(), Error> {
         match self.input.len() {
             0 => Ok(()),
@@ -63,6 +75,7 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Decodes the next item.
     pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, Error> {
         T::deserialize(self)
     }
@@ -126,6 +139,7 @@ impl<'a> Reader<'a> {
         Ok(slice)
     }
 
+    /// Reads the start of the next item, which includes the content of a string.
     #[inline(never)]
     pub fn read_head(&mut self) -> Result<Head<'a>, Error> {
         let [initial_byte] = self.read_array()?;

@@ -6,14 +6,12 @@
 mod probe;
 mod tracer;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::storage::Value;
-use crate::{Cell, Key, Log, Map};
 
 /// The query that returns the [`Schema`] of a module.
 pub const SCHEMA_METHOD: &str = "__schema";
-/// The [`FieldSchema::key_layout`] of a [`Log`], which also stores its length under the empty key.
+/// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
 pub const LOG_KEY_LAYOUT: &str = "log index";
 
 /// An index into [`FieldSchema::nodes`].
@@ -31,7 +29,7 @@ pub struct Schema {
 /// The keys and values of one storage field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldSchema {
-    /// Two fields can read each other's keys if and only if this text is equal. It is empty for a [`Cell`].
+    /// Two fields can read each other's keys if and only if this text is equal. It is empty for a `Cell`.
     pub key_layout: String,
     /// The type of the values, followed by the types to which it refers.
     pub nodes: Vec<Node>,
@@ -83,36 +81,10 @@ pub struct StructField {
     pub is_required: bool,
 }
 
-/// Implemented by each type of storage field. One that consists of other fields describes each of them.
-pub trait DescribeField {
-    /// Adds this field to `schema`.
-    fn describe_field(&self, schema: &mut Schema);
-}
-
 impl Schema {
-    fn add_field<T: Value>(&mut self, prefix: &str, key_layout: String) {
+    /// Adds the field that stores values of type `T` under keys that start with `prefix`.
+    pub fn add_field<T: DeserializeOwned>(&mut self, prefix: &str, key_layout: String) {
         let nodes = tracer::trace_type(|probe| drop(T::deserialize(probe)));
         self.fields.push((prefix.into(), FieldSchema { key_layout, nodes }));
-    }
-}
-
-impl<T: Value> DescribeField for Cell<T> {
-    fn describe_field(&self, schema: &mut Schema) {
-        schema.add_field::<T>(str::from_utf8(self.key).unwrap_or_default(), String::new());
-    }
-}
-
-impl<K: Key, V: Value> DescribeField for Map<K, V> {
-    fn describe_field(&self, schema: &mut Schema) {
-        let mut key_layout = String::new();
-        K::describe_key(&mut key_layout);
-        key_layout.pop();
-        schema.add_field::<V>(self.prefix, key_layout);
-    }
-}
-
-impl<T: Value> DescribeField for Log<T> {
-    fn describe_field(&self, schema: &mut Schema) {
-        schema.add_field::<T>(self.prefix, LOG_KEY_LAYOUT.into());
     }
 }

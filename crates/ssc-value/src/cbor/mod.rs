@@ -1,7 +1,7 @@
 //! The CBOR encoding of arguments, replies and stored values.
 //!
 //! A struct is a map by field name, an enum variant is its name or a map with one entry, and `()` and `None` are null.
-//! `minicbor-serde` encodes. The decoder is the SDK's own, because it has to accept what a JSON client sends without a
+//! `minicbor-serde` encodes. The decoder is this crate's own, because it has to accept what a JSON client sends without a
 //! schema: null for `()`, and an integer for a float.
 
 mod deserializer;
@@ -9,11 +9,12 @@ mod reader;
 
 use std::fmt;
 
-pub(crate) use reader::{Head, Reader};
+pub use reader::{Head, Reader};
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const NULL: &[u8] = &[0xf6];
+/// The encoding of `()` and `None`.
+pub const NULL: &[u8] = &[0xf6];
 
 /// Bytes that are not the CBOR encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,9 +23,10 @@ pub(crate) const NULL: &[u8] = &[0xf6];
 pub struct Error(Box<String>);
 
 impl Error {
+    /// Returns an error with the description `message`.
     #[cold]
     #[inline(never)]
-    pub(crate) fn new(message: fmt::Arguments) -> Self {
+    pub fn new(message: fmt::Arguments) -> Self {
         Self(Box::new(fmt::format(message)))
     }
 

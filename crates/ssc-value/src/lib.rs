@@ -1,0 +1,10 @@
+//! The encoding and the schema of the values that services, groups and clients exchange.
+//!
+//! Execution encodes replies and compares schemas with this crate, so a change of its behaviour can change headers.
+
+pub mod cbor;
+pub mod schema;
+
+mod byte_strings;
+
+pub use byte_strings::{Bytes, PublicKey};
