@@ -81,7 +81,7 @@ mod tests {
             any::<i64>().prop_map(|value| ssc_value::cbor::encode(&value)),
             any::<u64>().prop_map(|bits| ssc_value::cbor::encode(&f64::from_bits(bits))),
             prop_oneof![any::<String>(), "\\$(bytes|map|cbor)", "[ab]"].prop_map(|text| ssc_value::cbor::encode(&text)),
-            any::<Vec<u8>>().prop_map(|bytes| ssc_value::cbor::encode(&ssc_sdk::Bytes(bytes))),
+            any::<Vec<u8>>().prop_map(|bytes| ssc_value::cbor::encode(&ssc_value::Bytes(bytes))),
         ];
         leaf.prop_recursive(4, 32, 6, |item| {
             (prop::collection::vec(item, 0..6), any::<bool>()).prop_map(|(items, is_map)| {
