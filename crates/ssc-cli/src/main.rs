@@ -75,7 +75,7 @@ enum Command {
     /// Sign an update and write it to a file, for a gateway
     Sign(request::SignArguments),
     /// Delete a service and its state
-    Delete(management::service::ServiceArguments),
+    Delete(management::service::DeleteArguments),
     /// Create, list, pause, export and otherwise manage services
     #[command(subcommand)]
     Service(management::service::ServiceCommand),

@@ -119,6 +119,10 @@ pub fn reject_unauthorized(caller: &Caller, name: &ServiceName) -> CallOutcome {
     build_rejection(RejectionReason::NotAuthorized, message)
 }
 
+fn build_upgrade(module: Digest, argument: Bytes) -> Upgrade {
+    Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() }
+}
+
 impl Instruction {
     /// Returns the instruction of a call to a reserved method. The argument is a module digest followed by CBOR.
     pub fn parse_call(caller: &ServiceName, method: &MethodName, argument: &Bytes) -> Option<Self> {
@@ -129,9 +133,7 @@ impl Instruction {
         };
         Some(Self::Command(match method {
             "create" => Command::Create { module, argument, controllers: vec![Caller::Service(caller.clone())] },
-            "upgrade" => {
-                Command::Upgrade(Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() })
-            }
+            "upgrade" => Command::Upgrade(build_upgrade(module, argument)),
             "delete" => return Some(Self::Delete),
             _ => return None,
         }))
@@ -189,8 +191,10 @@ impl BlockContext<'_> {
         let deployment = Deployment { name, origin, caller, depth };
         // The invocation of `init` or `post_upgrade` sends its own outcome.
         let result = match instruction {
-            Instruction::Deploy(module, argument) => self.deploy_service(deployment, module, argument).map(|()| None),
-            Instruction::Delete => self.delete_service(name).map(Some),
+            Instruction::Deploy(module, argument) => {
+                self.deploy_service(deployment, &build_upgrade(module, argument)).map(|()| None)
+            }
+            Instruction::Delete => self.require_no_work(name).and_then(|()| self.delete_service(name)).map(Some),
             Instruction::Command(command) => self.run_command(deployment, command),
         };
         if let Some(result) = result.transpose() {
@@ -206,6 +210,8 @@ impl BlockContext<'_> {
                 return self.create_service(deployment, &module, &argument, controllers).map(|()| None);
             }
             Command::Upgrade(upgrade) => return self.upgrade_service(deployment, &upgrade).map(|()| None),
+            Command::ForceDeploy(upgrade) => return self.deploy_service(deployment, &upgrade).map(|()| None),
+            Command::ForceDelete => self.delete_service(name),
             Command::UploadModule(wasm) => Ok(self.upload_module(&wasm)?),
             Command::Pause => self.set_paused(name, true),
             Command::Resume => self.set_paused(name, false),
@@ -219,6 +225,7 @@ impl BlockContext<'_> {
             Command::FinishImport { checksum, may_replace, is_paused } => {
                 self.finish_import(name, &checksum, may_replace, is_paused)
             }
+            Command::ForceImport { checksum, is_paused } => self.finish_import(name, &checksum, true, is_paused),
             Command::CancelImport => self.cancel_import(name),
         };
         result.map(Some)
@@ -252,6 +259,24 @@ impl BlockContext<'_> {
         self.index_controllers(name, added.as_slice(), true);
         self.write_metadata(&service, &metadata, old_bytes);
         Ok(SUCCESS)
+    }
+
+    /// Rejects the command if removing the service `name` would discard work that it has accepted.
+    fn require_no_work(&mut self, name: &ServiceName) -> CommandResult<()> {
+        let service = self.require_service(name)?;
+        let amounts = [
+            ("queued calls", "queued_call_count", self.state.scheduler.get_call_count(name)),
+            ("suspended invocations", "suspended_bytes", self.state.invocations.get_suspended_bytes(service.id)),
+            ("timers or sleeps", "timer_count", service.timer_count),
+        ];
+        let work = amounts.iter().filter(|(.., amount)| *amount > 0);
+        let work = Vec::from_iter(work.map(|(kind, property, amount)| format!("{kind} ({property} = {amount})")));
+        if work.is_empty() {
+            return Ok(());
+        }
+        let work = work.join(" and ");
+        let message = format!("service {name} has {work}; let that work finish, or discard it with --force");
+        Err(build_command_error(RejectionReason::Conflict, message))
     }
 
     /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.

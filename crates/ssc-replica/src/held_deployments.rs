@@ -16,7 +16,11 @@ impl HeldDeployments {
     pub fn can_hold(&self, request: &Request) -> bool {
         let is_deployment = matches!(
             request.action,
-            Action::Deploy { .. } | Action::Manage { command: Command::Create { .. } | Command::Upgrade(_), .. }
+            Action::Deploy { .. }
+                | Action::Manage {
+                    command: Command::Create { .. } | Command::Upgrade(_) | Command::ForceDeploy(_),
+                    ..
+                }
         );
         is_deployment && self.0.len() < MAX_HELD_COUNT && codec::compute_encoded_size(request) <= MAX_REQUEST_BYTES
     }

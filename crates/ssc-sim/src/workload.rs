@@ -72,7 +72,10 @@ impl Operation {
         };
         match self {
             Self::UploadModule { version, .. } => Action::UploadModule(MODULES[*version].clone()),
-            Self::Delete(service) => Action::Delete(scenario.services[*service].clone()),
+            Self::Delete(service) => Action::Manage {
+                service: scenario.services[*service].clone(),
+                command: ssc_types::Command::ForceDelete,
+            },
             Self::Deploy { service, version } => Action::Deploy {
                 service: scenario.services[*service].clone(),
                 module: Digest::hash_parts(Domain::Module, &[&MODULES[*version]]),

@@ -80,6 +80,13 @@ impl TestCluster {
         self.run_as_developer(name, Action::Delete(parse_name(name))).get_reply();
     }
 
+    /// Like [`Self::delete`], even if the service has queued calls, timers or suspended invocations.
+    #[track_caller]
+    pub fn force_delete(&self, name: &str) {
+        let action = Action::Manage { service: parse_name(name), command: ssc_types::Command::ForceDelete };
+        self.run_as_developer(name, action).get_reply();
+    }
+
     /// Returns a connection to the service `name`, which need not exist.
     #[track_caller]
     pub fn connect(&self, name: &str) -> TestService {

@@ -92,7 +92,7 @@ fn callers_upgrades_and_deletion_work_as_on_a_replica() {
     assert!(matches!(cluster.try_deploy("other/a", &read_module(), ()), Err(CallError::Rejected(_))));
     cluster.deploy("dev/a", &read_module(), ());
     assert_eq!(service.query::<Vec<String>>("list_lines", ()).get_reply(), ["init", "post_upgrade"]);
-    cluster.delete("dev/a");
+    cluster.force_delete("dev/a");
     let outcome = service.call::<u64>("append", ("text",)).get_outcome();
     assert!(matches!(outcome, Err(CallError::Rejected(Rejection { reason: RejectionReason::NoSuchService, .. }))));
 }

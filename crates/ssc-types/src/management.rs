@@ -67,6 +67,18 @@ pub enum Command {
     },
     /// Discards the staged state.
     CancelImport,
+    /// Deletes the service even if it has queued calls, timers or suspended invocations.
+    ForceDelete,
+    /// Upgrades the service even if that abandons data, timers or the argument, or if the module is that of another
+    /// service. Without [`Upgrade::expected_module`], it creates a service that does not exist.
+    ForceDeploy(Upgrade),
+    /// Like a replacing [`Self::FinishImport`], even if the service has unfinished work or is another service.
+    ForceImport {
+        /// [`ImportPlan::checksum`].
+        checksum: Digest,
+        /// Whether the service starts paused.
+        is_paused: bool,
+    },
 }
 
 impl Command {
@@ -74,7 +86,9 @@ impl Command {
     pub fn measure_size(&self) -> (&'static str, usize, usize) {
         match self {
             Self::UploadModule(wasm) => ("module", wasm.len(), MAX_MODULE_BYTES),
-            Self::Create { argument, .. } | Self::Upgrade(Upgrade { argument, .. })
+            Self::Create { argument, .. }
+            | Self::Upgrade(Upgrade { argument, .. })
+            | Self::ForceDeploy(Upgrade { argument, .. })
                 if argument.len() > MAX_PAYLOAD_BYTES =>
             {
                 ("argument", argument.len(), MAX_PAYLOAD_BYTES)

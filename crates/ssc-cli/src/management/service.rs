@@ -29,7 +29,7 @@ pub enum ServiceCommand {
     /// End a pause
     Resume(ServiceArguments),
     /// Delete a service and its state
-    Delete(ServiceArguments),
+    Delete(DeleteArguments),
     /// Let a key or a service manage a service
     AddController(ControllerArguments),
     /// Revoke a controller
@@ -48,6 +48,15 @@ pub struct ServiceArguments {
     pub name: ServiceName,
     #[command(flatten)]
     pub request: RequestArguments,
+}
+
+#[derive(Args)]
+pub struct DeleteArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// Delete it even if it has queued calls, timers or suspended invocations
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Args)]
@@ -155,8 +164,13 @@ async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<Exit
     Ok(Report::from_result(result)?.print(printer, Some(&success_text)))
 }
 
-pub async fn run_delete(ServiceArguments { name, request }: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
-    submit_action(&request, &name, Action::Delete(name.clone()), &format!("deleted {name}"), printer).await
+pub async fn run_delete(arguments: DeleteArguments, printer: Printer) -> Result<ExitStatus> {
+    let DeleteArguments { service: ServiceArguments { name, request }, force } = arguments;
+    let action = match force {
+        true => Action::Manage { service: name.clone(), command: Command::ForceDelete },
+        false => Action::Delete(name.clone()),
+    };
+    submit_action(&request, &name, action, &format!("deleted {name}"), printer).await
 }
 
 async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Printer) -> Result<ExitStatus> {

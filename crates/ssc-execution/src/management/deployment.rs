@@ -1,7 +1,7 @@
 //! Creating and upgrading a service. Either takes effect if and only if `init` or `post_upgrade` commits.
 
 use ssc_runtime::Entry;
-use ssc_types::{Bytes, Caller, Digest, RejectionReason, ServiceName, Upgrade};
+use ssc_types::{Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
 use super::{CommandResult, Controller, Metadata, build_command_error, check_controllers, fail_storage_full};
 use crate::context::BlockContext;
@@ -20,17 +20,12 @@ pub struct Deployment<'a> {
 }
 
 impl BlockContext<'_> {
-    pub(super) fn deploy_service(
-        &mut self,
-        deployment: Deployment,
-        module: Digest,
-        argument: Bytes,
-    ) -> CommandResult<()> {
-        if self.state.services.find_service(self.tree, deployment.name)?.is_none() {
-            return self.create_service(deployment, &module, &argument, Vec::new());
+    pub(super) fn deploy_service(&mut self, deployment: Deployment, upgrade: &Upgrade) -> CommandResult<()> {
+        if upgrade.expected_module.is_none() && self.state.services.find_service(self.tree, deployment.name)?.is_none()
+        {
+            return self.create_service(deployment, &upgrade.module, &upgrade.argument, Vec::new());
         }
-        let upgrade = Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() };
-        self.upgrade_service(deployment, &upgrade)
+        self.upgrade_service(deployment, upgrade)
     }
 
     pub(super) fn create_service(

@@ -218,7 +218,8 @@ impl Cluster {
     }
 
     pub fn submit_delete(&mut self, service: &str) -> RequestId {
-        self.submit_action(self.route_name(service), Some(OWNER), Action::Delete(service.parse().unwrap()))
+        let action = Action::Manage { service: service.parse().unwrap(), command: Command::ForceDelete };
+        self.submit_action(self.route_name(service), Some(OWNER), action)
     }
 
     /// Uploads `wasm` to all groups.
