@@ -29,7 +29,7 @@ pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
         &registry.operators,
         &registry.monitors,
         &registry.namespaces,
-        &registry.limits,
+        registry.limits.build_digest_input(),
         groups,
     );
     let epoch = registry.get_scope(group).epoch;
@@ -38,7 +38,7 @@ pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
 
 /// Executes the blocks of one group on its state tree.
 pub struct Executor {
-    /// The genesis registry. Only its limits and slots are current.
+    /// The genesis registry. Only its slots are current.
     registry: Arc<Registry>,
     history: RegistryHistory,
     group: GroupId,
@@ -63,7 +63,7 @@ impl Executor {
         let state = GroupState::load(&registry, group, &tree)?;
         state.check_protocol_version()?;
         let streams = state.streams.get_snapshot();
-        let next_work_time = state.compute_next_work_time(&registry, group);
+        let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
         Ok(Self {
             history: state.history.clone(),
             registry,
@@ -139,7 +139,7 @@ impl Executor {
     /// Returns whether further updates for `service` would wait long or be answered as overloaded.
     pub fn is_service_backlogged(&self, service: &ServiceName) -> bool {
         let Some(GroupState { scheduler, .. }) = &self.state else { return false };
-        !scheduler.has_request_capacity(service, self.registry.limits.max_queued_request_bytes)
+        !scheduler.has_request_capacity(service, self.get_registry().limits.max_queued_request_bytes)
             || scheduler
                 .get_oldest_request_time(service)
                 .is_some_and(|time| self.header.time.get_ms_since(time) > MAX_REQUEST_DELAY_MS)
@@ -257,7 +257,7 @@ impl Executor {
         let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
         self.streams = state.streams.get_snapshot();
         self.history = state.history.clone();
-        self.next_work_time = state.compute_next_work_time(&self.registry, self.group);
+        self.next_work_time = state.compute_next_work_time(self.history.get_registry(), self.group);
         Ok(())
     }
 

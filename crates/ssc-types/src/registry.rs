@@ -202,6 +202,9 @@ pub enum RegistryError {
     /// A limit is outside its valid range.
     #[error(transparent)]
     Limit(#[from] LimitError),
+    /// A change of a limit is not permitted.
+    #[error(transparent)]
+    LimitChange(#[from] crate::LimitChangeError),
 }
 
 impl Registry {

@@ -66,6 +66,13 @@ pub enum RegistryChange {
         /// The protocol version.
         version: u32,
     },
+    /// Sets one of [`Registry::limits`]. In each group it takes effect in the block that orders the update.
+    SetLimit {
+        /// The field of [`crate::Limits`].
+        name: String,
+        /// Its new value.
+        value: u64,
+    },
 }
 
 /// A new member and the index that it takes over.
@@ -248,6 +255,7 @@ impl Registry {
                 return Err(RegistryError::ProtocolOrder { active: self.protocol_version, requested: *version });
             }
             RegistryChange::ActivateProtocol { version } => self.protocol_version = *version,
+            RegistryChange::SetLimit { name, value } => self.limits.change_limit(name, *value)?,
         }
         Ok(())
     }

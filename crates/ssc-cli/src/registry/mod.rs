@@ -1,5 +1,6 @@
 //! `ssc registry`: reading the registry, and the changes that operators make to it.
 
+mod limits;
 mod membership;
 mod proposal;
 mod session;
@@ -56,6 +57,16 @@ pub enum RegistryCommand {
     SetMonitors {
         /// All public keys
         keys: Vec<PublicKey>,
+        #[command(flatten)]
+        options: UpdateOptions,
+    },
+    /// Print the current limits, and how each can change
+    Limits(ClusterArguments),
+    /// Change limits of the running cluster
+    SetLimits {
+        /// The new values, such as service_storage_bytes=100GiB or max_wait_ms=7200000
+        #[arg(required = true, value_name = "NAME=VALUE", value_parser = limits::parse_assignment)]
+        assignments: Vec<(String, u64)>,
         #[command(flatten)]
         options: UpdateOptions,
     },
@@ -144,6 +155,10 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
                 Ok(Vec::from_iter((registry.monitors != keys).then_some(RegistryChange::SetMonitors { keys })))
             };
             options.run_update(printer, build_changes).await
+        }
+        RegistryCommand::Limits(cluster) => limits::show_limits(&cluster, printer).await,
+        RegistryCommand::SetLimits { assignments, options } => {
+            options.run_update(printer, |registry| limits::build_changes(&registry.limits, assignments)).await
         }
         RegistryCommand::SetAddress { replica, address, options } => {
             let build_changes = |registry: &Registry| {

@@ -79,6 +79,7 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
         RegistryChange::SetOperators(operators) => {
             format!("set the operators to {} of {}", operators.threshold, join_keys(&mut operators.keys.iter()))
         }
+        RegistryChange::SetLimit { name, value } => format!("set the limit {name:?} to {value}"),
         RegistryChange::SetMonitors { keys } => format!("set the monitors to {}", join_keys(&mut keys.iter())),
         RegistryChange::SetAddress { group, key, address, .. } => {
             format!("set the address of member {key} of group {group} to {address:?}")

@@ -6,7 +6,7 @@ use ssc_client::load_signing_key;
 use ssc_node::ClusterDirectory;
 use ssc_types::{GroupId, Limits, RegistryChange, SUPPORTED_PROTOCOL_VERSIONS};
 
-use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, TEST_MODULE, wait_until};
 
 impl Cluster {
     /// Runs a command whose arguments are separated by spaces, as an operator who has only the original cluster file.
@@ -171,4 +171,39 @@ async fn a_version_that_the_replicas_lack_is_not_activated() {
     assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
     let report = cluster.show_registry();
     assert_eq!((&report["registry"]["version"], &report["applied_versions"]), (&json!(2), &json!([1])));
+}
+
+#[test]
+fn limits_change_on_a_running_cluster_and_survive_a_restart() {
+    let mut cluster = Cluster::start(1, 4);
+    let run_calls = |cluster: &Cluster| {
+        let service = cluster.open_service("lines", 0);
+        let append = service.run("call", "append", json!(["x".repeat(2000)]));
+        (append.exit_code == Some(0), service.run("call", "set_timers", json!([600_000, false])).exit_code == Some(0))
+    };
+    cluster.deploy("lines", 0, TEST_MODULE);
+    cluster.run_line("registry set-limits service_storage_bytes=1KiB max_timer_delay_ms=1000").parse_json(0);
+    assert_eq!(run_calls(&cluster), (false, false));
+    cluster.stop_dev(Signal::TERM);
+    cluster.start_dev(&[]);
+    assert_eq!(run_calls(&cluster), (false, false));
+
+    for _ in 0..2 {
+        let output = cluster.run_line("registry set-limits service_storage_bytes=1GiB max_timer_delay_ms=9000000");
+        assert_eq!(output.parse_json(0)["version"], 3);
+    }
+    assert_eq!(run_calls(&cluster), (true, true));
+    let limits = &cluster.run_line("registry limits").parse_json(0)["limits"];
+    assert_eq!(limits["service_storage_bytes"], json!({"value": 1 << 30, "mutability": "mutable"}));
+
+    for (assignments, exit_code, expected) in [
+        ("storage=1", 1, "there is no limit"),
+        ("flush_bytes=1MiB", 1, "cannot change on a running cluster"),
+        ("max_wait_ms=0", 1, "expected 1 to"),
+        ("max_wait_ms=1 max_wait_ms=2", 1, "more than once"),
+        ("max_wait_ms=1KiB", 2, "expected an integer"),
+    ] {
+        let arguments = Vec::from_iter(["registry", "set-limits"].into_iter().chain(assignments.split(' ')));
+        cluster.run(&arguments).assert_error(exit_code, expected);
+    }
 }

@@ -82,5 +82,9 @@ impl ClusterPlan {
 
 /// Returns the digest by which an operator compares the cluster files of two machines.
 pub fn compute_fingerprint(registry: &Registry) -> Digest {
-    Digest::hash_value(Domain::KeyGeneration, &("fingerprint", registry))
+    let Registry { cluster, version, update_digest, protocol_version, operators, monitors, namespaces, limits, groups } =
+        registry;
+    let limits = limits.build_digest_input();
+    let content = (cluster, version, update_digest, protocol_version, operators, monitors, namespaces, limits, groups);
+    Digest::hash_value(Domain::KeyGeneration, &("fingerprint", content))
 }
