@@ -144,7 +144,7 @@ impl GroupState {
         self.invocations.finish_block(tree);
         self.services.finish_block(tree);
         // It is the activated version, so that installing a newer build changes no write.
-        let version = self.history.get_registry().protocol_version;
+        let version = self.history.get_registry().get_protocol_version();
         tree.put(&Table::Counters.build_key(&[]), codec::encode(&(version, &self.counters)));
     }
 
@@ -203,8 +203,8 @@ mod tests {
     #[test]
     fn state_of_another_version_is_refused_by_name_whatever_its_layout() {
         assert_eq!(
-            decode_counters(&[], &[2, 0xff]).unwrap_err().to_string(),
-            "cannot read the state: it has protocol version 2, but this build supports only versions 1 to 1"
+            decode_counters(&[], &[3, 0xff]).unwrap_err().to_string(),
+            "cannot read the state: it has protocol version 3, but this build supports only versions 2 to 2"
         );
     }
 }

@@ -17,10 +17,10 @@ use std::sync::Arc;
 use ssc_client::{FileError, load_registry, load_signing_key, save_registry, save_secret_file, save_signing_key};
 use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
 use ssc_replica::{Replica, ReplicaConfig};
-use ssc_store::OsFileSystem;
 use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, Registry, RegistryError, ReplicaId};
 
 use crate::ClusterError;
+use crate::data_directory::open_data_directory;
 use crate::ports::PortReservation;
 
 /// The namespaces in which the developer key may deploy.
@@ -159,7 +159,7 @@ impl ClusterDirectory {
     fn initialize_replica(&self, id: ReplicaId, keys: &ReplicaKeys) -> Result<(), FileError> {
         save_secret_file(&self.get_key_path(id), keys)?;
         let path = self.get_data_path(id);
-        let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
+        let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
         let config = ReplicaConfig {
             registry: self.registry.clone(),
             id,

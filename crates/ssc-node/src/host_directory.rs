@@ -24,11 +24,11 @@ use ssc_client::{
 };
 use ssc_crypto::{SigningKey, deal_cluster};
 use ssc_replica::{Replica, ReplicaConfig};
-use ssc_store::OsFileSystem;
 use ssc_types::{GroupId, Registry, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, build_key_path};
+use crate::data_directory::open_data_directory;
 use crate::initialization::build_host_key_path;
 use crate::node::load_replica_keys;
 use crate::{ClusterError, Inventory, load_replica_history, parse_replica_id};
@@ -193,7 +193,7 @@ impl HostDirectory {
 
     fn initialize_replica(&self, id: ReplicaId) -> Result<(), FileError> {
         let path = self.get_data_path(id);
-        let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
+        let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
         Replica::initialize(Arc::new(file_system), &self.load_config(id)?).map_err(|error| FileError::new(&path, error))
     }
 

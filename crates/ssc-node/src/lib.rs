@@ -8,6 +8,7 @@
 mod arguments;
 mod cluster_directory;
 mod contention;
+mod data_directory;
 mod error;
 mod event_loop;
 mod host_directory;
@@ -30,6 +31,7 @@ mod systemd;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};
+pub use data_directory::{DirectoryVersion, read_directory_version, write_version_marker};
 pub use error::{ClusterError, NodeError};
 pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
 pub use initialization::{

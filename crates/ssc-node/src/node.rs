@@ -11,11 +11,11 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use ssc_client::{FileError, RegistryHistory, load_secret_file};
 use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaSettings};
-use ssc_store::OsFileSystem;
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
 
 use crate::cluster_directory::{build_data_path, build_key_path};
+use crate::data_directory::open_data_directory;
 use crate::event_loop::{Clock, EventLoop};
 use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
@@ -156,8 +156,8 @@ fn create_event_loop(
     let (registry, id, clock) = (config.registry.clone(), config.id, Clock::start());
     let (key, key_path) = (config.keys.identity.get_public_key(), arguments.get_key_path(id));
     let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
-    let file_system =
-        retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&data_path)).map_err(NodeError::DataDirectory)?;
+    let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(&data_path))
+        .map_err(NodeError::DataDirectory)?;
     // The process that held the directory may have stored a secret or a share since the key file was first read.
     config.keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let replica =

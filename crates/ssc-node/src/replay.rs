@@ -18,6 +18,7 @@ use ssc_store::{RecordedWrite, ScratchFileSystem};
 use ssc_types::{ClusterId, GroupId, Header, Height, ReplicaId, ServiceName, codec};
 
 use crate::cluster_directory::build_data_path;
+use crate::data_directory::check_directory_version;
 use crate::parse_replica_id;
 use crate::process::STACK_BYTES;
 
@@ -108,6 +109,7 @@ fn run_replay(arguments: &ReplayArguments) -> Result<ReplayReport, FileError> {
     }
     let default_path = || build_data_path(&arguments.cluster.with_file_name(""), replica);
     let data_path = &arguments.data_dir.clone().unwrap_or_else(default_path);
+    check_directory_version(data_path).map_err(|error| FileError::new(data_path, error))?;
     let scratch = tempfile::tempdir().map_err(|error| FileError::new(&std::env::temp_dir(), error))?;
     let file_system =
         ScratchFileSystem::create(data_path, scratch.path()).map_err(|error| FileError::new(data_path, error))?;

@@ -16,7 +16,7 @@ use crate::batch::Batch;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// The size of the unwritten records at which no batches are appended.
 const FULL_BUFFER_BYTES: usize = 16 << 20;
 

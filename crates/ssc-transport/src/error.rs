@@ -37,7 +37,10 @@ pub enum TransportError {
     #[error("the first frame is not a valid hello; the remote side does not use the ssc protocol")]
     MalformedHello,
     /// The remote side uses another version of the protocol.
-    #[error("the remote side uses protocol version {0}; expected version {PROTOCOL_VERSION}")]
+    #[error(
+        "the remote side uses protocol version {0}; expected version {PROTOCOL_VERSION}; run one release on both sides, \
+         and upgrade a cluster of version 1 with `ssc migrate`"
+    )]
     VersionMismatch(u16),
     /// The remote side belongs to another cluster.
     #[error("the remote side belongs to cluster {actual}; expected cluster {expected}; check the cluster file")]

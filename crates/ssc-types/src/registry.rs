@@ -14,11 +14,11 @@ pub const GROUP_SIZES: [usize; 5] = [1, 4, 7, 10, 13];
 /// The maximum number of groups of a cluster.
 pub const MAX_GROUP_COUNT: usize = 1024;
 /// The newest version of all that determines a header: the fuel table, the limits of modules, the records of the state,
-/// the file formats and the merge plan. New clusters start with it. Execution follows [`Registry::protocol_version`].
-pub const PROTOCOL_VERSION: u32 = 1;
+/// the file formats and the merge plan. New clusters start with it. Execution follows [`Registry::get_protocol_version`].
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The protocol versions that this build can execute. An update activates one in all groups.
-pub const SUPPORTED_PROTOCOL_VERSIONS: std::ops::RangeInclusive<u32> = 1..=PROTOCOL_VERSION;
+pub const SUPPORTED_PROTOCOL_VERSIONS: std::ops::RangeInclusive<u32> = 2..=PROTOCOL_VERSION;
 /// The maximum length of an address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
 /// The maximum number of operator keys.
@@ -126,7 +126,7 @@ pub struct Registry {
     /// The digest of the update that created `version`, or zero at the genesis.
     #[serde(default)]
     pub update_digest: Digest,
-    /// The [`PROTOCOL_VERSION`] that the groups run.
+    /// The [`PROTOCOL_VERSION`] with which the cluster was created, or that an update has activated.
     #[serde(default = "get_first_protocol_version")]
     pub protocol_version: u32,
     /// The keys that sign updates.
@@ -148,7 +148,7 @@ pub struct Registry {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
     /// This build would compute other headers than the cluster.
-    #[error("the cluster has protocol_version {0}, but this build supports only version {PROTOCOL_VERSION}")]
+    #[error("the cluster has protocol_version {0}, but this build supports only versions 1 to {PROTOCOL_VERSION}")]
     ProtocolVersion(u32),
     /// There are no groups or too many.
     #[error("the cluster has {0} groups; expected 1 to {MAX_GROUP_COUNT}")]
@@ -208,9 +208,15 @@ pub enum RegistryError {
 }
 
 impl Registry {
+    /// Returns the protocol version that the groups run. An offline migration changes neither the cluster file nor the
+    /// signed records, so it can be above [`Self::protocol_version`].
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version.max(*SUPPORTED_PROTOCOL_VERSIONS.start())
+    }
+
     /// Checks the invariants on which the other methods rely.
     pub fn validate(&self) -> Result<(), RegistryError> {
-        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&self.protocol_version) {
+        if !(1..=PROTOCOL_VERSION).contains(&self.protocol_version) {
             return Err(RegistryError::ProtocolVersion(self.protocol_version));
         }
         self.validate_structure()
@@ -385,7 +391,7 @@ mod tests {
         assert_eq!(registry.validate(), Err(RegistryError::SlotOrder(GroupId(1), 0)));
         registry.groups[0].members.clear();
         assert_eq!(registry.validate(), Err(RegistryError::GroupSize(GroupId(0), 0)));
-        registry.protocol_version = 2;
-        assert_eq!(registry.validate(), Err(RegistryError::ProtocolVersion(2)));
+        registry.protocol_version = 3;
+        assert_eq!(registry.validate(), Err(RegistryError::ProtocolVersion(3)));
     }
 }

@@ -181,7 +181,7 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
         }
         RegistryCommand::Activate { version, options } => {
             let build_changes = |registry: &Registry| {
-                let is_change = registry.protocol_version != version;
+                let is_change = registry.get_protocol_version() != version;
                 Ok(Vec::from_iter(is_change.then_some(RegistryChange::ActivateProtocol { version })))
             };
             options.run_update(printer, build_changes).await
@@ -207,7 +207,8 @@ async fn show_registry(cluster: &ClusterArguments, printer: Printer) -> Result<E
     let registry = session.get_registry();
     let applied_versions = Vec::from_iter(registry.iter_groups().map(|(id, _)| session.find_applied_version(id)));
     printer.print_json(&json!({ "registry": registry, "applied_versions": applied_versions }));
-    let Registry { cluster, version, protocol_version, operators, .. } = &*registry;
+    let (Registry { cluster, version, operators, .. }, protocol_version) =
+        (&*registry, registry.get_protocol_version());
     printer.print_text(format_args!("cluster {cluster}: version {version}, protocol version {protocol_version}"));
     for key in &operators.keys {
         printer.print_text(format_args!("operator {key} ({} of {})", operators.threshold, operators.keys.len()));

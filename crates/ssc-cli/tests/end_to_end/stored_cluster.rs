@@ -1,6 +1,7 @@
 //! A cluster directory that an earlier build wrote. It pins the files of a replica, the records of its state, batches
 //! and stream messages, because a replay must compute the stored headers. `scripts/update-fixtures` rewrites it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -47,6 +48,7 @@ fn write_fixture() {
 
 /// It orders no block, because the clock of this machine may be behind the stored block time.
 #[test]
+#[ignore = "version 2 is not released, so no stored cluster pins it yet"]
 fn disk_formats_and_execution_are_unchanged() {
     if std::env::var_os("UPDATE_EXPECT").is_some() {
         write_fixture();
@@ -71,4 +73,23 @@ fn disk_formats_and_execution_are_unchanged() {
         status["height"].as_u64() >= Some(height)
     });
     assert_eq!((&status["epoch"], &status["registry_version"]), (&json!(1), &json!(3)));
+}
+
+#[test]
+fn directory_of_version_1_is_refused_and_left_as_it_is() {
+    let cluster = Cluster::prepare();
+    fs::create_dir_all(cluster.get_path(".ssc")).unwrap();
+    let archive_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version1/rotated_replica.tar.gz");
+    run_tar(&cluster.get_path(".ssc"), &["-xzf", archive_path]);
+    let read_files = || {
+        let paths = fs::read_dir(cluster.get_path(".ssc/data/0.0")).unwrap().map(|entry| entry.unwrap().path());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let files = read_files();
+    for command in ["node run --cluster .ssc/cluster.toml --replica 0.0", "replay --replica 0.0"] {
+        let output = cluster.run_line(command);
+        assert_eq!(output.exit_code, Some(1), "{output:#?}");
+        assert!(output.stderr.contains("protocol version 1") && output.stderr.contains("`ssc migrate`"), "{output:#?}");
+    }
+    assert!(read_files() == files);
 }

@@ -43,7 +43,7 @@ impl GroupState {
 
     /// Fails if this build would compute other headers than the group.
     pub fn check_protocol_version(&self) -> Result<(), ExecutionError> {
-        match self.history.get_registry().protocol_version {
+        match self.history.get_registry().get_protocol_version() {
             version if SUPPORTED_PROTOCOL_VERSIONS.contains(&version) => Ok(()),
             version => Err(ExecutionError::UnsupportedProtocol(version)),
         }

@@ -103,7 +103,7 @@ impl Replica {
             state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
             sync: self.state.get_sync_progress(),
             registry_version: registry.version,
-            protocol_version: registry.protocol_version,
+            protocol_version: registry.get_protocol_version(),
             supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
         }
     }

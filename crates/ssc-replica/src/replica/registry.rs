@@ -68,8 +68,8 @@ impl Replica {
 
     fn handle_history_change(&mut self, now: Now) {
         let registry = self.registry.history.get_registry();
-        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&registry.protocol_version) {
-            tracing::error!("{}", ssc_execution::ExecutionError::UnsupportedProtocol(registry.protocol_version));
+        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&registry.get_protocol_version()) {
+            tracing::error!("{}", ssc_execution::ExecutionError::UnsupportedProtocol(registry.get_protocol_version()));
         }
         self.exchange.set_registry(now, registry.clone());
         self.registry.submission_time = Some(now.monotonic);
@@ -91,7 +91,8 @@ impl Replica {
         if applied.get_records().len() <= self.registry.applied.get_records().len() {
             return;
         }
-        let Registry { version, protocol_version, .. } = **applied.get_registry();
+        let (version, protocol_version) =
+            (applied.get_registry().version, applied.get_registry().get_protocol_version());
         tracing::info!(height, version, protocol_version, "the state has a new registry");
         self.registry.applied = applied.clone();
         self.merge_history(now, applied);

@@ -1,0 +1,83 @@
+//! The version marker of a data directory, which keeps a build from opening the log of one with other execution rules.
+//!
+//! The marker is an empty file, so no damage to the content of files can change it. Version 1 wrote none.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use ssc_store::{FileSystem, OsFileSystem};
+use ssc_types::PROTOCOL_VERSION;
+
+const MARKER_PREFIX: &str = "protocol-";
+
+/// Which build has written a data directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DirectoryVersion {
+    /// The directory is missing, or has neither a log nor a checkpoint.
+    Empty,
+    /// Protocol version 1.
+    First,
+    /// A build with the execution rules of this one.
+    Current,
+    /// Another build, with the name of its marker.
+    Other(String),
+}
+
+fn build_marker_name() -> String {
+    format!("{MARKER_PREFIX}{PROTOCOL_VERSION}")
+}
+
+/// Returns the version of the data directory at `path`.
+pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
+    let entries = match fs::read_dir(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(DirectoryVersion::Empty),
+        entries => entries?,
+    };
+    let mut version = DirectoryVersion::Empty;
+    for entry in entries {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(MARKER_PREFIX) {
+            return Ok(if name == build_marker_name() {
+                DirectoryVersion::Current
+            } else {
+                DirectoryVersion::Other(name)
+            });
+        }
+        if name == "checkpoint" || name.starts_with("log-") {
+            version = DirectoryVersion::First;
+        }
+    }
+    Ok(version)
+}
+
+/// Fails unless this build may open the data directory at `path`. It changes nothing.
+pub(crate) fn check_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
+    let cause = match read_directory_version(path)? {
+        DirectoryVersion::First => format!(
+            "it has protocol version 1, but this build runs version {PROTOCOL_VERSION}; stop all replicas of the cluster \
+             and run `ssc migrate`"
+        ),
+        DirectoryVersion::Other(name) => format!(
+            "a build with other execution rules wrote it ({name}), and this build has {}; run the build that wrote it",
+            build_marker_name()
+        ),
+        version => return Ok(version),
+    };
+    Err(io::Error::new(ErrorKind::InvalidData, format!("cannot open data directory {}: {cause}", path.display())))
+}
+
+/// Durably marks the directory of `file_system` as written by this build.
+pub fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
+    file_system.create_file(&build_marker_name())?.sync()?;
+    file_system.sync_directory()
+}
+
+/// Creates the data directory at `path` if needed, locks it and checks its version.
+pub(crate) fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
+    let file_system = OsFileSystem::open(path)?;
+    if check_directory_version(path)? == DirectoryVersion::Empty {
+        write_version_marker(&file_system)?;
+    }
+    Ok(file_system)
+}
