@@ -18,8 +18,8 @@ pub const DATA_BYTE_FUEL: u64 = 1;
 pub const OUTCOME_BYTE_FUEL: u64 = 2;
 /// Storing one line of a log.
 pub const LOG_LINE_FUEL: u64 = 1_000;
-/// Validating one byte of an uploaded module.
-pub const MODULE_BYTE_FUEL: u64 = 20;
+/// Validating and rewriting one byte of an uploaded module, and validating the result.
+pub const MODULE_BYTE_FUEL: u64 = 60;
 /// Reading and writing the records of a service and its modules for one deployment.
 pub const DEPLOYMENT_FUEL: u64 = 20_000;
 /// Describing one service or module.

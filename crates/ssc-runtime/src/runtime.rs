@@ -7,6 +7,7 @@ use wasmtime::{Config, Engine, InstancePre, Linker, Strategy, WasmFeatures};
 
 use crate::guest::StoreState;
 use crate::instance::GUEST_STACK_BYTES;
+use crate::rewrite::REWRITTEN_FEATURES;
 use crate::{Entry, Host, Module, RuntimeError, Transaction, imports};
 
 /// A compiler from Wasm to machine code. The choice changes no result and no fuel.
@@ -78,8 +79,7 @@ fn create_linker(strategy: Strategy) -> Result<Linker<StoreState>, RuntimeError>
     let mut config = Config::new();
     config.strategy(strategy);
     config.wasm_features(WasmFeatures::all(), false);
-    config.wasm_features(WasmFeatures::LIME1 | WasmFeatures::MULTI_MEMORY | WasmFeatures::BULK_MEMORY, true);
-    config.wasm_features(WasmFeatures::GC_TYPES, false);
+    config.wasm_features(REWRITTEN_FEATURES, true);
     config.max_wasm_stack(GUEST_STACK_BYTES).async_stack_size(GUEST_STACK_BYTES);
     config.wasm_backtrace_max_frames(None).generate_address_map(false);
     // Accesses above the guest's memory size must reach the inaccessible pages and trap there.

@@ -14,17 +14,22 @@ use wasmparser::{
 
 use crate::complexity::FunctionComplexity;
 use crate::limits::Limit;
+use crate::rewrite::{REWRITTEN_FEATURES, rewrite_module};
 use crate::{MethodKind, ModuleError, PAGE_BYTES, abi};
 
 /// What `memory.grow` may reach in a memory that declares no maximum.
 const MAX_WASM_PAGES: u32 = 1 << 16;
 
 /// Checks that `wasm` may be deployed. The verdict and the message are deterministic.
+///
+/// The rewritten module is validated too, because a deployed module that does not load stops every replica.
 pub fn validate_module(wasm: &[u8]) -> Result<(), ModuleError> {
-    ParsedModule::parse(wasm).map(drop)
+    let rewritten = rewrite_module(&ParsedModule::parse(wasm)?)?;
+    let result = Validator::new_with_features(REWRITTEN_FEATURES).validate_all(&rewritten);
+    result.map(drop).map_err(|_| ModuleError::Unsupported("code that the runtime cannot meter"))
 }
 
-/// Validates `wasm` like [`validate_module`], and returns the number of its update and query methods.
+/// Checks `wasm` against the specification and the limits, and returns the number of its update and query methods.
 pub fn count_methods(wasm: &[u8]) -> Result<usize, ModuleError> {
     let entry_points = ParsedModule::parse(wasm)?.entry_points;
     Ok(entry_points.iter().filter(|(entry_point, _)| matches!(entry_point, EntryPoint::Method(..))).count())

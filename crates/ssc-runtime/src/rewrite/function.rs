@@ -6,6 +6,7 @@ use wasmparser::Operator;
 use super::barrier::{Barrier, BarrierTracker, KnownValue};
 use super::control::ControlSink;
 use super::metering::Charge;
+use super::reachability::ReachabilityTracker;
 use super::{Layout, convert_type, metering};
 use crate::complexity::FunctionComplexity;
 use crate::memory::{Counter, LINE_BYTES};
@@ -65,10 +66,12 @@ pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Fun
         code: Vec::new(),
     };
     rewriter.emit_prologue(compute_frame_bytes(&function.complexity), get_next_charge());
+    let mut reachability = ReachabilityTracker::default();
     for (operator, encoding) in &instructions {
-        rewriter.emit_instruction(operator, encoding);
-        if metering::starts_region(operator) {
-            rewriter.emit_charge(get_next_charge());
+        let charge = if metering::starts_region(operator) { get_next_charge() } else { Charge::default() };
+        if reachability.handle_operator(operator) {
+            rewriter.emit_instruction(operator, encoding);
+            rewriter.emit_charge(charge);
         }
     }
 

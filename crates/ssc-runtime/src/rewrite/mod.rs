@@ -13,6 +13,7 @@ mod bulk;
 mod control;
 mod function;
 mod metering;
+mod reachability;
 
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
@@ -20,6 +21,7 @@ use wasm_encoder::{
     GlobalSection, GlobalType, Ieee32, Ieee64, ImportSection, MemorySection, MemoryType, RefType, TableSection,
     TableType, TypeSection, ValType,
 };
+use wasmparser::WasmFeatures;
 
 pub use self::function::get_nondeterministic_nan_type;
 use crate::memory::CONTROL_BYTES;
@@ -30,6 +32,12 @@ use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
 pub const GROW_IMPORT: &str = "grow_memory";
 pub const MEMORY_EXPORT: &str = "memory";
 pub const CONTROL_EXPORT: &str = "control";
+
+/// The Wasm features of a rewritten module.
+pub const REWRITTEN_FEATURES: WasmFeatures = WasmFeatures::LIME1
+    .union(WasmFeatures::MULTI_MEMORY)
+    .union(WasmFeatures::BULK_MEMORY)
+    .difference(WasmFeatures::GC_TYPES);
 
 const CONTROL_MEMORY: u32 = 1;
 

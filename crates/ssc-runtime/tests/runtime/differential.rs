@@ -3,7 +3,52 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::oracle::{add_entry_points, build_module, compare_with_oracle};
+use crate::oracle::{add_entry_points, build_module, compare_with_oracle, print_without_names};
+
+/// Instructions after which the operand stack is polymorphic, some with operands that they leave behind.
+const TERMINATORS: &[&str] = &[
+    "unreachable",
+    "return",
+    "br 0",
+    "br 1",
+    "i32.const 1 br_table 0 0",
+    "local.get 0 unreachable",
+    "local.get 1 local.get 0 unreachable",
+    "i64.const 1 f64.const 1 unreachable",
+];
+/// Most sequences of these are valid only on a polymorphic stack.
+const UNREACHABLE_CODE: &[&str] = &[
+    "i32.store", "i64.store offset=70", "f32.store", "f64.store", "i32.const 0 i32.store8", "f64.const 0 f64.store",
+    "local.get 0", "local.get 1", "local.set 0", "local.tee 1", "drop", "select", "f32.add", "f64.sqrt", "i64.div_s",
+    "i32.load", "i32.trunc_f64_u", "memory.copy", "memory.fill", "memory.grow", "memory.size", "call 2", "global.set 1",
+    "call_indirect (type 0)", "br_if 0", "br_table 0 1", "return", "unreachable", "if end", "if else end", "loop end",
+    "block (param i32 i64) i64.store end", "loop (param i32) (result i32) end", "if (param f32) (result f32) else end",
+    "block (result i64 f32) unreachable end", "if (result i32) i32.const 1 else unreachable end",
+];
+
+/// Inserts each of `sequences` before the line at its index, where the result is valid. `wasm-smith` never makes use of
+/// a polymorphic stack.
+fn insert_code(mut wasm: Vec<u8>, sequences: &[(prop::sample::Index, String)]) -> Vec<u8> {
+    let text = print_without_names(&wasm);
+    let mut lines = Vec::from_iter(text.lines());
+    for (index, sequence) in sequences {
+        let index = index.index(lines.len());
+        lines.insert(index, sequence);
+        match wat::parse_str(lines.join("\n")) {
+            Ok(changed) if wasmparser::validate(&changed).is_ok() => wasm = changed,
+            _ => _ = lines.remove(index),
+        }
+    }
+    wasm
+}
+
+/// The outer block keeps a branch from repeating a loop without the check that ends it.
+fn generate_unreachable_code() -> impl Strategy<Value = String> {
+    let instructions = prop::collection::vec(prop::sample::select(UNREACHABLE_CODE), 1..4);
+    (0..8u8, prop::sample::select(TERMINATORS), instructions).prop_map(|(skips, terminator, instructions)| {
+        format!("block block i32.const {skips} br_if 0 {terminator} {} unreachable end end", instructions.join(" "))
+    })
+}
 
 /// Generates what `wasm-smith` rarely does: stores that share an address across control flow, copies and fills.
 fn generate_stores() -> impl Strategy<Value = String> {
@@ -60,9 +105,27 @@ proptest! {
     }
 
     #[test]
+    fn modules_with_unreachable_code_agree_with_wasmi(
+        entropy in prop::collection::vec(any::<u8>(), 1000..3000),
+        sequences in prop::collection::vec((any::<prop::sample::Index>(), generate_unreachable_code()), 24),
+    ) {
+        let module = build_module(&entropy, false);
+        prop_assume!(module.is_some());
+        let (wasm, method_count) = module.unwrap();
+        compare_with_oracle(&insert_code(wasm, &sequences), method_count);
+    }
+
+    #[test]
     fn stores_with_shared_barriers_agree_with_wasmi(bodies in prop::collection::vec(generate_stores(), 8)) {
         let functions: String = bodies.iter().map(|body| format!("(func (param i32 i32 i32) (local.set 2 (i32.const 0)) {body})")).collect();
         let (wasm, method_count) = add_entry_points(&wat::parse_str(format!("(module (memory 1) {functions})")).unwrap());
         compare_with_oracle(&wasm, method_count);
     }
+}
+
+#[test]
+fn operand_before_unreachable_is_not_the_address_of_a_later_store() {
+    let module = "(module (memory 1) (func (local i64) local.get 0 unreachable i32.const 0 i32.store))";
+    let (wasm, method_count) = add_entry_points(&wat::parse_str(module).unwrap());
+    compare_with_oracle(&wasm, method_count);
 }

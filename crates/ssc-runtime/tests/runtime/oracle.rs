@@ -92,7 +92,7 @@ pub fn add_entry_points(generated: &[u8]) -> (Vec<u8>, u32) {
     (wat::parse_str(text).unwrap(), types.function_count())
 }
 
-fn print_without_names(wasm: &[u8]) -> String {
+pub fn print_without_names(wasm: &[u8]) -> String {
     let mut stripped = wasm_encoder::Module::new();
     for (id, range) in Parser::new(0).parse_all(wasm).filter_map(|payload| payload.unwrap().as_section()) {
         if id != wasm_encoder::SectionId::Custom as u8 {
