@@ -404,7 +404,10 @@ impl Consensus {
             self.view_timer.exclude_execution(duration);
             self.coordinator.exclude_execution(duration);
         }
-        self.now = now;
+        let previous = std::mem::replace(&mut self.now, now);
+        for attempt_id in self.signer.discard_nonces_after_gap(previous, now) {
+            self.send_share(attempt_id, None);
+        }
     }
 
     fn set_connection(&mut self, now: Now, member: MemberIndex, connection: Connection) {

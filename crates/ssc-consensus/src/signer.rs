@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use ssc_crypto::{GroupKeyShare, NonceCommitment, RandomSource, SigningNonce};
+use ssc_types::Now;
 
 use crate::{MAX_UNCERTIFIED_BLOCKS, SignRequest};
 
@@ -10,6 +11,9 @@ use crate::{MAX_UNCERTIFIED_BLOCKS, SignRequest};
 pub(crate) const COMMITMENT_BATCH_SIZE: usize = MAX_UNCERTIFIED_BLOCKS + 1;
 const MAX_NONCE_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
 const MAX_PENDING_REQUEST_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
+
+/// A longer interval between two inputs, on either clock, may mean that the process was resumed from a memory snapshot.
+const MAX_INPUT_GAP_MS: u64 = 2000;
 
 /// A request that waits for the header of its block. It owns its nonce, so no other request can use it.
 pub(crate) struct PendingRequest {
@@ -43,13 +47,23 @@ impl Signer {
     }
 
     /// Ends all nonces with the view or the connection to its leader, which then forgets their commitments.
-    ///
-    /// A process that is restored from a memory snapshot thus drops them as soon as it notices the stale connection.
     pub fn discard_nonces(&mut self) {
         self.spare_nonces.clear();
         self.pending_requests.clear();
         self.committed_nonces.clear();
         self.has_sent_commitments = false;
+    }
+
+    /// Discards all nonces if another copy of this process may have used them between the inputs at `previous` and at
+    /// `now`, and returns the attempt IDs of the requests that owned some.
+    pub fn discard_nonces_after_gap(&mut self, previous: Now, now: Now) -> Vec<u64> {
+        let monotonic_gap_ms = now.monotonic.abs_diff(previous.monotonic).as_millis() as u64;
+        if monotonic_gap_ms.max(now.wall.0.abs_diff(previous.wall.0)) <= MAX_INPUT_GAP_MS {
+            return Vec::new();
+        }
+        let attempt_ids = self.pending_requests.iter().map(|pending| pending.request.attempt_id).collect();
+        self.discard_nonces();
+        attempt_ids
     }
 
     pub fn precompute_nonces(&mut self) {

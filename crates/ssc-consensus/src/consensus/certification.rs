@@ -145,7 +145,7 @@ impl Consensus {
         share
     }
 
-    fn send_share(&mut self, attempt_id: u64, share: Option<SignatureShare>) {
+    pub(super) fn send_share(&mut self, attempt_id: u64, share: Option<SignatureShare>) {
         let commitment = self.is_participating().then(|| self.signer.create_commitment());
         let message = Message::Share { view: self.safety.view, attempt_id, share, commitment };
         let leader = Recipient::Member(self.get_leader());

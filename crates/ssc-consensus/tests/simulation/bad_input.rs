@@ -184,6 +184,20 @@ fn a_nonce_signs_once_and_an_unknown_commitment_is_declined() {
 
 #[test]
 fn nonces_end_with_the_connection_to_the_leader() {
+    assert_nonces_end(|fixture| {
+        let now = fixture.cluster.get_now(TARGET);
+        fixture.get_consensus().handle_peer_connected(now, 0);
+    });
+}
+
+#[test]
+fn nonces_end_when_a_snapshot_is_resumed_at_another_time() {
+    for step_ms in [3000, -3000] {
+        assert_nonces_end(|fixture| fixture.cluster.nodes[TARGET].clock_offset_ms += step_ms);
+    }
+}
+
+fn assert_nonces_end(interrupt: impl FnOnce(&mut Fixture)) {
     let mut fixture = Fixture::new();
     let block = fixture.build_block(0, (&fixture.root).into(), 0);
     fixture.propose(&block, None).unwrap();
@@ -192,7 +206,7 @@ fn nonces_end_with_the_connection_to_the_leader() {
     fixture.get_consensus().handle_executed(now, &header);
     let messages = fixture.deliver(0, Message::CommitmentRequest { view: 0 }).unwrap();
     let [Message::Commitments { commitments, .. }] = &messages[..] else { panic!("unexpected {messages:?}") };
-    fixture.get_consensus().handle_peer_connected(now, 0);
+    interrupt(&mut fixture);
     let commitments = vec![(0, commitments[0]), (1, commitments[1]), (3, commitments[3])];
     let request = SignRequest { attempt_id: 100, block: block.get_id(), commitments };
     let messages = fixture.deliver(0, Message::SignRequest(request)).unwrap();
