@@ -105,7 +105,10 @@ export class SoakMonitor {
       for (const { name, pid } of [...replicas.filter((it) => isLongLived(this.context, it)), this.gateway]) {
         const residentKib = Number(/^VmRSS:\s+(\d+)/m.exec(await readFile(`/proc/${pid}/status`, "utf8"))![1]);
         this.addSample(name, "resident MiB", residentKib / 1024);
-        this.addSample(name, "file descriptors", (await readdir(`/proc/${pid}/fd`)).length);
+        // Only root may list the descriptors of a process that is not dumpable.
+        const { size: descriptorCount } = await stat(`/proc/${pid}/fd`);
+        if (descriptorCount === 0) throw new Error("counting file descriptors needs Linux 6.2");
+        this.addSample(name, "file descriptors", descriptorCount);
       }
       const diskBytes = await Promise.all(replicas.map(({ dataPath }) => measureDirectory(dataPath)));
       this.addSample("largest data directory", "disk MiB", Math.max(...diskBytes) / MIB);

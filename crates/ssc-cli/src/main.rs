@@ -179,6 +179,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
+    ssc_node::disable_core_dumps().context("cannot disable core dumps")?;
     match command {
         Command::Demo(arguments) => block_on(demo::run_demo(arguments, printer)),
         Command::New(arguments) => project::run_new(arguments, printer),

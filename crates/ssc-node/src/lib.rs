@@ -42,7 +42,7 @@ pub use inventory::{Host, Inventory, InventoryError, Placement};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use monitoring::{BearerToken, is_log_format_json};
 pub use node::run_node;
-pub use process::raise_descriptor_limit;
+pub use process::{disable_core_dumps, raise_descriptor_limit};
 pub use registry::{load_or_create_identity, load_replica_history};
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};
 pub use systemd::{UnitSettings, write_systemd_units};

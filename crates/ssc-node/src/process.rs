@@ -22,6 +22,15 @@ pub fn raise_descriptor_limit() -> u64 {
         .unwrap_or(current)
 }
 
+/// Keeps the keys in the memory of this process out of core dumps, and from debuggers of the same user.
+///
+/// `RLIMIT_CORE` is not enough, because Linux ignores it when `core_pattern` names a program.
+pub fn disable_core_dumps() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?)
+}
+
 /// Returns the cores on which the current thread may run, if the system reports them.
 #[cfg(target_os = "linux")]
 pub(crate) fn get_thread_affinity() -> Option<Vec<usize>> {
@@ -115,4 +124,16 @@ fn measure_rss_bytes() -> [u64; 2] {
 
 pub(crate) fn measure_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::process::{DumpableBehavior, dumpable_behavior};
+
+    #[test]
+    fn process_without_core_dumps_is_not_dumpable() {
+        assert_eq!(dumpable_behavior().unwrap(), DumpableBehavior::Dumpable);
+        super::disable_core_dumps().unwrap();
+        assert_eq!(dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
+    }
 }
