@@ -38,6 +38,7 @@ pub struct DelegateArguments {
 
 pub fn run_delegate(arguments: DelegateArguments, printer: Printer) -> Result<ExitStatus> {
     let DelegateArguments { account_key, device, scope, read_only, lifetime_h, output, cluster } = arguments;
+    device.check_order()?;
     let (key, expiry) =
         (load_signing_key(account_key)?, Timestamp::from(SystemTime::now()).add_ms(lifetime_h * HOUR_MS));
     let terms = DelegationTerms { account: key.get_public_key(), device, scope, is_read_only: read_only, expiry };

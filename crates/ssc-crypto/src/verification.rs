@@ -1,4 +1,5 @@
-//! Ed25519 verification under the rules of ZIP-215, which give the same verdict alone and in a batch.
+//! Ed25519 verification under the rules of ZIP-215, which give the same verdict alone and in a batch. Unlike
+//! ZIP-215, it accepts no signature under a key of small order.
 //!
 //! The library selects AVX-512, NEON or portable arithmetic at run time. It signs `length ‖ namespace ‖ message`,
 //! which is the layout of a [`ssc_types::Statement`].
@@ -24,7 +25,7 @@ fn convert_signed(signed: &SignedStatement) -> (VerifyingKey, Signature) {
 /// Returns whether the signature of `signed` is valid.
 pub fn verify_signature(signed: &SignedStatement) -> bool {
     let (key, signature) = convert_signed(signed);
-    key.verify(STATEMENT_NAMESPACE, signed.statement.get_content(), &signature)
+    signed.key.check_order().is_ok() && key.verify(STATEMENT_NAMESPACE, signed.statement.get_content(), &signature)
 }
 
 /// Returns whether all signatures are valid, at a fraction of the cost of verifying each alone.
@@ -37,6 +38,9 @@ pub fn verify_signatures(statements: &[SignedStatement]) -> bool {
 fn verify_batch(statements: &[SignedStatement]) -> bool {
     let mut transcript = Sha256::new_with_prefix(b"ssc1 batch verification");
     for SignedStatement { key, statement, signature } in statements {
+        if key.check_order().is_err() {
+            return false;
+        }
         transcript.update(key.0);
         transcript.update(&statement[..]);
         transcript.update(signature.to_bytes());
@@ -113,15 +117,13 @@ mod tests {
     }
 
     #[test]
-    fn small_order_points_get_the_same_verdict_alone_and_batched() {
+    fn zero_key_is_refused_alone_and_batched() {
         let mut statements = sign_statements(8);
         statements.push(SignedStatement {
             key: PublicKey([0; 32]),
             statement: build_statement(1),
             signature: [0; 64].into(),
         });
-        assert!(verify_signature(&statements[8]) && verify_signatures(&statements));
-        statements[8].signature = [0xff; 64].into();
         assert!(!verify_signature(&statements[8]) && !verify_signatures(&statements));
     }
 
@@ -136,13 +138,18 @@ mod tests {
         torsion.into_iter().chain(near_modulus).flat_map(|bytes| [bytes, flip_sign(bytes)]).collect()
     }
 
+    /// Returns the verdict of ZIP-215.
     fn assert_same_verdict_as_zebra(signed: SignedStatement) -> bool {
-        let expected = ed25519_zebra::VerificationKey::try_from(signed.key.0)
+        let is_valid = ed25519_zebra::VerificationKey::try_from(signed.key.0)
             .and_then(|key| key.verify(&signed.signature.to_bytes().into(), &signed.statement))
             .is_ok();
+        let point = curve25519_dalek::edwards::CompressedEdwardsY(signed.key.0).decompress();
+        let has_small_order = point.is_some_and(|point| point.is_small_order());
+        assert_eq!(signed.key.check_order().is_err(), has_small_order, "{signed:?}");
+        let expected = is_valid && !has_small_order;
         assert_eq!(verify_signature(&signed), expected, "{signed:?}");
         assert_eq!(verify_signatures(&[sign_statements(8), vec![signed]].concat()), expected, "{signed:?}");
-        expected
+        is_valid
     }
 
     #[test]

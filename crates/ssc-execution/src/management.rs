@@ -337,6 +337,12 @@ impl BlockContext<'_> {
 }
 
 fn check_controllers(controllers: &[Controller]) -> CommandResult<()> {
+    for controller in controllers {
+        if let Caller::User(key) = controller.caller {
+            key.check_order()
+                .map_err(|error| build_command_error(RejectionReason::InvalidRequest, error.to_string()))?;
+        }
+    }
     let is_valid = |controller: &Controller| matches!(controller.caller, Caller::User(_) | Caller::Service(_));
     if controllers.len() > MAX_CONTROLLER_COUNT || !controllers.iter().all(is_valid) {
         let message = format!("a service has at most {MAX_CONTROLLER_COUNT} controllers, each a key or a service");

@@ -15,6 +15,7 @@ use ssc_types::{
     ClusterId, GROUP_SIZES, Group, GroupId, Limits, MAX_GROUP_COUNT, MemberIndex, Operators, PROTOCOL_VERSION,
     PublicKey, Registry, RegistryError, ReplicaId,
 };
+use unicode_normalization::UnicodeNormalization;
 
 use crate::DEVELOPER_NAMESPACES;
 
@@ -87,9 +88,11 @@ fn list_default_namespaces() -> Vec<String> {
 }
 
 impl Host {
-    /// Returns the failure domain, which is the name of the host by default.
-    pub fn get_failure_domain(&self) -> &str {
-        self.failure_domain.as_deref().unwrap_or(&self.name)
+    /// Returns the failure domain, which is the name of the host by default, as lower-case words joined by `-`.
+    pub fn get_failure_domain(&self) -> String {
+        let name = String::from_iter(self.failure_domain.as_ref().unwrap_or(&self.name).nfkc()).to_lowercase();
+        let words = name.split(|character: char| !character.is_alphanumeric());
+        Vec::from_iter(words.filter(|word| !word.is_empty())).join("-")
     }
 
     fn get_address(&self) -> &str {
@@ -108,6 +111,9 @@ impl Host {
         let address = self.get_address();
         if !is_name(address) && address.parse::<std::net::Ipv6Addr>().is_err() {
             return Err(InventoryError::Address { host: self.name.clone(), address: address.into() });
+        }
+        if self.get_failure_domain().is_empty() {
+            return Err(InventoryError::EmptyFailureDomain(self.name.clone()));
         }
         Ok(())
     }
@@ -134,6 +140,10 @@ pub enum InventoryError {
     HostName(String),
     #[error("host {host} has address {address:?}; expected a host name or an IP address, without a port")]
     Address { host: String, address: String },
+    #[error("the failure_domain of host {0} has no letter or digit")]
+    EmptyFailureDomain(String),
+    #[error("hosts {first_host} and {second_host} have the address {address}, but different failure domains")]
+    SplitMachine { first_host: String, second_host: String, address: String },
     #[error("two hosts have the name {0}")]
     DuplicateHost(String),
     #[error("hosts {first_host} and {second_host} both use {address}; change the address or base_port of one")]
@@ -180,7 +190,7 @@ impl Inventory {
             first_indices.entry(host.get_failure_domain()).or_insert(index);
         }
         let mut host_indices = Vec::from_iter(0..self.hosts.len());
-        host_indices.sort_by_key(|index| first_indices[self.hosts[*index].get_failure_domain()]);
+        host_indices.sort_by_key(|index| first_indices[&self.hosts[*index].get_failure_domain()]);
 
         let (mut placements, mut address_owners) = (BTreeMap::new(), BTreeMap::new());
         for host_index in host_indices {
@@ -195,7 +205,25 @@ impl Inventory {
                 placements.insert(replica, Placement { host_index, address });
             }
         }
+        self.check_shared_addresses()?;
         Ok(placements)
+    }
+
+    /// Hosts with one address fail together. A loopback address is exempt, because it describes a trial on one machine.
+    fn check_shared_addresses(&self) -> Result<(), InventoryError> {
+        let mut first_hosts = BTreeMap::new();
+        for host in &self.hosts {
+            let name = host.get_address().trim_end_matches('.').to_ascii_lowercase();
+            let ip = name.parse::<std::net::IpAddr>().ok().map(|ip| ip.to_canonical());
+            let is_loopback = name == "localhost" || ip.is_some_and(|ip| ip.is_loopback());
+            let address = ip.map_or(name, |ip| ip.to_string());
+            let first_host = *first_hosts.entry(address.clone()).or_insert(host);
+            if !is_loopback && first_host.get_failure_domain() != host.get_failure_domain() {
+                let (first_host, second_host) = (first_host.name.clone(), host.name.clone());
+                return Err(InventoryError::SplitMachine { first_host, second_host, address });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the first registry of the cluster that has `groups`.
@@ -223,6 +251,8 @@ impl Inventory {
             return Err(InventoryError::GroupSize(self.replicas_per_group));
         }
         self.hosts.iter().try_for_each(Host::validate)?;
+        let user_keys = [&self.developer_keys, &self.operator_keys, &self.monitor_keys].into_iter().flatten();
+        user_keys.chain(self.host_keys.values()).try_for_each(PublicKey::check_order).map_err(RegistryError::from)?;
         // Host names are directory names, and some file systems ignore case.
         let mut names = BTreeSet::new();
         if let Some(host) = self.hosts.iter().find(|host| !names.insert(host.name.to_ascii_lowercase())) {
@@ -246,11 +276,11 @@ impl Inventory {
             (count < max_count).then(|| Reverse((((count as u64 + 1) << 32) / max_count as u64, index)))
         };
         let mut candidates = BinaryHeap::from_iter((0..self.hosts.len()).filter_map(|index| build_candidate(index, 0)));
-        let (mut host_counts, mut domain_counts) = (vec![0; self.hosts.len()], BTreeMap::<&str, usize>::new());
-        let (mut placed_count, mut full_domain) = (0, "");
+        let (mut host_counts, mut domain_counts) = (vec![0; self.hosts.len()], BTreeMap::<String, usize>::new());
+        let (mut placed_count, mut full_domain) = (0, String::new());
         while let Some(Reverse((_, index))) = candidates.pop().filter(|_| placed_count < replica_count) {
             let domain = self.hosts[index].get_failure_domain();
-            let domain_count = domain_counts.entry(domain).or_default();
+            let domain_count = domain_counts.entry(domain.clone()).or_default();
             if *domain_count == domain_limit {
                 full_domain = domain;
                 continue;

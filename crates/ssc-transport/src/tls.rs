@@ -104,7 +104,9 @@ fn convert_key(key: &SigningKey) -> Result<Arc<CertifiedKey>, Error> {
 
 fn parse_public_key(der: &[u8]) -> Result<PublicKey, Error> {
     let key = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-    key.map(PublicKey).ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
+    key.map(PublicKey)
+        .filter(|key| key.check_order().is_ok())
+        .ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
 /// Accepts any Ed25519 key whose holder signs the handshake.

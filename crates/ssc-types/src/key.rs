@@ -11,6 +11,32 @@ define_byte_array!(
     32
 );
 
+/// The y coordinates of the points of order 1, 2, 4 and 8, and the two that also have an encoding above the modulus, as
+/// the low and the high half of a little-endian number.
+const SMALL_ORDER_COORDINATES: [[u128; 2]; 7] = [
+    [0, 0],
+    [1, 0],
+    [0xf098eff2_89f4c345_b027b2c2_8f95e826, 0x05fc536d_880238b1_3933c6d3_05acdfd5],
+    [0x0f67100d_760b3cba_4fd84d3d_706a17c7, 0x7a03ac92_77fdc74e_c6cc392c_fa53202a],
+    [u128::MAX - 19, u128::MAX >> 1],
+    [u128::MAX - 18, u128::MAX >> 1],
+    [u128::MAX - 17, u128::MAX >> 1],
+];
+
+/// A public key for which anybody can compute signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the public key {0} has small order, so anybody could sign for it; create a key with `ssc key generate`")]
+pub struct SmallOrderKeyError(pub PublicKey);
+
+impl PublicKey {
+    /// Refuses the 14 encodings of the points of small order, such as 32 zero bytes.
+    pub fn check_order(&self) -> Result<(), SmallOrderKeyError> {
+        let (halves, _) = self.0.as_chunks();
+        let coordinate = [u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]) & u128::MAX >> 1];
+        if SMALL_ORDER_COORDINATES.contains(&coordinate) { Err(SmallOrderKeyError(*self)) } else { Ok(()) }
+    }
+}
+
 /// An Ed25519 signature. The threshold signature of a group has the same form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Signature([[u8; 32]; 2]);

@@ -199,6 +199,9 @@ pub enum RegistryError {
         /// The version of the change.
         requested: u32,
     },
+    /// A key has small order.
+    #[error(transparent)]
+    SmallOrderKey(#[from] crate::SmallOrderKeyError),
     /// A limit is outside its valid range.
     #[error(transparent)]
     Limit(#[from] LimitError),

@@ -75,6 +75,18 @@ pub enum RegistryChange {
     },
 }
 
+impl RegistryChange {
+    /// Returns the keys to which the change gives a role.
+    fn list_granted_keys(&self) -> Vec<PublicKey> {
+        match self {
+            Self::SetNamespace { keys, .. } | Self::SetMonitors { keys } => keys.clone(),
+            Self::SetOperators(operators) => operators.keys.iter().copied().collect(),
+            Self::ReplaceMembers { replacements, .. } => replacements.iter().map(|entry| entry.member.key).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// A new member and the index that it takes over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -167,6 +179,7 @@ impl RegistryUpdate {
 
     /// Checks that each change fits `registry`, and that the result is valid.
     pub fn check_changes(&self, registry: &Registry) -> Result<(), RegistryError> {
+        self.changes.iter().flat_map(RegistryChange::list_granted_keys).try_for_each(|key| key.check_order())?;
         let mut registry = registry.clone();
         self.changes.iter().try_for_each(|change| registry.apply_change(change))?;
         registry.validate_structure()?;

@@ -174,3 +174,21 @@ fn malformed_bytes_only_close_their_connection() {
     }
     assert_eq!(service.call("add", json!([1])), 1);
 }
+
+#[test]
+fn module_with_a_store_in_unreachable_code_deploys_and_traps() {
+    let cluster = Cluster::start(1, 1);
+    let text = r#"(module (memory (export "memory") 1)
+        (func (export "ssc_update_run") (local i64) local.get 0 unreachable i32.const 0 i32.store))"#;
+    fs::write(cluster.get_path("module.wasm"), wat::parse_str(text).unwrap()).unwrap();
+    cluster.deploy("a", 0, "module.wasm").run("call", "run", json!([])).assert_error(5, "executed unreachable");
+}
+
+#[test]
+fn key_of_small_order_gets_no_role() {
+    let cluster = Cluster::start(1, 1);
+    let (service, key) = (cluster.deploy("a", 0, COUNTER_MODULE), "00".repeat(32));
+    cluster.run(&["service", "add-controller", &service.name, &key]).assert_error(4, "has small order");
+    cluster.run(&["registry", "set-namespace", "shop", &key]).assert_error(1, "has small order");
+    cluster.run(&["registry", "set-monitors", &key]).assert_error(1, "has small order");
+}

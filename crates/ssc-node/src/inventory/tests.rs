@@ -79,4 +79,24 @@ fn errors_name_the_cause() {
     assert_error(|inventory| inventory.base_port = 0, "from base_port 0");
     assert_error(|inventory| inventory.hosts[0].max_replicas = 1, "room for 7 of the 8 replicas");
     assert_error(|inventory| inventory.hosts[0].failure_domain = Some("rack-1".into()), "\"rack-1\" is at that limit");
+    assert_error(|inventory| inventory.hosts[0].failure_domain = Some(" ".into()), "no letter or digit");
+    assert_error(|inventory| inventory.monitor_keys = vec![PublicKey([0; 32])], "has small order");
+    assert_error(
+        |inventory| (inventory.hosts[0].address, inventory.hosts[0].base_port) = (Some("HOST-1.".into()), Some(9000)),
+        "have the address host-1, but different failure domains",
+    );
+}
+
+#[test]
+fn spellings_of_a_failure_domain_are_one_domain() {
+    for names in
+        [["rack-a", "Rack-A"], ["rack-a", " rack_a "], ["Rack A", "rack\u{2013}a"], ["ZÜRICH", "zu\u{308}rich"]]
+    {
+        let mut inventory = build_inventory(1, 4, &[(0, 1), (1, 1), (2, 1), (3, 1)]);
+        inventory.hosts.iter_mut().zip(names).for_each(|(host, name)| host.failure_domain = Some(name.into()));
+        assert!(
+            matches!(inventory.place_replicas(), Err(InventoryError::FailureDomains { domain_count: 3, .. })),
+            "{names:?}"
+        );
+    }
 }
