@@ -58,11 +58,14 @@ const UNREACHABLE_CODE: &[&str] = &[
 
 /// Inserts each of `sequences` before the line at its index, where the result is valid. `wasm-smith` never makes use of
 /// a polymorphic stack.
-fn insert_code(mut wasm: Vec<u8>, sequences: &[(prop::sample::Index, String)]) -> Vec<u8> {
+fn insert_code(mut wasm: Vec<u8>, method_count: u32, sequences: &[(prop::sample::Index, String)]) -> Vec<u8> {
     let text = print_without_names(&wasm);
     let mut lines = Vec::from_iter(text.lines());
+    // The entry points come last, and must not return early.
+    let function_starts = (0..lines.len()).filter(|index| lines[*index].starts_with("  (func"));
+    let entry_line_count = lines.len() - function_starts.rev().nth(method_count as usize).unwrap();
     for (index, sequence) in sequences {
-        let index = index.index(lines.len());
+        let index = index.index(lines.len() - entry_line_count);
         lines.insert(index, sequence);
         match wat::parse_str(lines.join("\n")) {
             Ok(changed) if wasmparser::validate(&changed).is_ok() => wasm = changed,
@@ -142,7 +145,7 @@ proptest! {
         let module = build_module(&entropy, false);
         prop_assume!(module.is_some());
         let (wasm, method_count) = module.unwrap();
-        compare_with_oracle(&insert_code(wasm, &sequences), method_count);
+        compare_with_oracle(&insert_code(wasm, method_count, &sequences), method_count);
     }
 
     #[test]
