@@ -15,6 +15,7 @@ mod invocation;
 mod key;
 mod logs;
 mod management;
+mod migrate;
 mod output;
 mod project;
 mod recover;
@@ -112,6 +113,8 @@ enum Command {
     /// Operate the replicas of one host
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Convert the data directories of version 1 on this host, while the whole cluster is stopped
+    Migrate(ssc_migration::MigrateArguments),
     /// Execute the log of a stopped replica again, and name the first block and keys that differ
     Replay(ssc_node::ReplayArguments),
     /// Show or change the registry: namespaces, operator keys, addresses and the protocol version
@@ -216,6 +219,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Node(NodeCommand::Join(arguments)) => {
             run_node(block_on(registry::run_node_join(arguments, printer))?, printer)
         }
+        Command::Migrate(arguments) => migrate::run_migrate(arguments, printer),
         Command::Replay(arguments) => replay::run_replay(arguments, printer),
         Command::Node(NodeCommand::Replace(arguments)) => block_on(registry::run_node_replace(arguments, printer)),
         Command::Registry(command) => block_on(registry::run_registry_command(command, printer)),

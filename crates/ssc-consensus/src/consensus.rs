@@ -174,11 +174,12 @@ impl Consensus {
     ) -> Self {
         let mut tree = BlockTree::new(root);
         stored_blocks.into_iter().for_each(|block| tree.insert(block, PayloadState::Stored));
-        Self::start(config, tree, root.height, certificate, safety, generator, now)
+        let migration_block = root.is_migration().then(|| root.into());
+        Self::start((config, migration_block), tree, root.height, certificate, safety, generator, now)
     }
 
     fn start(
-        config: ConsensusConfig,
+        (config, migration_block): (ConsensusConfig, Option<BlockId>),
         mut tree: BlockTree,
         applied_height: Height,
         certificate: Option<Certificate>,
@@ -194,7 +195,7 @@ impl Consensus {
                 "the key share must belong to this member of this group"
             );
         }
-        let verifier = Verifier { scope, group, past_epochs };
+        let verifier = Verifier { scope, group, past_epochs, migration_block };
         let (group, start) = (&verifier.group, verifier.get_start_block());
         tree.remove_abandoned_blocks(scope.epoch, start.unwrap_or_default().rank.height);
         let initial_safety = SafetyRecord::create_for_epoch(scope.epoch, start);

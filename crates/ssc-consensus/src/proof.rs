@@ -37,7 +37,7 @@ pub enum Lock {
     Prepared(PrepareCertificate),
     /// The block is certified, which implies that it is prepared.
     Certified(Box<Certificate>),
-    /// The epoch starts from this handover block, which all its members know.
+    /// The epoch starts from this handover or migration block, which all its members know.
     Handover(BlockId),
 }
 
@@ -104,11 +104,18 @@ pub(crate) fn build_header_statement(scope: &Scope, header: &Header) -> Statemen
     scope.build_statement(Purpose::Header, &header.compute_digest())
 }
 
+/// Verifies the signatures of `lock` against `group` in the epoch of `scope`. A [`Lock::Handover`] has none, and fails.
+pub fn verify_signed_lock(scope: Scope, group: &Group, lock: &Lock) -> Result<(), MessageError> {
+    Verifier { scope, group: group.clone(), past_epochs: Vec::new(), migration_block: None }.verify_lock(lock)
+}
+
 /// Verifies statements against the keys of one group in one epoch.
 pub(crate) struct Verifier {
     pub scope: Scope,
     pub group: Group,
     pub past_epochs: Vec<PastEpoch>,
+    /// Set if the replica has started from the block of an offline migration.
+    pub migration_block: Option<BlockId>,
 }
 
 impl Verifier {
@@ -117,9 +124,10 @@ impl Verifier {
         self.past_epochs.last().map(|past| &past.certificate)
     }
 
-    /// Returns the handover block from which the epoch starts.
+    /// Returns the handover block from which the epoch starts, or a later migration block.
     pub fn get_start_block(&self) -> Option<BlockId> {
-        self.get_handover_certificate()?.header.handover.as_ref().map(BlockId::from)
+        let handover = self.get_handover_certificate().and_then(|certificate| certificate.header.handover.as_ref());
+        handover.map(BlockId::from).into_iter().chain(self.migration_block).max_by_key(|block| block.rank)
     }
 
     /// `member` must be an index into the group.

@@ -9,6 +9,8 @@ use std::path::Path;
 use ssc_store::{FileSystem, OsFileSystem};
 use ssc_types::PROTOCOL_VERSION;
 
+/// The subdirectory in which `ssc migrate` keeps the files of version 1.
+pub const MIGRATION_BACKUP_NAME: &str = "version-1";
 const MARKER_PREFIX: &str = "protocol-";
 
 /// Which build has written a data directory.

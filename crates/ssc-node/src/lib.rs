@@ -31,7 +31,7 @@ mod systemd;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};
-pub use data_directory::{DirectoryVersion, read_directory_version, write_version_marker};
+pub use data_directory::{DirectoryVersion, MIGRATION_BACKUP_NAME, read_directory_version, write_version_marker};
 pub use error::{ClusterError, NodeError};
 pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
 pub use initialization::{
@@ -41,7 +41,7 @@ pub use initialization::{
 pub use inventory::{Host, Inventory, InventoryError, Placement};
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use monitoring::{BearerToken, is_log_format_json};
-pub use node::run_node;
+pub use node::{choose_listen_address, listen_at, run_node};
 pub use process::{disable_core_dumps, raise_descriptor_limit};
 pub use registry::{load_or_create_identity, load_replica_history};
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};

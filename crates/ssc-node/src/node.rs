@@ -169,7 +169,7 @@ fn create_event_loop(
 
     // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
     if let Some(public_address) = follower.find_own_address() {
-        let address = &choose_listen_address(arguments, public_address);
+        let address = &choose_listen_address(arguments.listen.as_deref(), arguments.listen_ip, public_address);
         let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
             .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
         tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
@@ -189,14 +189,19 @@ fn create_event_loop(
     Ok(EventLoop::new(clock, endpoint, lanes, replica, follower, [data_path, key_path], details_requests))
 }
 
-fn choose_listen_address(arguments: &NodeArguments, public_address: &str) -> String {
+/// Returns the address at which a replica listens, from the options `--listen` and `--listen-ip`.
+pub fn choose_listen_address(
+    listen: Option<&str>,
+    listen_ip: Option<std::net::IpAddr>,
+    public_address: &str,
+) -> String {
     let port = public_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
-    let address = arguments.listen_ip.zip(port).map(|(ip, port)| std::net::SocketAddr::new(ip, port).to_string());
-    arguments.listen.clone().or(address).unwrap_or_else(|| public_address.into())
+    let address = listen_ip.zip(port).map(|(ip, port)| std::net::SocketAddr::new(ip, port).to_string());
+    listen.map(String::from).or(address).unwrap_or_else(|| public_address.into())
 }
 
 /// Listens at the first address of the name that belongs to this host.
-fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::SocketAddr> {
+pub fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::SocketAddr> {
     let mut result = Err(io::Error::other("the host name has no address"));
     for address in address.to_socket_addrs()? {
         result = endpoint.listen(address);

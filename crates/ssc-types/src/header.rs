@@ -64,6 +64,12 @@ pub struct Header {
 }
 
 impl Header {
+    /// Returns whether an offline migration has made this block. Only such a block names its own checkpoint, with a zero
+    /// root, and no certificate exists for it.
+    pub fn is_migration(&self) -> bool {
+        self.height > 0 && self.checkpoint.height == self.height
+    }
+
     /// Returns the fields that a client needs beside the reply root.
     pub fn summarize(&self) -> HeaderSummary {
         let details = (self.view, self.block_digest, self.parent_header_digest, self.state_digest, self.checkpoint);

@@ -23,7 +23,8 @@ impl Consensus {
         let mut tree = std::mem::replace(&mut self.tree, BlockTree::new(&Header::default()));
         tree.cancel_requests();
         let (safety, generator) = (Some(self.safety.clone()), self.signer.derive_generator());
-        *self = Self::start(config, tree, self.applied_height, self.highest_certificate.take(), safety, generator, now);
+        let origin = (config, self.verifier.migration_block);
+        *self = Self::start(origin, tree, self.applied_height, self.highest_certificate.take(), safety, generator, now);
     }
 
     /// Handles a certificate from any source, such as a member in another epoch. Only one of the current epoch counts.

@@ -75,6 +75,8 @@ pub(super) fn restore_safety_record(
     has_key_share: bool,
 ) -> SafetyRecord {
     match record {
+        // A migration leaves this record, and starts consensus from another block than the genesis.
+        Some(record) if *record == SafetyRecord::create_initial() => initial,
         Some(record) if record.epoch == initial.epoch => record.clone(),
         Some(record) if record.epoch < initial.epoch => initial,
         _ => SafetyRecord { is_recovering: has_key_share, ..initial },

@@ -46,7 +46,7 @@ impl StateTree {
     }
 
     /// Returns the current memtable with all writes applied. No write can occur while the result exists.
-    fn borrow_memtable(&self) -> Ref<'_, Memtable> {
+    pub(super) fn borrow_memtable(&self) -> Ref<'_, Memtable> {
         if self.write_buffer.borrow().has_queued_writes() {
             self.write_buffer.borrow_mut().apply_queued_writes();
         }
@@ -73,7 +73,7 @@ impl StateTree {
         Ok(None)
     }
 
-    fn seek_range<'a>(
+    pub(super) fn seek_range<'a>(
         &'a self,
         memtable: &'a Memtable,
         start: &'a [u8],

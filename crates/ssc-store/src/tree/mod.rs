@@ -19,6 +19,7 @@ mod empty_ranges;
 mod job;
 mod memtable;
 mod merging_cursor;
+mod migration;
 mod partition;
 mod plan;
 mod record_arena;
@@ -38,6 +39,7 @@ use empty_ranges::EmptyRanges;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
+pub use migration::{StateEntry, read_state_file};
 use retention::Retention;
 use schedule::Schedule;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
@@ -185,7 +187,7 @@ impl StateTree {
             write_buffer: RefCell::default(),
             empty_ranges: RefCell::default(),
             skipped_entry_count: Cell::new(0),
-            chain: checkpoint.manifest.chain,
+            chain: migration::restore_chain(&checkpoint),
             schedule: if has_checkpoint { Schedule::after_checkpoint() } else { Schedule::default() },
             checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings, limits.flush_log_bytes)),
             open_block: None,

@@ -1,0 +1,186 @@
+//! Sends the report of a member to the members on other hosts, and stores theirs.
+//!
+//! The connections are those of replicas, with their keys and addresses. On each connection, the side that dialed
+//! sends its report in chunks and then an empty message. The other side answers once it has stored the report.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{Read, Seek, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use ssc_client::sync_parent_directory;
+use ssc_crypto::RegistryHistory;
+use ssc_node::{choose_listen_address, listen_at};
+use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, Event, EventKind, Priority, Remote};
+use ssc_types::{Bytes, PublicKey, ReplicaId};
+use tempfile::NamedTempFile;
+
+use crate::MigrateArguments;
+use crate::member::LocalMember;
+use crate::report::build_report_path;
+
+const CHUNK_BYTES: usize = 512 << 10;
+/// A log of version 1 is much shorter, even while it is retained for a state sync.
+const MAX_REPORT_BYTES: u64 = 16 << 30;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the last acknowledgements get to leave before the sockets close.
+const LINGER_DURATION: Duration = Duration::from_millis(500);
+
+struct Exchange<'a> {
+    member: &'a LocalMember,
+    report_directory: PathBuf,
+    endpoint: Endpoint,
+    /// The dialed members, each with the unsent rest of the report once it is connected.
+    outgoing: BTreeMap<ConnectionId, (PublicKey, Option<File>)>,
+    incoming: BTreeMap<ConnectionId, NamedTempFile>,
+}
+
+/// Returns the current members of the group of `member` that are neither local nor excluded.
+pub fn list_remote_members(
+    arguments: &MigrateArguments,
+    history: &RegistryHistory,
+    local_members: &[LocalMember],
+) -> Vec<(ReplicaId, PublicKey)> {
+    let replicas = history.get_registry().iter_replicas().map(|(id, member)| (id, member.key));
+    let is_local = |key: PublicKey| local_members.iter().any(|member| member.get_key() == key);
+    let group = local_members[0].id.group;
+    replicas.filter(|(id, key)| id.group == group && !is_local(*key) && !arguments.without.contains(id)).collect()
+}
+
+/// Exchanges the stored report of `member` until `deadline`, and returns the history with the records of its peers.
+///
+/// `group_members` are the local members of its group. `report_progress` is told for whom it waits.
+pub fn exchange_reports(
+    arguments: &MigrateArguments,
+    member: &LocalMember,
+    group_members: &[LocalMember],
+    deadline: Instant,
+    report_progress: &(dyn Fn(String) + Sync),
+) -> Result<RegistryHistory> {
+    let mut endpoint =
+        Endpoint::new(member.genesis.clone(), Some((member.id, &member.identity)), EndpointSettings::default())?;
+    endpoint.merge_history(&member.history);
+    let report_directory = arguments.get_report_directory();
+    let mut exchange =
+        Exchange { member, report_directory, endpoint, outgoing: BTreeMap::new(), incoming: BTreeMap::new() };
+    let (mut awaited, mut next_dial_time, mut end_time) = (None, Instant::now(), Instant::now());
+    loop {
+        let history = exchange.endpoint.get_history().clone();
+        let registry = history.get_registry();
+        let Some(own_entry) = registry.find_peer(&member.get_key()).and_then(|id| registry.get_peer(id)) else {
+            return Ok(history);
+        };
+        let mut peers = list_remote_members(arguments, &history, group_members);
+        // A joining member needs no reports. It sends its own, because its peers may know of its handover.
+        let needs_reports = registry.get_member(member.id) == Some(own_entry);
+        peers.retain(|&(id, key)| {
+            !exchange.build_receipt_path(key).exists()
+                || (needs_reports && !build_report_path(&exchange.report_directory, id, key).exists())
+        });
+        let now = Instant::now();
+        if !peers.is_empty() {
+            end_time = deadline.min(now + LINGER_DURATION);
+        }
+        let names = Vec::from_iter(peers.iter().map(|(id, _)| id.to_string())).join(", ");
+        if now >= end_time {
+            if !peers.is_empty() {
+                report_progress(format!("replica {} has not exchanged its report with {names}", member.id));
+            }
+            return Ok(history);
+        }
+        if awaited.is_none() {
+            let address = choose_listen_address(arguments.listen.as_deref(), arguments.listen_ip, &own_entry.address);
+            listen_at(&mut exchange.endpoint, &address)
+                .with_context(|| format!("replica {} cannot listen at {address}", member.id))?;
+        }
+        if awaited.replace(names.clone()).as_ref() != Some(&names) && !peers.is_empty() {
+            report_progress(format!("replica {} waits for `ssc migrate` on the hosts of {names}", member.id));
+        }
+        if now >= next_dial_time {
+            next_dial_time = now + DIAL_INTERVAL;
+            exchange.dial_peers(&peers);
+        }
+        exchange.run_round()?;
+    }
+}
+
+impl Exchange<'_> {
+    /// Returns the path of the empty file which records that the member with `key` has stored the own report.
+    fn build_receipt_path(&self, key: PublicKey) -> PathBuf {
+        self.report_directory.join(format!("{}-{key}.receipt", self.member.get_key()))
+    }
+
+    fn dial_peers(&mut self, peers: &[(ReplicaId, PublicKey)]) {
+        let dialed_keys = BTreeSet::from_iter(self.outgoing.values().map(|(key, _)| *key));
+        for &(id, key) in peers {
+            if !dialed_keys.contains(&key) && !self.build_receipt_path(key).exists() {
+                self.outgoing.insert(self.endpoint.dial(id), (key, None));
+            }
+        }
+    }
+
+    fn run_round(&mut self) -> Result<()> {
+        self.endpoint.wait(Some(POLL_INTERVAL))?;
+        while let Some(event) = self.endpoint.poll_event() {
+            self.handle_event(event)?;
+        }
+        for (&connection, (_, report)) in &mut self.outgoing {
+            while let Some(file) =
+                report.as_mut().filter(|_| self.endpoint.get_queued_bytes(connection) < 2 * CHUNK_BYTES)
+            {
+                let mut chunk = Vec::new();
+                if file.take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? == 0 {
+                    *report = None;
+                }
+                self.endpoint.send(connection, chunk.into(), Priority::Bulk);
+            }
+        }
+        self.endpoint.flush();
+        Ok(())
+    }
+
+    fn handle_event(&mut self, Event { connection, remote, kind }: Event) -> Result<()> {
+        match (kind, remote, self.outgoing.get_mut(&connection)) {
+            (EventKind::Closed(_), ..) => drop((self.outgoing.remove(&connection), self.incoming.remove(&connection))),
+            (EventKind::Connected, _, Some((_, report))) => {
+                let path = build_report_path(&self.report_directory, self.member.id, self.member.get_key());
+                *report = Some(File::open(path)?);
+            }
+            (EventKind::Message(_), _, Some(&mut (key, _))) => {
+                File::create(self.build_receipt_path(key))?;
+                self.endpoint.close(connection);
+                self.outgoing.remove(&connection);
+            }
+            (EventKind::Connected, Remote::Replica(peer), None) if peer.group == self.member.id.group => {
+                self.incoming.insert(connection, NamedTempFile::new_in(&self.report_directory)?);
+            }
+            (EventKind::Message(chunk), Remote::Replica(peer), None) => self.store_chunk(connection, peer, &chunk)?,
+            (EventKind::Signal(_), ..) => {}
+            (.., None) => self.endpoint.close(connection),
+        }
+        Ok(())
+    }
+
+    fn store_chunk(&mut self, connection: ConnectionId, peer: ReplicaId, chunk: &[u8]) -> Result<()> {
+        let Some((mut file, key)) = self.incoming.remove(&connection).zip(self.endpoint.get_proved_key(connection))
+        else {
+            return Ok(());
+        };
+        file.write_all(chunk)?;
+        if chunk.is_empty() {
+            let path = build_report_path(&self.report_directory, peer.strip_offset(), key);
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            sync_parent_directory(&path)?;
+            self.endpoint.send(connection, Bytes::new(), Priority::High);
+        } else if file.stream_position()? <= MAX_REPORT_BYTES {
+            self.incoming.insert(connection, file);
+        } else {
+            self.endpoint.close(connection);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,28 @@
+//! The offline migration of data directories from protocol version 1. It is the only code that knows that version.
+//!
+//! For each group, the migration is a view change in which all members take part:
+//!
+//! 1. **Freeze.** Each member makes its directory unreadable for version 1, so it signs nothing more.
+//! 2. **Report.** The members exchange their safety records and the blocks of their logs.
+//! 3. **Plan.** Each picks the highest lock. Every certified block is that block or one of its ancestors.
+//! 4. **Replay.** The old binary executes the chain up to that block, and yields its writes.
+//! 5. **Convert.** Those writes and the converted records become one new run on top of the old tables. The result is
+//!    the checkpoint of the *migration block*, from which consensus starts as it does from a handover block.
+//!
+//! The digest of the migration block covers all reported safety records, and each member reads its own from its frozen
+//! directory. So a quorum can form on a migration block only if it reflects the final locks of that quorum.
+
+mod arguments;
+mod checkpoint;
+mod conversions;
+mod directory;
+mod exchange;
+mod host;
+mod member;
+mod old_binary;
+mod plan;
+mod report;
+mod version1;
+
+pub use arguments::MigrateArguments;
+pub use host::{Outcome, migrate_host};

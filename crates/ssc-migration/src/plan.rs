@@ -1,0 +1,96 @@
+//! Derives, from the reports of a group, the last block of version 1 and the migration block that follows it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use ssc_consensus::{Block, BlockId, Lock, Rank, SafetyRecord, verify_signed_lock};
+use ssc_crypto::RegistryHistory;
+use ssc_types::{Bytes, Digest, Domain, GroupId, Height, MemberIndex, ReplicaId, View};
+
+use crate::report::Report;
+
+/// Signatures of version 1 exist for no view above the highest reported one plus 1.
+const VIEW_INCREMENT: View = 2;
+
+/// What all members of a group derive from the same reports.
+pub struct Plan {
+    /// The highest lock, or `None` if the group has prepared no block.
+    pub last_block: Option<BlockId>,
+    /// That block and as many of its ancestors as the reports hold, with their batches, by increasing height.
+    pub chain: Vec<(Arc<Block>, Vec<Bytes>)>,
+    pub migration_block: BlockId,
+    /// The members that can compute its checkpoint. The others fetch it from them.
+    pub converting_members: Vec<MemberIndex>,
+}
+
+impl Plan {
+    /// `reports` are those of the members of `group` in the newest epoch of `history`.
+    pub fn compute(
+        history: &RegistryHistory,
+        group: GroupId,
+        reports: &BTreeMap<MemberIndex, &Report>,
+    ) -> Result<Self> {
+        let registry = history.get_registry();
+        let (scope, entry) = (registry.get_scope(group), &registry.groups[group.to_index()]);
+        let handover = history.iter_handovers(group).next_back().and_then(|last| last.header.handover.as_ref());
+        let mut last_block = handover.map(BlockId::from);
+        let mut view = 0;
+        for (&member, report) in reports {
+            let describe_fault =
+                || format!("the report of replica {0} is invalid; add --without {0}", ReplicaId { group, member });
+            let safety = report.safety.as_ref().filter(|safety| safety.epoch == scope.epoch);
+            view = view.max(safety.map_or(0, |safety| safety.view));
+            ensure!(view < View::MAX / 2, "{}: it has view {view}", describe_fault());
+            let certificates =
+                report.certificates.values().filter(|certificate| certificate.header.epoch == scope.epoch);
+            let certificate = certificates.max_by_key(|certificate| certificate.header.height);
+            let locks =
+                [safety.map(|safety| safety.lock.clone()), certificate.cloned().map(Box::new).map(Lock::Certified)];
+            for lock in locks.into_iter().flatten() {
+                if lock.get_rank() > last_block.unwrap_or_default().rank {
+                    verify_signed_lock(scope, entry, &lock).with_context(describe_fault)?;
+                    last_block = lock.get_block();
+                }
+            }
+        }
+
+        let (chain, last_rank) = (collect_chain(last_block, reports), last_block.unwrap_or_default().rank);
+        let reachable_heights = last_rank.height - chain.len() as Height..=last_rank.height.saturating_sub(1);
+        let is_complete = |safety: &SafetyRecord| safety.epoch < scope.epoch || !safety.is_recovering;
+        let can_convert = |report: &Report| {
+            report.safety.as_ref().is_some_and(is_complete)
+                && report.checkpoint_height.is_some_and(|height| reachable_heights.contains(&height))
+        };
+        let converting_members = Vec::from_iter(reports.keys().copied().filter(|member| can_convert(reports[member])));
+        ensure!(
+            converting_members.len() >= entry.get_quorum_size(),
+            "{} members need an intact safety record and a checkpoint from which the logs lead to height {}, but only \
+             the members {converting_members:?} have both; run `ssc migrate --cancel` on all hosts, and run version 1 \
+             until its members are serving",
+            entry.get_quorum_size(),
+            last_rank.height
+        );
+        let safety_records = Vec::from_iter(reports.iter().map(|(member, report)| (member, &report.safety)));
+        let content = ("migration", registry.cluster, group, scope.epoch, last_block, safety_records);
+        let migration_block = BlockId {
+            rank: Rank { view: view.max(last_rank.view) + VIEW_INCREMENT, height: last_rank.height + 1 },
+            digest: Digest::hash_value(Domain::Genesis, &content),
+        };
+        Ok(Self { last_block, chain, migration_block, converting_members })
+    }
+}
+
+/// The old binary compares the batches with the digests in their block.
+fn collect_chain(tip: Option<BlockId>, reports: &BTreeMap<MemberIndex, &Report>) -> Vec<(Arc<Block>, Vec<Bytes>)> {
+    let find_block = |id: BlockId| {
+        reports.values().find_map(|report| {
+            let block = report.blocks.get(&id.digest).filter(|block| block.get_id() == id && block.height > 0)?;
+            Some((block.clone(), report.batches.get(&id.digest)?.clone()))
+        })
+    };
+    let blocks = std::iter::successors(tip.and_then(find_block), |(block, _)| find_block(block.get_parent_id()));
+    let mut chain = Vec::from_iter(blocks);
+    chain.reverse();
+    chain
+}

@@ -1,0 +1,87 @@
+//! What one member tells the others: its last safety record and the blocks of its log.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use ssc_consensus::{Block, SafetyRecord};
+use ssc_store::ScratchFileSystem;
+use ssc_types::{Bytes, Certificate, Digest, Height, PublicKey, RegistryRecord, ReplicaId, codec};
+
+use crate::member::LocalMember;
+use crate::version1::{LogOwner, LogRecord, read_levels, read_log, read_pointer};
+
+/// The default is the report of a member without data.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub records: Vec<Arc<RegistryRecord>>,
+    pub handovers: Vec<Certificate>,
+    /// `None` if the log is missing or damaged.
+    pub safety: Option<SafetyRecord>,
+    /// `None` if the checkpoint is damaged.
+    pub checkpoint_height: Option<Height>,
+    /// By block digest, like the following fields.
+    pub blocks: BTreeMap<Digest, Arc<Block>>,
+    pub batches: BTreeMap<Digest, Vec<Bytes>>,
+    pub certificates: BTreeMap<Digest, Certificate>,
+}
+
+/// Returns the path of the report of the member with `id` and `key`. Members of different epochs can share an ID.
+pub fn build_report_path(report_directory: &Path, id: ReplicaId, key: PublicKey) -> PathBuf {
+    report_directory.join(format!("{id}-{key}.report"))
+}
+
+impl Report {
+    /// Returns the report of `member`, whose directory must be frozen or empty.
+    pub fn read_member(member: &LocalMember) -> Result<Self> {
+        let handovers = member.history.iter_handovers(member.id.group).cloned().collect();
+        let mut report = Self { records: member.history.get_records().to_vec(), handovers, ..Self::default() };
+        if !member.directory.has_backup() {
+            return Ok(report);
+        }
+        let (backup_path, work) = (member.directory.get_backup_path(), member.directory.create_work_directory()?);
+        let file_system = Arc::new(ScratchFileSystem::create(&backup_path, work.path())?);
+        let checkpoint = read_pointer(&backup_path)?.filter(|id| read_levels(file_system.clone(), *id).is_ok());
+        report.checkpoint_height = checkpoint.map(|id| id.height);
+        let (records, is_intact) = read_log(file_system)?;
+        for record in records {
+            match codec::decode(&record).context("the log has a record that version 1 did not write")? {
+                LogRecord::Safety(LogOwner { format_version, cluster, replica }, safety) => {
+                    ensure!(
+                        (format_version, cluster, replica) == (1, member.genesis.cluster, member.id),
+                        "the log has version {format_version} and belongs to replica {replica} of cluster {cluster}; \
+                         run `ssc migrate --cancel`"
+                    );
+                    report.safety = is_intact.then_some(*safety);
+                }
+                LogRecord::Block(block) => drop(report.blocks.insert(block.get_digest(), block)),
+                LogRecord::Batches((_, digest), batches) => drop(report.batches.insert(digest, batches)),
+                LogRecord::Certificate(certificate) => {
+                    report.certificates.insert(certificate.header.block_digest, *certificate);
+                }
+            }
+        }
+        Ok(report)
+    }
+
+    /// Durably writes the report and its checksum. It holds requests, so only the owner can enter its directory.
+    pub fn save_file(&self, path: &Path) -> Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path.with_file_name(""))?;
+        let mut content = Vec::new();
+        codec::encode_into(self, &mut content);
+        content.extend(*blake3::hash(&content).as_bytes());
+        Ok(ssc_client::replace_file(path, &content)?)
+    }
+
+    /// Reads a file that [`Self::save_file`] wrote.
+    pub fn load_file(path: &Path) -> Result<Self> {
+        let content = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let parts = content.split_last_chunk::<32>().filter(|(body, checksum)| blake3::hash(body) == **checksum);
+        let report = parts.and_then(|(body, _)| codec::decode(body).ok());
+        report.with_context(|| format!("{} is damaged; copy it again from the host of that replica", path.display()))
+    }
+}

@@ -1,0 +1,89 @@
+//! The files of a version 1 data directory. Log segments, tables and the types of consensus have one encoding in both
+//! versions, so the current crates read those.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use ssc_consensus::{Block, SafetyRecord};
+use ssc_store::{FileSystem, Log, LogRecovery, LogSettings, OsFileSystem, read_state_file};
+use ssc_types::{Bytes, Certificate, CheckpointId, ClusterId, Digest, Height, ReplicaId, Timestamp, codec};
+
+pub const POINTER_NAME: &str = "checkpoint";
+pub const BLOB_PREFIX: &str = "state-";
+const VERSION_PREFIX: [u8; 4] = 1u32.to_le_bytes();
+
+#[derive(Serialize, Deserialize)]
+pub struct LogOwner {
+    pub format_version: u32,
+    pub cluster: ClusterId,
+    pub replica: ReplicaId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LogRecord {
+    Safety(LogOwner, Box<SafetyRecord>),
+    Block(Arc<Block>),
+    Batches((Height, Digest), Vec<Bytes>),
+    Certificate(Box<Certificate>),
+}
+
+/// The fields of a manifest that precede its levels.
+#[derive(Deserialize)]
+struct ManifestPrefix {
+    height: Height,
+    _time: Timestamp,
+    _state_digest: Digest,
+    _named_checkpoint: CheckpointId,
+    _annotation: Bytes,
+    _step_bytes: u64,
+}
+
+/// Returns the encoded records of a log, and whether it is intact. It writes to `file_system`, which should be a copy.
+pub fn read_log(file_system: Arc<dyn FileSystem>) -> Result<(Vec<Bytes>, bool)> {
+    let mut records = Vec::new();
+    let (_, recovery) = Log::open(file_system, LogSettings::default(), |_, bytes| records.push(bytes))?;
+    Ok((records, recovery == LogRecovery::Intact))
+}
+
+/// Creates a log with `records` in the directory at `path`.
+pub fn write_log(path: &Path, records: impl Iterator<Item = LogRecord>) -> Result<()> {
+    let (mut log, _) = Log::open(Arc::new(OsFileSystem::open(path)?), LogSettings::default(), |_, _| {})?;
+    for record in records {
+        log.append(&[&codec::encode(&record)]);
+    }
+    while let Some(job) = log.take_write_job(true) {
+        log.handle_job_result(job.run())?;
+    }
+    Ok(())
+}
+
+/// Returns a checkpoint pointer with a valid checksum and a version that no release has, so that none opens it.
+pub fn encode_frozen_pointer() -> Vec<u8> {
+    let version = 0u32.to_le_bytes();
+    [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat()
+}
+
+/// Returns the checkpoint that version 1 opens in the directory at `path`, or `None` if its pointer is damaged.
+pub fn read_pointer(path: &Path) -> Result<Option<CheckpointId>> {
+    if !path.join(POINTER_NAME).try_exists()? {
+        return Ok(Some(CheckpointId::default()));
+    }
+    let data = std::fs::read(path.join(POINTER_NAME))?;
+    let parts = data.split_last_chunk();
+    let parts = parts.filter(|(content, checksum)| xxhash_rust::xxh3::xxh3_64(content).to_le_bytes() == **checksum);
+    Ok(parts.and_then(|(content, _)| codec::decode(content.strip_prefix(&VERSION_PREFIX)?).ok()))
+}
+
+/// Returns the encoded levels of checkpoint `id`.
+pub fn read_levels(file_system: Arc<dyn FileSystem>, id: CheckpointId) -> Result<Bytes> {
+    if id == CheckpointId::default() {
+        return Ok(codec::encode::<[()]>(&[]));
+    }
+    let content = read_state_file(file_system, id.root)?;
+    let body = content.strip_prefix(&VERSION_PREFIX).context("the manifest does not have version 1")?;
+    let (ManifestPrefix { height, .. }, levels) = postcard::take_from_bytes(body)?;
+    ensure!(height == id.height, "the manifest has height {height}; expected {}", id.height);
+    Ok(Bytes::copy_from_slice(levels))
+}
