@@ -18,3 +18,22 @@ The first plan signed again after every `ExpiryTooLate`, since the group had not
 keep that request and relay it an hour later, when its expiry is valid. A second signature is safe only under an
 idempotency key that outlasts the first expiry. `RetentionPassed` is no better: a phone that slept cannot tell it from a
 request that ran.
+
+## Keys as part of the state of a service
+
+**Problem.** Keys were stored per group under a digest of account, service name and key. After `import --replace`, a retry
+got the reply of a deposit that the restored state did not hold. After an import under a new name, it paid twice. These
+choices were reasoned, not measured.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where keys live | Per name; per service ID | One key range per service ID, with the outcome in the record of the key. It can be exported, erased and moved |
+| When a key is looked up | At admission; when its update leaves the queue | When it leaves the queue. At admission, a queued replacement makes the service ID the wrong one |
+| The name in the digest | None; the name under which the state was created | The first name, which an export carries. Stored digests cannot be computed again, because the key itself is not stored |
+| Keys in a snapshot | Preimages; sequence numbers | Sequence numbers, since a completed key never changes |
+| A refused device | A key per device; an authorization method; trials | Trials. A key per device pays twice. A new method leaves every deployed service open. Taking any `Err` of a trial as a refusal withholds the outcome of a payment that emptied the account, so trials are compared |
+| Fresh accounts | Evict their keys; admit by age; a reserve | A reserve in equal parts for accounts that used the service before it was contended |
+
+A first-time user during a flood of fresh accounts cannot be told from that flood. If the service lets all of them have
+effects, that user gets `StorageFull` once the share is full. A service that reads the device before an await and decides
+after it is not seen to refuse.

@@ -173,7 +173,7 @@ impl Fixture {
         let action = match action_index % MANAGEMENT_ACTION_COUNT {
             0 => manage(Command::SetController { controller: Caller::User(OTHER_KEY), is_controller: is_set }),
             1 => manage(Command::Pause),
-            2 => manage(Command::StartExport { allows_suspended: is_set }),
+            2 => manage(Command::StartExport { allows_incomplete: is_set }),
             3 => manage(Command::StartImport(plan)),
             4 => manage(Command::ImportPage { checksum, index: number / 2, entries }),
             5 => manage(Command::FinishImport { checksum, may_replace: is_set, is_paused: operand & 2 == 0 }),

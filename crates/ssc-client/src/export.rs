@@ -5,13 +5,13 @@ use std::io::{Read, Seek, Write};
 use ssc_crypto::SigningKey;
 use ssc_types::{
     Action, Bytes, Command, Digest, ImportPlan, ImportProgress, Inspection, RejectionReason, ServiceName,
-    SnapshotDescription, SnapshotPage,
+    SnapshotDescription, SnapshotPage, extend_export_checksum,
 };
 
 use crate::export_file::{ExportReader, ExportWriter};
 use crate::{Client, ExportHeader, ManagementError};
 
-/// How many blocks an export tries, to find an instant without suspended invocations.
+/// How many blocks an export tries, to find an instant without queued calls and suspended invocations.
 const SNAPSHOT_ATTEMPT_COUNT: u32 = 50;
 
 /// The options of [`Client::import_service`].
@@ -19,25 +19,27 @@ const SNAPSHOT_ATTEMPT_COUNT: u32 = 50;
 pub struct ImportOptions {
     /// Whether to delete an existing service of that name, in the same step in which the import takes its place.
     pub may_replace: bool,
+    /// Whether to replace it even if it has unfinished work, or if the export is that of another service.
+    pub is_forced: bool,
     /// Whether the service starts paused.
     pub is_paused: bool,
 }
 
 impl Client {
-    /// Writes the module, storage and timers that `service` had at one instant to `output`. The service keeps running.
+    /// Writes the module and the state that `service` had at one instant to `output`. The service keeps running.
     ///
-    /// An export cannot contain suspended invocations, so it is rejected if there always are some, unless
-    /// `allows_suspended` is set. Returns the header and the checksum.
+    /// An export cannot contain queued calls and suspended invocations, so it is rejected if there always are some,
+    /// unless `allows_incomplete` is set. Returns the header and the checksum.
     pub async fn export_service(
         &self,
         key: &SigningKey,
         service: ServiceName,
-        allows_suspended: bool,
+        allows_incomplete: bool,
         output: impl Write,
     ) -> Result<(ExportHeader, Digest), ManagementError> {
         let mut attempt_count = 0;
         let snapshot: SnapshotDescription = loop {
-            let outcome = self.manage_service(key, service.clone(), Command::StartExport { allows_suspended }).await?;
+            let outcome = self.manage_service(key, service.clone(), Command::StartExport { allows_incomplete }).await?;
             attempt_count += 1;
             if attempt_count == SNAPSHOT_ATTEMPT_COUNT || !outcome.is_rejected_for(RejectionReason::Conflict) {
                 break outcome.decode_reply()?;
@@ -70,13 +72,15 @@ impl Client {
         &self,
         key: &SigningKey,
         service: ServiceName,
-        ImportOptions { may_replace, is_paused }: ImportOptions,
+        ImportOptions { may_replace, is_forced, is_paused }: ImportOptions,
         mut input: impl Read + Seek,
     ) -> Result<(ExportHeader, ImportProgress), ManagementError> {
         let (mut reader, header) = ExportReader::start(&mut input)?;
-        let initial_checksum = reader.checksum;
-        while reader.read_frame()?.is_some() {}
-        let (checksum, SnapshotDescription { module, formats, .. }) = (reader.checksum, header.snapshot.clone());
+        let (initial_checksum, mut checksum) = (reader.checksum, reader.checksum);
+        while let Some(entries) = reader.read_page()? {
+            checksum = extend_export_checksum(&checksum, &entries);
+        }
+        let SnapshotDescription { module, formats, .. } = header.snapshot.clone();
         let command = Command::StartImport(ImportPlan { module, formats, initial_checksum, checksum, may_replace });
         let action = Action::Manage { service: service.clone(), command };
         let progress = self.submit_with_module(key, &service, header.wasm.clone(), action).await?.decode_reply()?;
@@ -84,12 +88,16 @@ impl Client {
         input.rewind()?;
         let (mut reader, _) = ExportReader::start(&mut input)?;
         for index in 0.. {
-            let Some(entries) = reader.read_frame()? else { break };
+            let Some(entries) = reader.read_page()? else { break };
             if index >= staged_count {
                 self.require_success(key, service.clone(), Command::ImportPage { checksum, index, entries }).await?;
             }
         }
-        self.require_success(key, service, Command::FinishImport { checksum, may_replace, is_paused }).await?;
+        let command = match may_replace && is_forced {
+            true => Command::ForceImport { checksum, is_paused },
+            false => Command::FinishImport { checksum, may_replace, is_paused },
+        };
+        self.require_success(key, service, command).await?;
         Ok((header, progress))
     }
 }

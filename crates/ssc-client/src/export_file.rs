@@ -2,16 +2,20 @@
 //!
 //! It is the magic bytes, a version, the frame of the [`ExportHeader`], one frame per page, an empty frame and the
 //! checksum of all frames. The version and the length of each frame are 32-bit little-endian integers.
+//!
+//! A file of version 1 has only timers and values.
 
 use std::io::{self, ErrorKind, Read, Write};
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, Digest, ServiceName, SnapshotDescription, codec, extend_export_checksum};
+use ssc_types::{
+    Bytes, Digest, Provenance, ServiceName, SnapshotDescription, StateEntry, codec, extend_export_checksum,
+};
 
 use crate::ManagementError;
 
 const MAGIC: [u8; 8] = *b"SSCSTATE";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const MAX_FRAME_BYTES: u32 = 4 << 20;
 
 /// What a file says about its state.
@@ -56,6 +60,8 @@ pub(crate) struct ExportReader<R> {
     input: R,
     /// The checksum of the frames so far.
     pub checksum: Digest,
+    /// The page that precedes those of a file of version 1.
+    head_page: Option<Bytes>,
 }
 
 fn build_damage_error(cause: impl std::fmt::Display) -> ManagementError {
@@ -64,21 +70,33 @@ fn build_damage_error(cause: impl std::fmt::Display) -> ManagementError {
 
 impl<R: Read> ExportReader<R> {
     pub fn start(input: R) -> Result<(Self, ExportHeader), ManagementError> {
-        let mut reader = Self { input, checksum: Digest::default() };
+        let mut reader = Self { input, checksum: Digest::default(), head_page: None };
         if reader.read_array()? != MAGIC {
             return Err(ManagementError::Invalid("the file is not an export of a service".into()));
         }
         let version = u32::from_le_bytes(reader.read_array()?);
-        if version != VERSION {
-            let message = format!("the export has version {version}, but this build supports only version {VERSION}");
+        if !(1..=VERSION).contains(&version) {
+            let message = format!("the export has version {version}, but this build supports versions 1 to {VERSION}");
             return Err(ManagementError::Invalid(message));
         }
-        let header = codec::decode(&reader.read_frame()?.unwrap_or_default()).map_err(build_damage_error)?;
+        let header: ExportHeader =
+            codec::decode(&reader.read_frame()?.unwrap_or_default()).map_err(build_damage_error)?;
+        if version == 1 {
+            let provenance = Provenance {
+                unassigned_key_time: Some(header.snapshot.time),
+                ..Provenance::new(header.service.clone())
+            };
+            reader.head_page = Some(codec::encode(&vec![StateEntry::Head(provenance.into())]));
+        }
         Ok((reader, header))
     }
 
     /// Returns `None` at the end of the file, once it has verified the checksum.
-    pub fn read_frame(&mut self) -> Result<Option<Bytes>, ManagementError> {
+    pub fn read_page(&mut self) -> Result<Option<Bytes>, ManagementError> {
+        self.head_page.take().map_or_else(|| self.read_frame(), |page| Ok(Some(page)))
+    }
+
+    fn read_frame(&mut self) -> Result<Option<Bytes>, ManagementError> {
         match u32::from_le_bytes(self.read_array()?) {
             0 if self.read_array()? != self.checksum.0 => Err(build_damage_error("its checksum does not match")),
             0 if self.input.read(&mut [0])? > 0 => Err(build_damage_error("bytes follow its checksum")),
@@ -114,7 +132,7 @@ mod tests {
 
     fn read_pages(file: &[u8]) -> Result<Vec<Bytes>, ManagementError> {
         let (mut reader, _) = ExportReader::start(file)?;
-        std::iter::from_fn(|| reader.read_frame().transpose()).collect()
+        std::iter::from_fn(|| reader.read_page().transpose()).collect()
     }
 
     #[test]
@@ -132,7 +150,7 @@ mod tests {
         writer.write_frame(b"page").unwrap();
         writer.finish().unwrap();
         let expected =
-            [&b"SSCSTATE\x01\0\0\0\x2a\0\0\0\x03a/b\x01\x02"[..], &[3; 32], b"\0\0\x01\x04\x04\0\0\0page\0\0\0\0"];
+            [&b"SSCSTATE\x02\0\0\0\x2a\0\0\0\x03a/b\x01\x02"[..], &[3; 32], b"\0\0\x01\x04\x04\0\0\0page\0\0\0\0"];
         assert_eq!(file[..file.len() - 32], expected.concat());
         assert_eq!(read_pages(&file).unwrap(), [&b"page"[..]]);
         for index in 0..file.len() {
@@ -141,5 +159,11 @@ mod tests {
             assert!(read_pages(&changed).is_err() && read_pages(&file[..index]).is_err(), "byte {index}");
         }
         assert!(read_pages(&[&file[..], &[0]].concat()).is_err());
+
+        file[MAGIC.len()] = 1;
+        let pages = read_pages(&file).unwrap();
+        let entries: Vec<StateEntry> = codec::decode(&pages[0]).unwrap();
+        assert!(matches!(&entries[..], [StateEntry::Head(head)] if head.provenance.source == header.service));
+        assert_eq!(pages[1..], [&b"page"[..]]);
     }
 }

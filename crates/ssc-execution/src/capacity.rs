@@ -24,6 +24,11 @@ impl RingUsage {
         if index.is_multiple_of(ring_length) {
             self.previous_pass_bytes = std::mem::take(&mut self.current_pass_bytes);
         }
+        self.add_to_current_pass(value_bytes);
+    }
+
+    /// Counts a record with `value_bytes` until the next pass has ended.
+    pub fn add_to_current_pass(&mut self, value_bytes: usize) {
         self.current_pass_bytes += value_bytes as u64 + crate::cost::RING_RECORD_OVERHEAD_BYTES;
     }
 

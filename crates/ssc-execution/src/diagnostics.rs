@@ -17,7 +17,7 @@ use crate::invocation::{Invocation, Slot, SlotState};
 use crate::invocation_table::read_invocation;
 use crate::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
 use crate::management::reject_unauthorized;
-use crate::task::{CallOrigin, InvocationKey, Operation, Origin, RequestOrigin, Task};
+use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
 use crate::transaction::reject_missing_service;
 use crate::wire::{Incoming, MessageReader};
 
@@ -218,7 +218,7 @@ impl BlockContext<'_> {
                 (Origin::Call(call.origin), Caller::Service(call.caller.clone()), Some(&call.payload.method), None)
             }
             Task::Request(request) if search.is_selected(Origin::Request(request.origin)) => {
-                let method = if let Operation::Update(method) = &request.operation { Some(method) } else { None };
+                let method = request.operation.get_method();
                 (Origin::Request(request.origin), request.caller.clone(), method, Some(request.accepted_time))
             }
             _ => return,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{
     Bytes, CallOutcome, Digest, Event, EventBatch, EventGeneration, EventIndex, Grant, RejectionReason, Request,
-    RequestId, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
+    RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
 };
 
 use crate::capacity::RingUsage;
@@ -109,8 +109,14 @@ impl BlockEvents {
         entry.batches.last_mut().expect("a batch is open").events.push(event);
     }
 
+    /// Ends the leases of a service that is deleted or replaced, so that its subscribers learn of that at once.
+    pub fn end_subscriptions(&mut self, name: &ServiceName, mut service: Service) {
+        service.events.revocation_count += 1;
+        self.revoke_leases(name, &service);
+    }
+
     /// Replaces the events of `service` in this block with a batch that ends its leases.
-    fn revoke_leases(&mut self, name: &ServiceName, service: &Service) {
+    pub fn revoke_leases(&mut self, name: &ServiceName, service: &Service) {
         if service.events.has_been_subscribed {
             let batches = vec![create_batch(service, service.events.next_index)];
             self.services.insert(name.clone(), ServiceBatches { batches, last_batch_bytes: 0, is_revoked: true });
@@ -145,8 +151,7 @@ impl BlockContext<'_> {
         if effects.values.is_empty() {
             return;
         }
-        let (usage, expiry) =
-            (self.compute_event_usage(service, &effects), self.time.add_ms(self.limits.event_retention_ms));
+        let (usage, expiry) = (self.compute_event_usage(service, &effects), self.compute_event_expiry());
         self.add_group_bytes(usage.compute_growth_bytes(&service.events.usage));
         (service.events.usage, service.events.last_expiry) = (usage, expiry);
         for value in effects.values {
@@ -158,6 +163,29 @@ impl BlockContext<'_> {
             }
             service.events.next_index += 1;
         }
+    }
+
+    /// Returns the keys of the events that `effects` replace in the ring of `service`.
+    pub fn list_replaced_event_keys(&self, service: &Service, effects: &EventEffects) -> Vec<Key> {
+        let indices = (service.events.next_index..).take(effects.values.len());
+        let replacing_indices = indices.filter(|index| *index >= self.limits.max_retained_event_count);
+        replacing_indices.map(|index| self.build_event_key(service, index)).collect()
+    }
+
+    /// Makes the events of a staged `service` continue those of `head`. The retention of imported events starts now.
+    pub fn import_event_head(&self, service: &mut Service, head: &ServiceHead) {
+        service.events.next_index = head.next_event_index;
+        service.events.has_been_subscribed = head.has_been_subscribed;
+        service.events.last_expiry = self.compute_event_expiry();
+    }
+
+    /// Stores an event that the usage of the staged `service` already counts.
+    pub fn import_event(&mut self, service: &Service, index: EventIndex, event: &Event) {
+        self.tree.put_expiring(&self.build_event_key(service, index), codec::encode(event), service.events.last_expiry);
+    }
+
+    fn compute_event_expiry(&self) -> Timestamp {
+        self.time.add_ms(self.limits.event_retention_ms)
     }
 
     /// Returns the outcome of a subscription request whose authorization method has the outcome `authorization`.
@@ -236,7 +264,7 @@ impl BlockContext<'_> {
         read_record(self.tree, &self.build_event_key(service, index))
     }
 
-    fn build_event_key(&self, service: &Service, index: EventIndex) -> Key {
+    pub fn build_event_key(&self, service: &Service, index: EventIndex) -> Key {
         Table::Event.build_key(&[service.id, index % self.limits.max_retained_event_count])
     }
 }

@@ -45,6 +45,7 @@ pub struct Effects {
     pub storage: StorageBuffer,
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
+    pub has_read_device: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
     pub log: LogBuffer,
     pub calls: Vec<NewCall>,
@@ -64,6 +65,7 @@ impl Effects {
         Self {
             storage: StorageBuffer::new(KeySpace::new(service.id, service.storage_bytes), spare),
             depends_on_block: Cell::new(false),
+            has_read_device: Cell::new(false),
             log: LogBuffer::default(),
             calls: Vec::new(),
             one_way_slots: Slots::default(),
@@ -229,6 +231,10 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_caller(&self) -> &Caller {
         self.transaction.caller
+    }
+
+    fn observe_device_read(&self) {
+        self.transaction.effects.has_read_device.set(true);
     }
 
     fn get_service_name(&self) -> &ServiceName {

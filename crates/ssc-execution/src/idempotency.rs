@@ -1,84 +1,116 @@
 //! Idempotency keys: of all updates that one account sends to one service with one key, only the first runs.
 //!
 //! The others get its outcome, at once or when it completes. An outcome is kept for `idempotency_retention_ms` after
-//! the completion and is never evicted earlier, so a full table refuses new keys. A rejection, which proves that
-//! nothing ran, frees the key, and so does a `StorageFull` before the first commit.
+//! the completion and is never evicted earlier. A rejection, which proves that nothing ran, frees the key, and so does
+//! a `StorageFull` before the first commit.
 //!
-//! Once half of the share of a service is used, it is *contended*. An account then holds at most as much as it leaves
-//! free. Anybody can create accounts, so the rest is also reserved for updates that the service lets have an effect.
-//!
-//! Records expire in the state tree without a write, so their size is counted in buckets that expire with them.
+//! Keys are part of the state of a service. They are one key range under its ID, and a key is looked up when its update
+//! leaves the queue, so it always belongs to the state on which that update would run.
+
+mod device;
+mod quota;
+mod transfer;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    CallOutcome, Digest, Domain, Failure, FailureReason, IdempotencyKey, MethodCall, PublicKey, RejectionReason,
-    ServiceName, StateError, StateWrite, Timestamp, codec,
+    Bytes, CallOutcome, Caller, DeviceUse, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding,
+    MethodCall, PublicKey, RejectionReason, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec,
 };
 
+use self::device::build_withheld_outcome;
+use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::cost::OUTCOME_BYTE_FUEL;
-use crate::keys::{Key, Table, decode_record, join_key, read_record, read_required};
+use crate::cost::DATA_BYTE_FUEL;
+use crate::keys::{Key, Table, decode_record, read_record, read_required};
 use crate::requests::{build_rejection, measure_outcome};
-use crate::task::RequestOrigin;
-use crate::transaction::build_failure;
+use crate::task::{Origin, RequestOrigin};
+use crate::transaction::reject_missing_service;
 
-/// What a key counts beside its outcome.
-const RECORD_OVERHEAD_BYTES: u64 = 128;
-/// An outcome of at most this size is kept even if the table has filled up since its request was accepted.
-const MAX_RESERVED_OUTCOME_BYTES: u64 = 1 << 10;
 /// Further retries of a running update are answered as overloaded, and get the outcome in a later attempt.
 const MAX_WAITING_REQUEST_COUNT: usize = 8;
-const BUCKET_COUNT: u64 = 24;
 /// The reads and writes of one key.
 const RECORD_FUEL: u64 = 8_000;
+/// The service ID of the records of the whole group.
+const GROUP_ID: u64 = 0;
 
-#[derive(Debug, Serialize, Deserialize)]
-struct KeyRecord {
-    /// Covers the method and the argument.
-    call_digest: Digest,
-    /// The retries that wait for the first request. `None` once the outcome is in [`Table::IdempotentOutcome`].
-    waiting_requests: Option<Vec<RequestOrigin>>,
+/// The byte after the service ID in a key of [`Table::Idempotency`].
+#[derive(Clone, Copy)]
+enum Section {
+    /// Digest of account, [`ssc_types::Provenance::key_name`] and key → [`KeyRecord`].
+    Keys = 0,
+    /// Account → the time after which its next key renews this record.
+    KnownAccounts = 1,
+    /// Account → the size of the keys that it added while the share of the service was contended.
+    AccountBytes = 2,
+    /// The [`ssc_types::Provenance`], unless the service was created under its name.
+    Provenance = 3,
+    /// The size of all keys.
+    KeyBytes = 4,
+    /// The number of known accounts.
+    KnownAccountCount = 5,
+    /// Digest → completion time, call digest and outcome of a migrated key whose service is unknown. Only in the group.
+    UnassignedKeys = 6,
+    /// Name → nothing, while that name may have unassigned keys. Only in the group.
+    UnassignedKeyNames = 7,
 }
 
-/// The size of the records that expire up to each time, in increasing order of time.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Usage {
-    buckets: Vec<(Timestamp, u64)>,
-}
-
-impl Usage {
-    fn get_bytes(&self) -> u64 {
-        self.buckets.iter().map(|(_, bytes)| bytes).sum()
+impl Section {
+    fn build_key(self, service_id: u64, suffix: &[u8]) -> Key {
+        let mut key = Table::Idempotency.build_key(&[service_id]);
+        key.push(self as u8);
+        key.extend_from_slice(suffix);
+        key
     }
 }
 
-/// The unexpired usages that limit a new key, each with its key in the state tree.
-struct Usages {
-    service: (Key, Usage),
-    group: (Key, Usage),
-    /// `None` unless the share of the service is contended.
-    account: Option<(Key, Usage)>,
+#[derive(Debug, Serialize, Deserialize)]
+struct KeyRecord {
+    binding: KeyBinding,
+    /// Orders the start of the first update with snapshots, whose IDs come from the same counter.
+    start_sequence: u64,
+    /// Whether its first transaction has changed anything.
+    has_effects: bool,
+    state: KeyState,
 }
 
-/// A key without a record, which [`BlockContext::record_running_key`] stores once its request is queued.
-pub struct NewKey {
+#[derive(Debug, Serialize, Deserialize)]
+enum KeyState {
+    /// The retries that wait for the first update, each with its device.
+    Running(Vec<(RequestOrigin, Option<PublicKey>)>),
+    Completed {
+        sequence: u64,
+        outcome: CallOutcome,
+    },
+}
+
+impl KeyRecord {
+    /// Returns the record of an update that precedes every snapshot.
+    fn from_outcome(binding: KeyBinding, outcome: CallOutcome) -> Self {
+        Self { binding, start_sequence: 0, has_effects: true, state: KeyState::Completed { sequence: 0, outcome } }
+    }
+
+    fn get_outcome(&self) -> Option<&CallOutcome> {
+        if let KeyState::Completed { outcome, .. } = &self.state { Some(outcome) } else { None }
+    }
+}
+
+/// Identifies a key and its owner. It is the value of [`Table::IdempotentRequest`].
+#[derive(Debug, Serialize, Deserialize)]
+struct KeyReference {
     key_digest: Digest,
-    call_digest: Digest,
+    name: ServiceName,
     account: PublicKey,
+    service_id: u64,
 }
 
-/// What an idempotency key means for a new request.
-pub enum KeyStatus {
-    /// The request runs.
-    New(NewKey),
-    /// The request waits for an earlier one.
-    Waiting,
-    /// The request has its answer.
-    Answered,
+impl KeyReference {
+    fn build_record_key(&self) -> Key {
+        Section::Keys.build_key(self.service_id, &self.key_digest.0)
+    }
 }
 
-fn build_account_usage_key(account: &PublicKey, service: &ServiceName) -> Key {
-    join_key(&join_key(&[Table::AccountIdempotencyUsage as u8], &account.0), service.as_str().as_bytes())
+fn build_reference_key(origin: &RequestOrigin) -> Key {
+    Table::IdempotentRequest.build_request_key(origin.expiry, &origin.id)
 }
 
 /// Returns whether `outcome` proves that the update had no effect, and a later attempt can have one.
@@ -91,59 +123,122 @@ fn is_refusal(outcome: &CallOutcome) -> bool {
 }
 
 impl BlockContext<'_> {
-    /// Answers the request `origin` or makes it wait, unless it is the first with its key.
-    pub fn check_idempotency_key(
+    /// Runs `call` if the request `origin` is the first with `key`. Otherwise answers the request or makes it wait.
+    pub fn run_keyed_update(
         &mut self,
-        origin: &RequestOrigin,
-        account: &PublicKey,
+        origin: RequestOrigin,
+        caller: Caller,
         key: &IdempotencyKey,
         call: &MethodCall,
-    ) -> Result<KeyStatus, StateError> {
-        let key_digest = Digest::hash_value(Domain::IdempotencyKey, &(account, &call.service, key));
-        let call_digest = Digest::hash_value(Domain::IdempotentCall, call);
-        let record_key = Table::Idempotency.build_digest_key(&key_digest);
-        self.charge_fuel(RECORD_FUEL);
-        let outcome = match read_record::<KeyRecord>(self.tree, &record_key)? {
+    ) -> Result<(), ExecutionError> {
+        let name = &call.service;
+        let Some(service) = self.state.services.find_service(self.tree, name)? else {
+            return Ok(self.send_outcome(Origin::Request(origin), reject_missing_service(name))?);
+        };
+        let (account, device) = match &caller {
+            Caller::User(account) => (*account, None),
+            Caller::Device { account, device } => (*account, Some(**device)),
+            Caller::Anonymous | Caller::Service(_) => unreachable!("an update is signed"),
+        };
+        self.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
+        let provenance = self.read_provenance(name, service.id)?;
+        let key_digest = Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key));
+        let call_digest =
+            Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument));
+        let reference = KeyReference { key_digest, name: name.clone(), account, service_id: service.id };
+        let record_key = reference.build_record_key();
+        let outcome = match self.find_key_record(&reference, provenance.unassigned_key_time)? {
+            None if let Some(refusal) = self.refuse_new_key(&reference)? => refusal,
             None => {
-                let usages = self.read_usages(&call.service, Some(account))?;
-                match self.check_key_capacity(&usages, RECORD_OVERHEAD_BYTES, 0) {
-                    Ok(()) => return Ok(KeyStatus::New(NewKey { key_digest, call_digest, account: *account })),
-                    Err(message) => Some(build_failure(FailureReason::StorageFull, false, message)),
-                }
+                let record = KeyRecord {
+                    binding: KeyBinding { call_digest, device, device_use: DeviceUse::Never },
+                    start_sequence: self.state.counters.allocate_sequence(),
+                    has_effects: true,
+                    state: KeyState::Running(Vec::new()),
+                };
+                self.tree.put(&record_key, codec::encode(&record));
+                self.tree.put_new(&build_reference_key(&origin), codec::encode(&reference));
+                let origin = Origin::Request(RequestOrigin { holds_idempotency_key: true, ..origin });
+                self.start_update(name, origin, caller, &call.method, &call.argument)?;
+                return if device.is_some() {
+                    self.free_key_of_refused_device(&reference, service, call)
+                } else {
+                    Ok(())
+                };
             }
-            Some(record) if record.call_digest != call_digest => {
+            Some(record) if record.binding.call_digest != call_digest => {
                 let message =
                     format!("the idempotency key {:?} was used with another method or argument", key.to_string());
-                Some(build_rejection(RejectionReason::IdempotencyKeyReused, message))
+                build_rejection(RejectionReason::IdempotencyKeyReused, message)
             }
-            Some(KeyRecord { waiting_requests: Some(mut requests), .. })
-                if requests.len() < MAX_WAITING_REQUEST_COUNT =>
-            {
-                requests.push(*origin);
-                self.tree.put(&record_key, codec::encode(&KeyRecord { call_digest, waiting_requests: Some(requests) }));
-                return Ok(KeyStatus::Waiting);
+            Some(record) if !self.may_receive_outcome(service, call, account, device, &record)? => {
+                build_withheld_outcome()
             }
-            Some(KeyRecord { waiting_requests: None, .. })
-                if self.output.replies.get_bytes() < self.limits.max_block_reply_bytes.div_ceil(4) =>
-            {
-                let outcome_key = Table::IdempotentOutcome.build_digest_key(&key_digest);
-                Some(decode_record(&outcome_key, &read_required(self.tree, &outcome_key)?)?)
-            }
-            Some(_) => None,
+            Some(mut record) => match record.state {
+                KeyState::Completed { outcome, .. } => outcome,
+                KeyState::Running(ref mut retries) => {
+                    if retries.len() < MAX_WAITING_REQUEST_COUNT {
+                        retries.push((origin, device));
+                        self.tree.put(&record_key, codec::encode(&record));
+                    } else {
+                        self.withdraw_request(&origin);
+                    }
+                    return Ok(());
+                }
+            },
         };
-        match outcome {
-            Some(outcome) => self.complete_retry(origin, outcome),
-            None => self.answer_overloaded(origin),
-        }
-        Ok(KeyStatus::Answered)
+        Ok(self.send_outcome(Origin::Request(origin), outcome)?)
     }
 
-    /// Binds `key` to the queued request `origin`.
-    pub fn record_running_key(&mut self, origin: &RequestOrigin, service: &ServiceName, key: NewKey) {
-        let record = KeyRecord { call_digest: key.call_digest, waiting_requests: Some(Vec::new()) };
-        self.tree.put(&Table::Idempotency.build_digest_key(&key.key_digest), codec::encode(&record));
-        let request_key = Table::IdempotentRequest.build_request_key(origin.expiry, &origin.id);
-        self.tree.put_new(&request_key, codec::encode(&(key.key_digest, service, key.account)));
+    fn find_key_record(
+        &mut self,
+        reference: &KeyReference,
+        unassigned_key_time: Option<Timestamp>,
+    ) -> Result<Option<KeyRecord>, StateError> {
+        let mut record: Option<KeyRecord> = read_record(self.tree, &reference.build_record_key())?;
+        if let (None, Some(max_time)) = (&record, unassigned_key_time)
+            && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
+                self.tree,
+                &Section::UnassignedKeys.build_key(GROUP_ID, &reference.key_digest.0),
+            )?
+            && completion_time <= max_time
+        {
+            let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Never };
+            record = Some(KeyRecord::from_outcome(binding, outcome));
+        }
+        self.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
+        Ok(record)
+    }
+
+    /// Returns whether keys of `service` may be outside its key range, so that an export would miss them.
+    pub fn has_unassigned_keys(&self, name: &ServiceName, service_id: u64) -> Result<bool, StateError> {
+        let provenance = self.read_provenance(name, service_id)?;
+        let key = Section::UnassignedKeyNames.build_key(GROUP_ID, provenance.key_name.as_str().as_bytes());
+        Ok(provenance.unassigned_key_time.is_some() && self.tree.get(&key)?.is_some())
+    }
+
+    fn read_running_key(&self, origin: &RequestOrigin) -> Result<(KeyReference, KeyRecord), StateError> {
+        let reference_key = build_reference_key(origin);
+        let reference: KeyReference = decode_record(&reference_key, &read_required(self.tree, &reference_key)?)?;
+        let record_key = reference.build_record_key();
+        Ok((reference, decode_record(&record_key, &read_required(self.tree, &record_key)?)?))
+    }
+
+    /// Notes what a transaction of the request `origin`, which holds a key, has done. `has_effects` covers the earlier
+    /// transactions too. Returns the outcome that replaces that of the transaction, if the key cannot be kept.
+    pub fn observe_keyed_transaction(
+        &mut self,
+        origin: &RequestOrigin,
+        has_effects: bool,
+        device_use: DeviceUse,
+    ) -> Result<Option<CallOutcome>, StateError> {
+        if has_effects && device_use == DeviceUse::Never {
+            return Ok(None);
+        }
+        let (reference, mut record) = self.read_running_key(origin)?;
+        (record.has_effects, record.binding.device_use) = (has_effects, device_use);
+        self.tree.put(&reference.build_record_key(), codec::encode(&record));
+        if has_effects { Ok(None) } else { self.refuse_key_without_effects(&reference) }
     }
 
     /// Stores the `outcome` of the request `origin` under its key, and completes the retries that wait for it.
@@ -152,97 +247,33 @@ impl BlockContext<'_> {
         origin: &RequestOrigin,
         outcome: &CallOutcome,
     ) -> Result<(), StateError> {
-        let request_key = Table::IdempotentRequest.build_request_key(origin.expiry, &origin.id);
-        let (key_digest, service, account): (Digest, ServiceName, PublicKey) =
-            decode_record(&request_key, &read_required(self.tree, &request_key)?)?;
-        self.tree.delete(&request_key);
-        let record_key = Table::Idempotency.build_digest_key(&key_digest);
-        let mut record: KeyRecord = decode_record(&record_key, &read_required(self.tree, &record_key)?)?;
-        for request in record.waiting_requests.take().into_iter().flatten() {
-            self.complete_retry(&request, outcome.clone());
+        let (reference, mut record) = self.read_running_key(origin)?;
+        self.tree.delete(&build_reference_key(origin));
+        if let KeyState::Running(retries) = record.state {
+            for (retry, device) in retries {
+                let is_withheld = record.binding.device_use == DeviceUse::AfterAwait
+                    && device.is_some()
+                    && device != record.binding.device;
+                let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
+                self.send_outcome(Origin::Request(retry), outcome)?;
+            }
         }
         if is_refusal(outcome) {
-            self.tree.delete(&record_key);
+            self.tree.delete(&reference.build_record_key());
             return Ok(());
         }
-        let (usages, outcome_bytes) = (self.read_usages(&service, Some(&account))?, measure_outcome(outcome));
-        let outcome = match self.check_key_capacity(&usages, outcome_bytes, self.limits.max_idempotency_bytes / 8) {
-            Err(cause) if outcome_bytes > MAX_RESERVED_OUTCOME_BYTES => {
-                let message = format!("the update ran, but its outcome of {outcome_bytes} bytes was not kept: {cause}");
-                &build_failure(FailureReason::StorageFull, true, message)
-            }
-            _ => outcome,
-        };
-        let expiry = self.time.add_ms(self.limits.idempotency_retention_ms);
-        self.tree.put_expiring(&record_key, codec::encode(&record), expiry);
-        self.tree.put_expiring(&Table::IdempotentOutcome.build_digest_key(&key_digest), codec::encode(outcome), expiry);
-        self.add_usage(usages, RECORD_OVERHEAD_BYTES + measure_outcome(outcome), expiry);
+        let outcome = self.charge_outcome(&reference, outcome, record.has_effects)?;
+        record.state = KeyState::Completed { sequence: self.state.counters.allocate_sequence(), outcome };
+        self.put_retained(&reference.build_record_key(), codec::encode(&record));
         Ok(())
     }
 
-    fn complete_retry(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
-        self.charge_fuel(measure_outcome(&outcome) * OUTCOME_BYTE_FUEL);
-        self.complete_request(origin, outcome);
+    fn put_retained(&mut self, key: &[u8], value: Bytes) {
+        self.tree.put_expiring(key, value, self.get_retention_time().add_ms(self.limits.idempotency_retention_ms));
     }
 
-    /// Returns the outcome that replaces that of a keyed update without effects, if the share of `service` is contended.
-    pub fn refuse_key_without_effects(&self, service: &ServiceName) -> Result<Option<CallOutcome>, StateError> {
-        Ok(self.is_contended(&self.read_usages(service, None)?).then(|| {
-            let message = format!(
-                "the update had no effect, and the idempotency keys use over half of the service's share of \
-                 max_idempotency_bytes = {}, so its outcome is not kept",
-                self.limits.max_idempotency_bytes
-            );
-            build_failure(FailureReason::StorageFull, false, message)
-        }))
-    }
-
-    fn read_usage(&self, key: Key) -> Result<(Key, Usage), StateError> {
-        let mut usage: Usage = read_record(self.tree, &key)?.unwrap_or_default();
-        usage.buckets.retain(|(end_time, _)| *end_time >= self.time);
-        Ok((key, usage))
-    }
-
-    fn read_usages(&self, service: &ServiceName, account: Option<&PublicKey>) -> Result<Usages, StateError> {
-        let mut usages = Usages {
-            service: self.read_usage(Table::IdempotencyUsage.build_name_key(service))?,
-            group: self.read_usage(Table::IdempotencyUsage.build_key(&[]))?,
-            account: None,
-        };
-        if let Some(account) = account.filter(|_| self.is_contended(&usages)) {
-            usages.account = Some(self.read_usage(build_account_usage_key(account, service))?);
-        }
-        Ok(usages)
-    }
-
-    fn is_contended(&self, usages: &Usages) -> bool {
-        usages.service.1.get_bytes() + usages.group.1.get_bytes() > self.limits.max_idempotency_bytes / 2
-    }
-
-    /// Checks that, with `bytes` more, the records of a service are not larger than the unused part of the limit, and
-    /// the counted records of an account not larger than the unused part of the share of the service.
-    fn check_key_capacity(&self, usages: &Usages, bytes: u64, extra_capacity_bytes: u64) -> Result<(), String> {
-        let (service_bytes, group_bytes) = (usages.service.1.get_bytes(), usages.group.1.get_bytes());
-        let account_bytes = usages.account.as_ref().map_or(0, |(_, usage)| usage.get_bytes());
-        let max_bytes = self.limits.max_idempotency_bytes;
-        if service_bytes + group_bytes + 2 * (account_bytes + bytes) <= max_bytes + extra_capacity_bytes {
-            return Ok(());
-        }
-        Err(format!(
-            "the idempotency keys exceed their share of max_idempotency_bytes = {max_bytes}: the account counts \
-             {account_bytes} bytes, the service {service_bytes} and the group {group_bytes}"
-        ))
-    }
-
-    fn add_usage(&mut self, usages: Usages, bytes: u64, expiry: Timestamp) {
-        let bucket_ms = self.limits.idempotency_retention_ms.div_ceil(BUCKET_COUNT);
-        let end_time = Timestamp(expiry.0.next_multiple_of(bucket_ms));
-        for (key, mut usage) in [usages.service, usages.group].into_iter().chain(usages.account) {
-            match usage.buckets.last_mut() {
-                Some((last_end_time, last_bytes)) if *last_end_time >= end_time => *last_bytes += bytes,
-                _ => usage.buckets.push((end_time, bytes)),
-            }
-            self.tree.put_expiring(&key, codec::encode(&usage), end_time);
-        }
+    /// Returns the time by which the records of keys expire.
+    fn get_retention_time(&self) -> Timestamp {
+        self.time
     }
 }

@@ -29,18 +29,10 @@ pub enum Table {
     LargeOutcome = 0x07,
     /// Expiry, request ID → nothing, for a signed query or lookup that was answered.
     AnsweredRead = 0x08,
-    /// Digest of account, service and idempotency key → key record.
-    Idempotency = 0x09,
-    /// The same digest → the outcome of the first request.
-    IdempotentOutcome = 0x0a,
-    /// Expiry, request ID → that digest, the service and the account, until the request completes.
+    /// Expiry, request ID → the idempotency key that the request holds, until it completes.
     IdempotentRequest = 0x0b,
-    /// Name, or nothing for the whole group → the size of the idempotency keys.
-    IdempotencyUsage = 0x0c,
     /// Service ID, event index modulo `max_retained_event_count` → event.
     Event = 0x0d,
-    /// Account, name → the size of its idempotency keys, while the share of that service is contended.
-    AccountIdempotencyUsage = 0x0e,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one.
@@ -61,12 +53,14 @@ pub enum Table {
     Timer = 0x36,
     /// Service ID → the key of the next invocation of a deleted service to abort.
     AbortingService = 0x37,
-    /// Service ID → the next event or storage key of a deleted service to delete.
+    /// Service ID → the next key of a deleted service to delete.
     ErasingService = 0x38,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
     MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
+    /// Service ID or 0 for the group, section, suffix → the idempotency keys and their accounting.
+    Idempotency = 0x5c,
     /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.
     Log = 0x68,
     /// Service ID → its controllers, previous module and storage formats.

@@ -18,6 +18,7 @@ use ssc_types::{
 };
 
 use self::deployment::Deployment;
+use self::import::Replacement;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
@@ -218,14 +219,17 @@ impl BlockContext<'_> {
             Command::SetController { controller, is_controller } => {
                 self.set_controller(name, &deployment.caller, controller, is_controller)
             }
-            Command::StartExport { allows_suspended } => self.start_export(name, allows_suspended),
+            Command::StartExport { allows_incomplete } => self.start_export(name, allows_incomplete),
             Command::FinishExport(id) => self.finish_export(name, id),
             Command::StartImport(plan) => self.start_import(name, plan),
             Command::ImportPage { checksum, index, entries } => self.import_page(name, &checksum, index, &entries),
             Command::FinishImport { checksum, may_replace, is_paused } => {
-                self.finish_import(name, &checksum, may_replace, is_paused)
+                let replacement = if may_replace { Replacement::Checked } else { Replacement::Forbidden };
+                self.finish_import(name, &checksum, replacement, is_paused)
             }
-            Command::ForceImport { checksum, is_paused } => self.finish_import(name, &checksum, true, is_paused),
+            Command::ForceImport { checksum, is_paused } => {
+                self.finish_import(name, &checksum, Replacement::Forced, is_paused)
+            }
             Command::CancelImport => self.cancel_import(name),
         };
         result.map(Some)
@@ -292,6 +296,7 @@ impl BlockContext<'_> {
         self.tree.delete(&Table::Metadata.build_key(&[service.id]));
         self.state.services.set_service(name, None);
         self.state.scheduler.set_paused(name, false);
+        self.output.events.end_subscriptions(name, service);
         self.start_reclaiming(&service);
         Ok(SUCCESS)
     }

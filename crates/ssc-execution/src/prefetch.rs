@@ -16,7 +16,7 @@ use crate::context::BlockContext;
 use crate::delegation::build_caller;
 use crate::row_cache::{KeyRange, KeySpace, RowCache};
 use crate::storage::StorageBuffer;
-use crate::task::{Operation, Task};
+use crate::task::Task;
 
 /// Blocks are probed from this [`StateTree::get_recent_disk_read_count`] on, and with at most this many probes per
 /// such read. A probe takes about a tenth of the time of a read from a fast disk.
@@ -39,7 +39,7 @@ impl Probe {
     fn from_task(service: &ServiceName, task: &Task) -> Option<Self> {
         let (caller, method, argument) = match task {
             Task::Call(call) => (Caller::Service(call.caller.clone()), &call.payload.method, &call.payload.argument),
-            Task::Request(request) if let Operation::Update(method) = &request.operation => {
+            Task::Request(request) if let Some(method) = request.operation.get_method() => {
                 (request.caller.clone(), method, &request.argument)
             }
             _ => return None,

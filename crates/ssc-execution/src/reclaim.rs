@@ -1,4 +1,4 @@
-//! The gradual removal of deleted services: first their invocations are aborted, then their events and storage are deleted.
+//! The gradual removal of deleted services: first their invocations are aborted, then their state is deleted.
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
@@ -45,10 +45,17 @@ impl BlockContext<'_> {
             if !self.advance_cursor(Table::AbortingService, service_id, page.next_key) {
                 break;
             }
-            self.advance_cursor(Table::ErasingService, service_id, Some(Table::Event.build_key(&[service_id])));
+            self.advance_cursor(Table::ErasingService, service_id, Some(Table::Idempotency.build_key(&[service_id])));
         }
         let mut budget_bytes = STAGE_BUDGET_BYTES;
         for (service_id, mut cursor) in self.list_cursors(Table::ErasingService)? {
+            if cursor[0] == Table::Idempotency as u8 {
+                if let next_key @ Some(_) = self.erase_idempotency_keys(service_id, &cursor, &mut budget_bytes)? {
+                    self.advance_cursor(Table::ErasingService, service_id, next_key);
+                    break;
+                }
+                cursor = Table::Event.build_key(&[service_id]);
+            }
             if cursor[0] == Table::Event as u8 {
                 if let next_key @ Some(_) = self.erase_events(service_id, &cursor, &mut budget_bytes)? {
                     self.advance_cursor(Table::ErasingService, service_id, next_key);

@@ -14,7 +14,6 @@ use ssc_types::{
 
 use crate::context::BlockContext;
 use crate::delegation::{build_caller, check_delegation, has_wrong_signer};
-use crate::idempotency::KeyStatus;
 use crate::keys::{Table, decode_record, read_record, read_required};
 use crate::management::reject_unauthorized;
 use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
@@ -204,15 +203,21 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Queues a new request or makes it wait for another and returns `true`, or answers it at once.
+    /// Queues a new request and returns `true`, or answers it at once.
     fn accept_request(
         &mut self,
-        mut origin: RequestOrigin,
+        origin: RequestOrigin,
         sender: &PublicKey,
         request: &Request,
     ) -> Result<bool, StateError> {
         let (service, operation, argument) = match &request.action {
-            Action::Update(call) => (&call.service, Operation::Update(call.method.clone()), call.argument.clone()),
+            Action::Update(call) => {
+                let operation = match request.get_idempotency_key() {
+                    Some(key) => Operation::KeyedUpdate(call.method.clone(), Box::new(key.clone())),
+                    None => Operation::Update(call.method.clone()),
+                };
+                (&call.service, operation, call.argument.clone())
+            }
             Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
             Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
             Action::UploadModule(wasm) => return self.accept_upload(&origin, sender, wasm).map(|()| false),
@@ -229,28 +234,16 @@ impl BlockContext<'_> {
                 unreachable!("reads are not accepted")
             }
         };
-        let is_management = !matches!(operation, Operation::Update(_));
+        let is_management = operation.get_method().is_none();
         if is_management && !self.may_manage(&Caller::User(*sender), service)? {
             self.complete_request(&origin, reject_unauthorized(&Caller::User(*sender), service));
             return Ok(false);
         }
-        let new_key = match request.get_idempotency_key().zip(request.action.get_call()) {
-            Some((key, call)) => match self.check_idempotency_key(&origin, sender, key, call)? {
-                KeyStatus::New(new_key) => Some(new_key),
-                KeyStatus::Waiting => return Ok(true),
-                KeyStatus::Answered => return Ok(false),
-            },
-            None => None,
-        };
         // A flood of updates must not keep out the command that pauses or repairs their service.
         let max_bytes = self.limits.max_queued_request_bytes * if is_management { 2 } else { 1 };
         if !self.state.scheduler.has_request_capacity(service, max_bytes) {
             self.answer_overloaded(&origin);
             return Ok(false);
-        }
-        if let Some(new_key) = new_key {
-            origin.holds_idempotency_key = true;
-            self.record_running_key(&origin, service, new_key);
         }
         let request =
             QueuedRequest { origin, caller: build_caller(request), accepted_time: self.time, operation, argument };
@@ -279,6 +272,13 @@ impl BlockContext<'_> {
     pub fn answer_overloaded(&mut self, origin: &RequestOrigin) {
         self.output.statistics.overloaded_request_count += 1;
         self.output.replies.push_reply(origin, RequestOutcome::Unknown(UnknownReason::Overloaded));
+    }
+
+    /// Forgets a queued request that has not run, and answers it as overloaded, so that it may be sent again.
+    pub fn withdraw_request(&mut self, origin: &RequestOrigin) {
+        self.tree.delete(&Table::Request.build_request_key(origin.expiry, &origin.id));
+        self.output.replies.is_completed.insert(origin.id, true);
+        self.answer_overloaded(origin);
     }
 
     /// Records the outcome of a request and adds its leaf.

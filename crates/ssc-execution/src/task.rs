@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::Handle;
-use ssc_types::{Bytes, Caller, Digest, GroupId, MethodName, Nonce, RequestId, ServiceName, Timestamp};
+use ssc_types::{Bytes, Caller, Digest, GroupId, IdempotencyKey, MethodName, Nonce, RequestId, ServiceName, Timestamp};
 
 use crate::cost::TASK_OVERHEAD_BYTES;
 use crate::waits::TimerKey;
@@ -69,6 +69,14 @@ pub enum Operation {
     Delete,
     /// The argument is the encoded command.
     Manage,
+    KeyedUpdate(MethodName, Box<IdempotencyKey>),
+}
+
+impl Operation {
+    /// Returns the method of an update.
+    pub fn get_method(&self) -> Option<&MethodName> {
+        if let Self::Update(method) | Self::KeyedUpdate(method, _) = self { Some(method) } else { None }
+    }
 }
 
 /// An accepted request that has not started.

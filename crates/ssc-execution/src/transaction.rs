@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodName, RejectionReason, ServiceName, StateWrite,
+    Bytes, CallOutcome, Caller, DeviceUse, Failure, FailureReason, MethodCall, MethodName, RejectionReason,
+    ServiceName, StateWrite,
 };
 
 use crate::ExecutionError;
@@ -25,7 +26,9 @@ use crate::keys::{decode_record, read_required};
 use crate::management::Instruction;
 use crate::requests::build_rejection;
 use crate::services::Service;
-use crate::task::{InvocationKey, MethodTimer, Operation, Origin, QueuedCall, QueuedRequest, Task, compute_task_bytes};
+use crate::task::{
+    InvocationKey, MethodTimer, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task, compute_task_bytes,
+};
 use crate::waits::TimerKey;
 
 /// What a transaction runs.
@@ -60,20 +63,36 @@ impl BlockContext<'_> {
             Task::Call(call) => self.start_call(name, call),
             Task::Timer(service_id, key) => self.start_timer(name, service_id, key),
             Task::Request(QueuedRequest { origin, caller, operation, argument, .. }) => {
-                let origin = Origin::Request(origin);
                 let instruction = match operation {
-                    Operation::Update(_) if self.state.scheduler.is_paused(name) => {
-                        let message = format!("service {name} is paused");
-                        return Ok(self.send_outcome(origin, build_rejection(RejectionReason::ServicePaused, message))?);
+                    Operation::Update(method) => {
+                        return self.start_update(name, Origin::Request(origin), caller, &method, &argument);
                     }
-                    Operation::Update(method) => return self.start_method(name, origin, caller, 0, &method, &argument),
+                    Operation::KeyedUpdate(method, key) => {
+                        let call = MethodCall { service: name.clone(), method, argument };
+                        return self.run_keyed_update(origin, caller, &key, &call);
+                    }
                     Operation::Deploy(module) => Instruction::Deploy(module, argument),
                     Operation::Delete => Instruction::Delete,
                     Operation::Manage => Instruction::Command(decode_record(b"queued command", &argument)?),
                 };
-                self.run_instruction(name, origin, caller, 0, instruction)
+                self.run_instruction(name, Origin::Request(origin), caller, 0, instruction)
             }
         }
+    }
+
+    pub fn start_update(
+        &mut self,
+        name: &ServiceName,
+        origin: Origin,
+        caller: Caller,
+        method: &MethodName,
+        argument: &[u8],
+    ) -> Result<(), ExecutionError> {
+        if self.state.scheduler.is_paused(name) {
+            let message = format!("service {name} is paused");
+            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::ServicePaused, message))?);
+        }
+        self.start_method(name, origin, caller, 0, method, argument)
     }
 
     fn start_call(&mut self, name: &ServiceName, call: QueuedCall) -> Result<(), ExecutionError> {
@@ -204,13 +223,18 @@ impl BlockContext<'_> {
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 
         let mut verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
-        if matches!(frame.origin, Origin::Request(origin) if origin.holds_idempotency_key) && frame.await_count == 0 {
+        if let Origin::Request(origin @ RequestOrigin { holds_idempotency_key: true, .. }) = &frame.origin {
             let has_effects = match verdict {
                 Verdict::Commit(_) => !transaction.effects.is_empty(),
                 Verdict::Discard(_) => false,
                 Verdict::Suspend { .. } => true,
+            } || frame.await_count > 0;
+            let device_use = match (transaction.effects.has_read_device.get(), frame.await_count) {
+                (false, _) => DeviceUse::Never,
+                (true, 0) => DeviceUse::BeforeAwait,
+                (true, _) => DeviceUse::AfterAwait,
             };
-            if !has_effects && let Some(refusal) = self.refuse_key_without_effects(name)? {
+            if let Some(refusal) = self.observe_keyed_transaction(origin, has_effects, device_use)? {
                 verdict = Verdict::Discard(refusal);
             }
         }
@@ -232,7 +256,11 @@ impl BlockContext<'_> {
                 transaction.key = *key;
             }
             if service.snapshot_id != 0 {
-                self.save_preimages(&mut transaction.service, transaction.effects.storage.iter_keys())?;
+                let event_keys = self.list_replaced_event_keys(&service, &transaction.effects.events);
+                self.save_preimages(
+                    &mut transaction.service,
+                    transaction.effects.storage.iter_keys().chain(event_keys),
+                )?;
             }
             new_service = self.commit_effects(transaction);
         } else {
@@ -259,7 +287,7 @@ impl BlockContext<'_> {
     }
 
     /// Charges the block and the service's share, but not the transaction, whose result must not depend on other services.
-    fn charge_module_load(&mut self, module_id: u64) -> Result<(), ExecutionError> {
+    pub fn charge_module_load(&mut self, module_id: u64) -> Result<(), ExecutionError> {
         self.make_module_resident(module_id).map(|fuel| self.charge_fuel(fuel))
     }
 

@@ -56,6 +56,9 @@ pub trait Host {
     /// Returns who started the invocation.
     fn get_caller(&self) -> &Caller;
 
+    /// Is called when the guest asks for the device of the caller.
+    fn observe_device_read(&self) {}
+
     /// Returns the name of the running service.
     fn get_service_name(&self) -> &ServiceName;
 

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Digest, Domain, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodName, ServiceName, Timestamp, codec};
+use crate::{
+    CallOutcome, Caller, Digest, Domain, Event, EventIndex, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodName, PublicKey,
+    ServiceName, Timestamp, codec,
+};
 
 /// The maximum number of controllers of a service.
 pub const MAX_CONTROLLER_COUNT: usize = 16;
@@ -40,8 +43,8 @@ pub enum Command {
     },
     /// Takes a snapshot, which replaces any earlier one of the service. The reply is a [`SnapshotDescription`].
     StartExport {
-        /// Whether to take it even if invocations are suspended, which a snapshot cannot contain.
-        allows_suspended: bool,
+        /// Whether to take it even if it cannot contain all of the service, such as queued calls or suspended invocations.
+        allows_incomplete: bool,
     },
     /// Releases the snapshot with this ID.
     FinishExport(u64),
@@ -164,14 +167,83 @@ pub struct SnapshotDescription {
     pub has_suspended_invocations: bool,
 }
 
-/// A part of the state of a service. Timers come first, in the order of their due time, and then values by key.
+/// A part of the state of a service. An export has the head, events from the newest on, timers by their due time, values
+/// by key, idempotency keys and known accounts, in this order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the fields are the parameters of set_timer and storage_put")]
+#[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum StateEntry {
     /// A timer that has not started.
     Timer { due_time: Timestamp, method: MethodName, argument: Bytes },
     /// A storage entry.
     Value { key: Bytes, value: Bytes },
+    /// What a service has once.
+    Head(ServiceHead),
+    /// A retained event.
+    Event { index: EventIndex, event: Event },
+    /// An idempotency key, as the digest of its account, [`Provenance::key_name`] and itself, with the first outcome.
+    IdempotencyKey { key_digest: Digest, binding: KeyBinding, outcome: CallOutcome },
+    /// An account with a reserved part of `max_idempotency_bytes`.
+    KnownAccount(PublicKey),
+}
+
+/// The provenance and the counters of an exported service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceHead {
+    /// Its `source` is the exported service.
+    pub provenance: Provenance,
+    /// The index of its next event.
+    pub next_event_index: EventIndex,
+    /// Whether it has ever admitted a subscriber.
+    pub has_been_subscribed: bool,
+    /// Its one-way and dropped calls that were rejected or have failed.
+    pub one_way_failure_count: u64,
+}
+
+impl From<Provenance> for ServiceHead {
+    fn from(provenance: Provenance) -> Self {
+        Self { provenance, next_event_index: 0, has_been_subscribed: false, one_way_failure_count: 0 }
+    }
+}
+
+/// Where the state of a service comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The service that was exported.
+    pub source: ServiceName,
+    /// The name in the digests of the idempotency keys, under which the state was first created.
+    pub key_name: ServiceName,
+    /// A migration keeps the keys that it cannot assign to a service in the group. Those of `key_name` that completed
+    /// up to this time belong to the state.
+    pub unassigned_key_time: Option<Timestamp>,
+}
+
+impl Provenance {
+    /// Returns the provenance of a service that was created as `name`.
+    pub fn new(name: ServiceName) -> Self {
+        Self { source: name.clone(), key_name: name, unassigned_key_time: None }
+    }
+}
+
+/// Describes the first update with an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyBinding {
+    /// Covers [`Provenance::key_name`], the method and the argument.
+    pub call_digest: Digest,
+    /// The device that signed it, or `None` for the account key.
+    pub device: Option<PublicKey>,
+    /// When it last called `get_device`.
+    pub device_use: DeviceUse,
+}
+
+/// When an invocation last called `get_device`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceUse {
+    /// It did not.
+    Never,
+    /// In its first transaction.
+    BeforeAwait,
+    /// In a later transaction.
+    AfterAwait,
 }
 
 /// A certified read of what a group knows about the services that the sender may manage.

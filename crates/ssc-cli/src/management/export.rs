@@ -19,9 +19,9 @@ pub struct ExportArguments {
     service: ServiceArguments,
     /// The file to create. It appears only once it is complete
     file: PathBuf,
-    /// Export even while invocations are suspended; the file has their committed writes, and they never finish in it
-    #[arg(long)]
-    allow_suspended: bool,
+    /// Export even while calls are queued or invocations are suspended; they never finish in the file
+    #[arg(long, alias = "allow-suspended")]
+    allow_incomplete: bool,
 }
 
 #[derive(Args)]
@@ -33,19 +33,22 @@ pub struct ImportArguments {
     /// Delete an existing service of that name once the import is complete; its controllers stay
     #[arg(long)]
     replace: bool,
+    /// Replace the service even if it has unfinished work, or if the file is the export of another service
+    #[arg(long, requires = "replace")]
+    force: bool,
     /// Leave the service paused
     #[arg(long)]
     paused: bool,
 }
 
 pub async fn run_export(arguments: ExportArguments, printer: Printer) -> Result<ExitStatus> {
-    let ExportArguments { service: ServiceArguments { name, request }, file: path, allow_suspended } = arguments;
+    let ExportArguments { service: ServiceArguments { name, request }, file: path, allow_incomplete } = arguments;
     let describe_error = || format!("cannot export {name} to {}", path.display());
     ensure!(!path.exists(), "{}: the file exists", describe_error());
     let file = create_temporary_file(&path).with_context(describe_error)?;
     let (client, key, mut signals) = (request.create_client()?, request.load_key()?, StopSignals::install()?);
     let result = tokio::select! {
-        result = client.export_service(&key, name.clone(), allow_suspended, file.as_file()) => result,
+        result = client.export_service(&key, name.clone(), allow_incomplete, file.as_file()) => result,
         () = signals.wait_for_signal() => Err(ManagementError::Invalid("interrupted by a signal".into())),
     };
     let (header, checksum) = result.with_context(describe_error)?;
@@ -62,10 +65,11 @@ pub async fn run_export(arguments: ExportArguments, printer: Printer) -> Result<
 }
 
 pub async fn run_import(arguments: ImportArguments, printer: Printer) -> Result<ExitStatus> {
-    let ImportArguments { service: ServiceArguments { name, request }, file: path, replace, paused } = arguments;
+    let ImportArguments { service: ServiceArguments { name, request }, file: path, replace, force, paused } = arguments;
     let describe_error = || format!("cannot import {name} from {}", path.display());
     let file = File::open(&path).with_context(describe_error)?;
-    let (client, options) = (request.create_client()?, ImportOptions { may_replace: replace, is_paused: paused });
+    let (client, options) =
+        (request.create_client()?, ImportOptions { may_replace: replace, is_forced: force, is_paused: paused });
     let result = client.import_service(&request.load_key()?, name.clone(), options, file).await;
     let (header, progress) = result.with_context(describe_error)?;
     let was_finished = progress == ImportProgress::Finished;

@@ -139,3 +139,27 @@ async fn client_with_a_wrong_clock_recovers_or_reports_the_time_of_the_group() {
     assert!(matches!(result, Err(ClientError::ClockSkew { .. })), "{result:?}");
     assert_eq!(service.query("get_count", json!([])), count);
 }
+
+#[test]
+fn idempotency_keys_follow_the_state_through_exports_and_imports() {
+    let cluster = Cluster::start(1, 1);
+    let (counter, copy) = (cluster.deploy("a", 0, COUNTER_MODULE).name, "dev/copy");
+    let run_json = |arguments: &[&str]| cluster.run(&[arguments, &["--json"]].concat()).parse_json(0);
+    let add_once = |name: &str, amount: &str| {
+        run_json(&["call", name, "add", amount, "--idempotency-key", amount])["reply"].take()
+    };
+    assert_eq!(add_once(&counter, "[1]"), 1);
+    run_json(&["service", "export", &counter, "first.state"]);
+    assert_eq!([add_once(&counter, "[10]"), add_once(&counter, "[100]")], [11, 111]);
+    run_json(&["service", "import", &counter, "first.state", "--replace"]);
+    run_json(&["service", "import", copy, "first.state"]);
+    for name in [&counter, copy] {
+        assert_eq!([add_once(name, "[1]"), add_once(name, "[100]"), add_once(name, "[0]")], [1, 101, 101]);
+    }
+    assert_eq!(add_once(copy, "[1000]"), 1101);
+    run_json(&["service", "export", copy, "copy.state"]);
+    let replacement = ["service", "import", &counter, "copy.state", "--replace", "--force"];
+    cluster.run(&replacement[..5]).assert_error(4, "is that of the service dev/copy");
+    run_json(&replacement);
+    assert_eq!([add_once(&counter, "[1000]"), add_once(&counter, "[2]")], [1101, 1103]);
+}

@@ -1,4 +1,4 @@
-//! Snapshots: the storage and the timers of a service at one instant, read in pages while the service runs.
+//! Snapshots: the state of a service at one instant, read in pages while the service runs.
 //!
 //! The first write to a key after the snapshot saves the earlier value, its *preimage*. A page is the current state
 //! with the preimages laid over it. Preimages expire with the snapshot, so an abandoned export needs no cleanup.
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, RejectionReason, ServiceName, SnapshotDescription, SnapshotPage, StateEntry, StateError, StateRead,
-    StateWrite, Timestamp, codec,
+    Bytes, EventIndex, Provenance, RejectionReason, ServiceHead, ServiceName, SnapshotDescription, SnapshotPage,
+    StateEntry, StateError, StateRead, StateWrite, Timestamp, codec,
 };
 
 use super::{CommandResult, SUCCESS, build_command_error, build_reply};
@@ -21,7 +21,7 @@ use crate::keys::{
 use crate::services::Service;
 use crate::task::MethodTimer;
 
-/// A snapshot lasts this long, and 1 ms longer per [`BYTES_PER_LIFETIME_MS`] of storage.
+/// A snapshot lasts this long, and 1 ms longer per [`BYTES_PER_LIFETIME_MS`] of state.
 const MIN_LIFETIME_MS: u64 = 600_000;
 const BYTES_PER_LIFETIME_MS: u64 = 1 << 10;
 /// The preimages may exceed twice the storage by this much. Beyond that the snapshot is dropped, never a write.
@@ -51,21 +51,32 @@ fn build_preimage_key(snapshot_id: u64, key: &[u8]) -> Key {
     join_key(&Table::Preimage.build_key(&[snapshot_id]), key)
 }
 
+fn build_head_key(snapshot_id: u64) -> Key {
+    Table::Snapshot.build_key(&[snapshot_id, 0])
+}
+
 impl BlockContext<'_> {
-    pub(super) fn start_export(&mut self, name: &ServiceName, allows_suspended: bool) -> CommandResult {
+    pub(super) fn start_export(&mut self, name: &ServiceName, allows_incomplete: bool) -> CommandResult {
         let mut service = self.require_service(name)?;
         let has_suspended_invocations = self.state.invocations.get_suspended_bytes(service.id) > 0;
-        if has_suspended_invocations && !allows_suspended {
-            let message = format!(
-                "service {name} has suspended invocations; pause it until they end, or allow the export without them"
-            );
-            return Err(build_command_error(RejectionReason::Conflict, message));
+        if !allows_incomplete {
+            self.require_complete_snapshot(name, &service)?;
         }
         service.snapshot_id = self.state.counters.allocate_sequence();
         self.state.services.set_service(name, Some(service));
-        let expiry = self.time.add_ms(MIN_LIFETIME_MS + service.storage_bytes / BYTES_PER_LIFETIME_MS);
-        let snapshot = Snapshot { expiry, free_bytes: 2 * service.storage_bytes + MIN_PREIMAGE_BYTES };
+        let mutable_bytes = service.storage_bytes + service.events.usage.get_bytes();
+        let lifetime_ms =
+            MIN_LIFETIME_MS + (mutable_bytes + self.measure_service_keys(service.id)?) / BYTES_PER_LIFETIME_MS;
+        let expiry = self.time.add_ms(lifetime_ms);
+        let snapshot = Snapshot { expiry, free_bytes: 2 * mutable_bytes + MIN_PREIMAGE_BYTES };
         self.tree.put_expiring(&Table::Snapshot.build_key(&[service.snapshot_id]), codec::encode(&snapshot), expiry);
+        let head = ServiceHead {
+            provenance: Provenance { source: name.clone(), ..self.read_provenance(name, service.id)? },
+            next_event_index: service.events.next_index,
+            has_been_subscribed: service.events.has_been_subscribed,
+            one_way_failure_count: service.one_way_failure_count,
+        };
+        self.tree.put_expiring(&build_head_key(service.snapshot_id), codec::encode(&head), expiry);
         Ok(build_reply(&SnapshotDescription {
             id: service.snapshot_id,
             time: self.time,
@@ -73,6 +84,21 @@ impl BlockContext<'_> {
             formats: self.read_metadata(&service)?.formats,
             has_suspended_invocations,
         }))
+    }
+
+    /// Refuses the export of a service that has something which no snapshot can hold.
+    fn require_complete_snapshot(&self, name: &ServiceName, service: &Service) -> CommandResult<()> {
+        let cause = if self.state.invocations.get_suspended_bytes(service.id) > 0 {
+            "suspended invocations; pause it until they end".to_owned()
+        } else if let call_count @ 1.. = self.state.scheduler.count_calls(name) {
+            format!("{call_count} queued calls; let them run, and pause its callers if more keep coming")
+        } else if self.has_unassigned_keys(name, service.id)? {
+            "idempotency keys from before the migration; wait until they expire".to_owned()
+        } else {
+            return Ok(());
+        };
+        let message = format!("service {name} has {cause}, or allow an incomplete export");
+        Err(build_command_error(RejectionReason::Conflict, message))
     }
 
     pub(super) fn finish_export(&mut self, name: &ServiceName, id: u64) -> CommandResult {
@@ -121,32 +147,70 @@ impl BlockContext<'_> {
         cursor: &[u8],
     ) -> CommandResult<(SnapshotPage, usize)> {
         let service = self.require_service(name)?;
-        if service.snapshot_id != id || self.tree.get(&Table::Snapshot.build_key(&[id]))?.is_none() {
+        let Some(head) = read_record(self.tree, &build_head_key(id))?.filter(|_| service.snapshot_id == id) else {
             let message = format!("snapshot {id} of {name} has expired, was outgrown by writes or was replaced");
             return Err(build_command_error(RejectionReason::Conflict, message));
-        }
-        let storage_prefix = build_storage_prefix(service.id);
-        let timer_end = Table::MethodTimer.build_key(&[service.id + 1]);
-        let is_in_timers = cursor < &timer_end[..];
-        let (start, end) = match is_in_timers {
-            true => (Table::MethodTimer.build_key(&[service.id]), timer_end),
-            false => (storage_prefix.clone(), build_storage_end(service.id)),
         };
-        let (merged, next_key) = self.read_merged(id, cursor.clamp(&start[..], &end[..]), &end)?;
-        let visited_count = merged.len();
-        let mut entries = Vec::new();
-        for (key, value) in merged {
-            let Some(value) = value else { continue };
-            if !is_in_timers {
-                entries.push(StateEntry::Value { key: Bytes::copy_from_slice(&key[storage_prefix.len()..]), value });
-            } else if read_key_number(&key, 2) < id {
-                // The snapshot ID and the sequence numbers of timers come from one counter.
-                let MethodTimer { method, argument } = decode_record(&key, &value)?;
-                entries.push(StateEntry::Timer { due_time: Timestamp(read_key_number(&key, 1)), method, argument });
+        let storage_prefix = build_storage_prefix(service.id);
+        let ranges = [
+            (Table::MethodTimer.build_key(&[service.id]), Table::MethodTimer.build_key(&[service.id + 1])),
+            (storage_prefix.clone(), build_storage_end(service.id)),
+            Self::build_exported_key_range(service.id),
+        ];
+        let mut ranges = ranges.into_iter().filter(|(_, end)| cursor < &end[..]);
+        let (mut entries, mut next_key, mut visited_count) = (Vec::new(), None, 0);
+        if cursor < &Table::Event.get_end_key()[..] {
+            next_key = self.read_event_page(&service, head, cursor, &mut entries)?;
+            visited_count = entries.len();
+        } else if let Some((start, end)) = ranges.next() {
+            let merged;
+            (merged, next_key) = self.read_merged(id, cursor.max(&start), &end)?;
+            visited_count = merged.len();
+            for (key, value) in merged {
+                let Some(value) = value else { continue };
+                if let Some(key) = key.strip_prefix(&storage_prefix[..]) {
+                    entries.push(StateEntry::Value { key: Bytes::copy_from_slice(key), value });
+                } else if key[0] == Table::Idempotency as u8 {
+                    entries.extend(Self::export_key_entry(id, &key, &value)?);
+                } else if read_key_number(&key, 2) < id {
+                    // The snapshot ID and the sequence numbers of timers come from one counter.
+                    let MethodTimer { method, argument } = decode_record(&key, &value)?;
+                    entries.push(StateEntry::Timer { due_time: Timestamp(read_key_number(&key, 1)), method, argument });
+                }
             }
         }
-        let next = next_key.or(is_in_timers.then_some(storage_prefix)).map(|key| Bytes::copy_from_slice(&key));
+        let next = next_key.or(ranges.next().map(|(start, _)| start)).map(|key| Bytes::copy_from_slice(&key));
         Ok((SnapshotPage { entries: codec::encode(&entries), next }, visited_count))
+    }
+
+    /// Appends the head, or else starts below the index in `cursor`, and appends events. Returns the next such cursor.
+    ///
+    /// The newest event comes first, so that events which expire during the export leave no gap.
+    fn read_event_page(
+        &self,
+        service: &Service,
+        head: ServiceHead,
+        cursor: &[u8],
+        entries: &mut Vec<StateEntry>,
+    ) -> Result<Option<Key>, StateError> {
+        let mut end_index = head.next_event_index;
+        let start_index = end_index.saturating_sub(self.limits.max_retained_event_count);
+        match cursor.last_chunk() {
+            Some(index) => end_index = end_index.min(EventIndex::from_be_bytes(*index)),
+            None => entries.push(StateEntry::Head(head)),
+        }
+        let mut bytes = 0;
+        for index in (start_index..end_index).rev() {
+            if bytes >= PAGE_BYTES {
+                return Ok(Some(Table::Event.build_key(&[index + 1])));
+            }
+            let key = self.build_event_key(service, index);
+            let preimage = read_record(self.tree, &build_preimage_key(service.snapshot_id, &key))?;
+            let Some(value) = preimage.map_or_else(|| self.tree.get(&key), Ok)? else { break };
+            bytes += measure_entry(&key, Some(&value));
+            entries.push(StateEntry::Event { index, event: decode_record(&key, &value)? });
+        }
+        Ok(None)
     }
 
     /// Returns the first entries of a key range at the time of the snapshot, and the key after them if it has more.

@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use ssc_types::{
-    Bytes, Digest, ImportPlan, ImportProgress, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName, StateEntry, StateError,
-    StateWrite, Timestamp, codec, extend_export_checksum,
+    Bytes, Digest, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName,
+    StateEntry, StateError, StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
 use super::retention::{Retained, Retention};
@@ -17,6 +17,7 @@ use super::{
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{Table, build_storage_prefix, join_key, read_record};
+use crate::requests::measure_outcome;
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
 use crate::task::{MethodTimer, compute_task_bytes};
@@ -24,6 +25,8 @@ use crate::waits::{Timer, TimerKey};
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.
 const MAX_PAGE_ENTRY_COUNT: usize = 16_384;
+/// Keeps an imported counter from overflowing, and exact in JavaScript.
+const MAX_COUNTER: u64 = 1 << 52;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Import {
@@ -36,6 +39,15 @@ struct Import {
     /// The staged timers, which are not scheduled yet.
     timers: Vec<TimerKey>,
     changed_time: Timestamp,
+}
+
+/// What an import does to an existing service of its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Replacement {
+    Forbidden,
+    /// It replaces that service if the export is its own, and if it has no unfinished work.
+    Checked,
+    Forced,
 }
 
 fn reject_page(cause: impl std::fmt::Display) -> CommandError {
@@ -101,8 +113,41 @@ impl BlockContext<'_> {
         self.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
         let (mut writes, mut growth_bytes) = (Vec::new(), 0);
         let storage_prefix = build_storage_prefix(import.service.id);
-        for entry in entries {
+        // The entries that are stored once the whole page is known to fit.
+        let (mut deferred_entries, mut key_bytes) = (Vec::new(), 0);
+        let old_service = import.service;
+        for (entry_index, entry) in entries.into_iter().enumerate() {
             match entry {
+                StateEntry::Head(ref head) => {
+                    if (index, entry_index) != (0, 0)
+                        || head.next_event_index.max(head.one_way_failure_count) > MAX_COUNTER
+                    {
+                        return Err(reject_page(format_args!(
+                            "a head is not first, or has a counter over {MAX_COUNTER}"
+                        )));
+                    }
+                    import.service.one_way_failure_count = head.one_way_failure_count;
+                    self.import_event_head(&mut import.service, head);
+                    deferred_entries.push(entry);
+                }
+                StateEntry::Event { index, ref event } => {
+                    let events = &mut import.service.events;
+                    if index >= events.next_index || event.value.len() > MAX_EVENT_BYTES {
+                        return Err(reject_page(format_args!("event {index} is too large or follows the newest one")));
+                    }
+                    if events.next_index - index <= self.limits.max_retained_event_count {
+                        events.usage.add_to_current_pass(event.value.len());
+                        deferred_entries.push(entry);
+                    }
+                }
+                StateEntry::IdempotencyKey { ref outcome, .. } => {
+                    if measure_outcome(outcome) > MAX_PAYLOAD_BYTES as u64 {
+                        return Err(reject_page("the outcome of an idempotency key is too large"));
+                    }
+                    key_bytes += Self::measure_key(outcome);
+                    deferred_entries.push(entry);
+                }
+                StateEntry::KnownAccount(_) => deferred_entries.push(entry),
                 StateEntry::Timer { due_time, method, argument } => {
                     let max_count = self.limits.max_service_timer_count;
                     if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
@@ -130,7 +175,13 @@ impl BlockContext<'_> {
             }
         }
         // An exported service may have used the headroom of suspended invocations.
-        self.check_growth(&import.service, growth_bytes as i64, true).map_err(fail_storage_full)?;
+        let event_bytes = import.service.events.usage.compute_growth_bytes(&old_service.events.usage);
+        self.check_growth(&old_service, growth_bytes as i64 + event_bytes, true).map_err(fail_storage_full)?;
+        if key_bytes > 0 {
+            self.charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;
+        }
+        self.add_group_bytes(event_bytes);
+        deferred_entries.into_iter().try_for_each(|entry| self.store_deferred_entry(&import.service, entry))?;
         writes.into_iter().for_each(|(key, value)| self.tree.put_new(&key, value));
         self.state.counters.storage_bytes += growth_bytes;
         import.service.storage_bytes += growth_bytes;
@@ -140,11 +191,24 @@ impl BlockContext<'_> {
         Ok(SUCCESS)
     }
 
+    fn store_deferred_entry(&mut self, service: &Service, entry: StateEntry) -> Result<(), StateError> {
+        match entry {
+            StateEntry::Head(head) => self.write_provenance(service.id, &head.provenance),
+            StateEntry::Event { index, event } => self.import_event(service, index, &event),
+            StateEntry::IdempotencyKey { key_digest, binding, outcome } => {
+                self.import_key(service.id, &key_digest, binding, outcome);
+            }
+            StateEntry::KnownAccount(account) => self.import_known_account(service.id, &account)?,
+            _ => unreachable!("{entry:?} is not deferred"),
+        }
+        Ok(())
+    }
+
     pub(super) fn finish_import(
         &mut self,
         name: &ServiceName,
         checksum: &Digest,
-        may_replace: bool,
+        replacement: Replacement,
         is_paused: bool,
     ) -> CommandResult {
         let import = self.require_import(name, checksum)?;
@@ -153,7 +217,13 @@ impl BlockContext<'_> {
             return Err(build_command_error(RejectionReason::InvalidRequest, message));
         }
         let mut controllers = Vec::new();
-        if may_replace && let Some(replaced) = self.state.services.find_service(self.tree, name)? {
+        if replacement != Replacement::Forbidden
+            && let Some(replaced) = self.state.services.find_service(self.tree, name)?
+        {
+            if replacement == Replacement::Checked {
+                self.require_same_service(name, &replaced, &import)?;
+                self.require_no_work(name)?;
+            }
             controllers = self.read_metadata(&replaced)?.controllers;
             self.delete_service(name)?;
         }
@@ -162,6 +232,8 @@ impl BlockContext<'_> {
         let service = Service { timer_count: import.timers.len() as u64, ..import.service };
         self.state.services.set_service(name, Some(service));
         self.state.scheduler.set_paused(name, is_paused);
+        // Replicas may still hold the leases of an earlier service of this name.
+        self.output.events.revoke_leases(name, &service);
         let (formats, deployed_time, import_checksum) = (import.plan.formats, self.time, Some(*checksum));
         self.index_controllers(name, &controllers, true);
         self.write_metadata(
@@ -170,6 +242,23 @@ impl BlockContext<'_> {
             0,
         );
         Ok(SUCCESS)
+    }
+
+    /// Rejects `import` unless it has created `replaced`, or is the export of a service with its name and type.
+    fn require_same_service(&self, name: &ServiceName, replaced: &Service, import: &Import) -> CommandResult<()> {
+        if self.read_metadata(replaced)?.import_checksum == Some(import.checksum) {
+            return Ok(());
+        }
+        let old_type = self.find_schema(replaced.module_id)?.unwrap_or_default().service_type;
+        let new_type = self.find_schema(import.service.module_id)?.unwrap_or_default().service_type;
+        let cause = match self.find_provenance(import.service.id)? {
+            None => "does not name its service".to_owned(),
+            Some(provenance) if provenance.source != *name => format!("is that of the service {}", provenance.source),
+            Some(_) if old_type != new_type => format!("has the service type {new_type:?} instead of {old_type:?}"),
+            Some(_) => return Ok(()),
+        };
+        let message = format!("the export {cause}; check the file, or replace {name} with --force");
+        Err(build_command_error(RejectionReason::Conflict, message))
     }
 
     pub(super) fn cancel_import(&mut self, name: &ServiceName) -> CommandResult {

@@ -19,7 +19,7 @@ fn decode_grant(outcome: &RequestOutcome) -> Grant {
     codec::decode(value).unwrap()
 }
 
-fn request_grant(cluster: &mut Cluster, service: &str, start_index: Option<u64>) -> Grant {
+pub fn request_grant(cluster: &mut Cluster, service: &str, start_index: Option<u64>) -> Grant {
     let request = cluster.build_request(None, build_subscription(service, start_index));
     decode_grant(&cluster.run_request(GROUP, &request))
 }
@@ -152,5 +152,15 @@ fn many_backlogs_stay_within_the_fuel_of_a_block_and_leave_room_for_queries() {
     assert!(cluster.groups[0].statistics.query_fuel_used < build_limits().max_block_fuel);
     assert_eq!(decode_grant(&cluster.wait_for_outcome(ids[0])).backlog.events.len(), 1000);
     assert_eq!(cluster.wait_for_outcome(ids[199]), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    cluster.finish_test();
+}
+
+#[test]
+fn deletion_ends_the_leases_in_its_block() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let generation = request_grant(&mut cluster, &service, None).backlog.generation;
+    cluster.submit_delete(&service);
+    let batches = run_event_block(&mut cluster);
+    assert!(matches!(&batches[..], [batch] if batch.events.is_empty() && batch.generation > generation), "{batches:?}");
     cluster.finish_test();
 }

@@ -8,7 +8,12 @@ const GROUP: GroupId = GroupId(0);
 const DEVICE: PublicKey = PublicKey([3; 32]);
 const HOUR_MS: u64 = 3_600_000;
 
-fn build_with_options(cluster: &mut Cluster, signer: PublicKey, action: Action, options: RequestOptions) -> Request {
+pub fn build_with_options(
+    cluster: &mut Cluster,
+    signer: PublicKey,
+    action: Action,
+    options: RequestOptions,
+) -> Request {
     let mut request = cluster.build_request(Some(signer), action);
     request.authentication.as_mut().unwrap().options = Some(Box::new(options));
     request
@@ -32,7 +37,7 @@ pub fn submit_keyed(cluster: &mut Cluster, sender: PublicKey, key: &str, call: &
     cluster.submit_request(cluster.registry.route_service(&call.service), &request)
 }
 
-fn run_keyed(cluster: &mut Cluster, key: &str, call: &MethodCall) -> RequestOutcome {
+pub fn run_keyed(cluster: &mut Cluster, key: &str, call: &MethodCall) -> RequestOutcome {
     let id = submit_keyed(cluster, USER, key, call);
     cluster.wait_for_outcome(id)
 }
@@ -145,7 +150,7 @@ fn retries_wait_for_the_running_update() {
 }
 
 #[test]
-fn rejection_frees_the_key_and_an_abort_keeps_it() {
+fn rejection_frees_the_key_and_a_new_service_has_no_keys() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let outcome = run_keyed(&mut cluster, "k", &build_call(&service, "missing", ()));
     assert_eq!(expect_rejection(&outcome), RejectionReason::NoSuchMethod);
@@ -155,7 +160,7 @@ fn rejection_frees_the_key_and_an_abort_keeps_it() {
     cluster.submit_delete(&service);
     assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::Aborted, true));
     cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
-    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), (FailureReason::Aborted, true));
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
     cluster.finish_test();
 }
 
@@ -189,6 +194,26 @@ fn fresh_accounts_without_effects_cannot_block_the_keys_of_another() {
         for _ in 0..2 {
             assert_eq!(decode_reply::<u64>(&run_from_account(&mut cluster, 39, "k", &payment)), 1);
         }
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn fresh_accounts_with_effects_cannot_block_the_keys_of_earlier_users_and_owners() {
+    let limits = Limits { max_idempotency_bytes: 32 << 10, ..build_limits() };
+    let (mut cluster, [service, other_service]) = Cluster::with_services(limits, [0, 0]);
+    let [call, other_call] = [&service, &other_service].map(|service| build_call(service, "append", ("x",)));
+    run_keyed(&mut cluster, "first", &call);
+    for call in [&call, &other_call] {
+        for key in ["a", "b", "c", "d"] {
+            let outcomes = Vec::from_iter((0..130).map(|index| run_from_account(&mut cluster, index, key, call)));
+            assert_eq!(expect_failure(&outcomes[129]), (FailureReason::StorageFull, false));
+        }
+    }
+    let line_count = cluster.list_lines(&service).len() as u64;
+    for (account, expected) in [(USER, 1), (OWNER, 2), (USER, 1), (OWNER, 2)] {
+        let id = submit_keyed(&mut cluster, account, "second", &call);
+        assert_eq!(cluster.wait_for_reply::<u64>(id), line_count + expected);
     }
     cluster.finish_test();
 }

@@ -16,6 +16,7 @@ mod preload;
 mod query_cache;
 mod random;
 mod read_errors;
+mod refused_devices;
 mod registry;
 mod requests;
 mod scheduling;

@@ -108,7 +108,7 @@ impl Workload {
             20 => cluster.submit_query(service, "get_line_count", ()),
             21 => cluster.submit_command(OWNER, service, Command::Pause),
             22..25 => cluster.submit_command(OWNER, service, Command::Resume),
-            25 => cluster.submit_command(OWNER, service, Command::StartExport { allows_suspended: true }),
+            25 => cluster.submit_command(OWNER, service, Command::StartExport { allows_incomplete: true }),
             26..29 if let Some(traced) = retried_call => {
                 let id = submit_keyed(cluster, USER, &traced.text[..traced.text.len().min(16)], &traced.call);
                 traced.ids.push(id);

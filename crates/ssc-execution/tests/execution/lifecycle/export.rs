@@ -5,8 +5,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-fn start_export(cluster: &mut Cluster, service: &str) -> SnapshotDescription {
-    cluster.call_command(service, Command::StartExport { allows_suspended: false })
+pub fn start_export(cluster: &mut Cluster, service: &str) -> SnapshotDescription {
+    cluster.call_command(service, Command::StartExport { allows_incomplete: false })
 }
 
 fn read_page(cluster: &mut Cluster, service: &str, id: u64, cursor: Bytes) -> RequestOutcome {
@@ -14,7 +14,7 @@ fn read_page(cluster: &mut Cluster, service: &str, id: u64, cursor: Bytes) -> Re
 }
 
 /// Calls `change` before each page.
-fn read_pages(cluster: &mut Cluster, service: &str, id: u64, mut change: impl FnMut(&mut Cluster)) -> Vec<Bytes> {
+pub fn read_pages(cluster: &mut Cluster, service: &str, id: u64, mut change: impl FnMut(&mut Cluster)) -> Vec<Bytes> {
     let (mut pages, mut next) = (Vec::new(), Some(Bytes::new()));
     while let Some(cursor) = next {
         change(cluster);
@@ -29,23 +29,23 @@ fn decode_pages(pages: &[Bytes]) -> Vec<StateEntry> {
     pages.iter().flat_map(|page| codec::decode::<Vec<StateEntry>>(page).unwrap()).collect()
 }
 
-fn export_pages(cluster: &mut Cluster, service: &str) -> (SnapshotDescription, Vec<Bytes>) {
+pub fn export_pages(cluster: &mut Cluster, service: &str) -> (SnapshotDescription, Vec<Bytes>) {
     let snapshot = start_export(cluster, service);
     let pages = read_pages(cluster, service, snapshot.id, |_| {});
     (snapshot, pages)
 }
 
-fn build_plan(snapshot: &SnapshotDescription, pages: &[Bytes], may_replace: bool) -> ImportPlan {
+pub fn build_plan(snapshot: &SnapshotDescription, pages: &[Bytes], may_replace: bool) -> ImportPlan {
     let (module, formats, initial_checksum) = (snapshot.module, snapshot.formats.clone(), Digest::default());
     let checksum = pages.iter().fold(initial_checksum, |checksum, page| extend_export_checksum(&checksum, page));
     ImportPlan { module, formats, initial_checksum, checksum, may_replace }
 }
 
-fn build_page(plan: &ImportPlan, pages: &[Bytes], index: usize) -> Command {
+pub fn build_page(plan: &ImportPlan, pages: &[Bytes], index: usize) -> Command {
     Command::ImportPage { checksum: plan.checksum, index: index as u64, entries: pages[index].clone() }
 }
 
-fn build_finish(plan: &ImportPlan) -> Command {
+pub fn build_finish(plan: &ImportPlan) -> Command {
     Command::FinishImport { checksum: plan.checksum, may_replace: plan.may_replace, is_paused: false }
 }
 
@@ -62,7 +62,7 @@ fn snapshot_is_unaffected_by_writes_deletions_and_timers() {
     cluster.run_update(&service, "set_timers", (500, false));
     let (_, expected_pages) = export_pages(&mut cluster, &service);
     let expected = decode_pages(&expected_pages);
-    assert!(expected_pages.len() > 3 && matches!(expected[1], StateEntry::Timer { .. }));
+    assert!(expected_pages.len() > 3 && matches!(expected[2], StateEntry::Timer { .. }));
 
     let snapshot = start_export(&mut cluster, &service);
     cluster.run_update(&service, "set_timers", (2000, false));
@@ -93,9 +93,10 @@ fn snapshot_is_unaffected_by_writes_deletions_and_timers() {
 fn export_with_a_suspended_invocation_needs_consent() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     cluster.submit_update(&service, "append_after_sleep", ("x", 500));
-    let outcome = cluster.run_command(&service, Command::StartExport { allows_suspended: false });
+    let outcome = cluster.run_command(&service, Command::StartExport { allows_incomplete: false });
     assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
-    let snapshot: SnapshotDescription = cluster.call_command(&service, Command::StartExport { allows_suspended: true });
+    let snapshot: SnapshotDescription =
+        cluster.call_command(&service, Command::StartExport { allows_incomplete: true });
     assert!(snapshot.has_suspended_invocations);
     cluster.finish_test();
 }
@@ -120,7 +121,7 @@ fn import_is_invisible_until_its_checksum_matches_and_can_be_resumed() {
     }
     cluster.call_command::<()>(&target, build_finish(&plan));
     assert_eq!(start_import(&mut cluster), ImportProgress::Finished);
-    assert!(export_pages(&mut cluster, &target).1 == pages);
+    assert!(export_pages(&mut cluster, &target).1[1..] == pages[1..]);
     assert_eq!(cluster.describe_service(&target).storage_bytes, cluster.describe_service(&source).storage_bytes);
 
     let outcome = cluster.run_command(&existing, Command::StartImport(plan.clone()));
@@ -129,7 +130,7 @@ fn import_is_invisible_until_its_checksum_matches_and_can_be_resumed() {
     cluster.run_command(&existing, Command::StartImport(plan.clone()));
     (0..pages.len()).for_each(|index| cluster.call_command(&existing, build_page(&plan, &pages, index)));
     assert_eq!(cluster.call_update::<u64>(&existing, "append", ("replaced later",)), 1);
-    cluster.call_command::<()>(&existing, build_finish(&plan));
+    cluster.call_command::<()>(&existing, Command::ForceImport { checksum: plan.checksum, is_paused: false });
     cluster.drain_work();
     for service in [target, existing] {
         assert_eq!(cluster.list_lines(&service)[0], "timer");
@@ -160,7 +161,11 @@ fn invalid_cancelled_and_abandoned_imports_leave_nothing() {
     let encode_value = |key: &'static [u8], bytes| {
         codec::encode(&[StateEntry::Value { key: key.into(), value: vec![0; bytes].into() }][..])
     };
-    for entries in [encode_value(b"earlier key", 1), encode_value(&[b'z'; 513], 1), vec![1, 9].into()] {
+    let event = Event { time: Timestamp(0), value: Bytes::new() };
+    let misplaced = [pages[0].clone(), codec::encode(&vec![StateEntry::Event { index: 0, event }])];
+    for entries in
+        [encode_value(b"earlier key", 1), encode_value(&[b'z'; 513], 1), vec![1, 9].into()].into_iter().chain(misplaced)
+    {
         assert_eq!(expect_rejection(&import_entries(entries)), RejectionReason::InvalidRequest);
     }
     assert_eq!(expect_failure(&import_entries(encode_value(b"z", 200_000))), (FailureReason::StorageFull, false));

@@ -1,5 +1,6 @@
 //! Controllers, pauses, creation by services and the deletion of modules.
 
+mod continuation;
 mod export;
 mod schema;
 

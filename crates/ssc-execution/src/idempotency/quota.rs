@@ -1,0 +1,239 @@
+//! The division of `max_idempotency_bytes` among services and accounts.
+//!
+//! A service holds at most as much as the group leaves free. Once half of that share is used, it is *contended*: an
+//! account then holds at most as much as it leaves free. Anybody can create accounts, so a contended share also keeps
+//! neither the key of an update without effects nor a large outcome.
+//!
+//! An eighth of the limit is a *reserve* on top of it, in equal parts for the *known* accounts. An account becomes known
+//! by a keyed update with effects while the share is not contended. Whatever fresh accounts do, it keeps its part.
+//!
+//! Records expire in the state tree without a write, so they are counted in buckets that expire with them.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, StateError, StateWrite, Timestamp, codec};
+
+use super::{GROUP_ID, KeyReference, Section};
+use crate::context::BlockContext;
+use crate::keys::{Key, read_record};
+use crate::requests::measure_outcome;
+use crate::transaction::build_failure;
+
+/// What a key counts beside its outcome.
+pub const RECORD_OVERHEAD_BYTES: u64 = 128;
+/// An outcome of at most this size is always kept.
+const MAX_SMALL_OUTCOME_BYTES: u64 = 1 << 10;
+const BUCKET_COUNT: u64 = 24;
+/// The reserve is `max_idempotency_bytes` divided by this.
+const RESERVE_DIVISOR: u64 = 8;
+/// Bounds the number of known accounts.
+const MIN_RESERVE_PART_BYTES: u64 = 256;
+/// An account stays known for this many retention periods, which a key in their second half starts again.
+const KNOWN_PERIOD_COUNT: u64 = 60;
+
+/// A sum of amounts that expire.
+struct Counter {
+    key: Key,
+    /// In increasing order of time.
+    buckets: Vec<Bucket>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bucket {
+    end_time: Timestamp,
+    amount: u64,
+}
+
+impl Counter {
+    fn get_total(&self) -> u64 {
+        self.buckets.iter().map(|bucket| bucket.amount).sum()
+    }
+}
+
+/// The sizes that limit a new key.
+struct Usage {
+    service: Counter,
+    group: Counter,
+    /// `None` unless the share of the service is contended.
+    account: Option<Counter>,
+}
+
+impl BlockContext<'_> {
+    /// Returns the outcome of an update whose new key does not fit.
+    pub(super) fn refuse_new_key(&mut self, key: &KeyReference) -> Result<Option<CallOutcome>, StateError> {
+        let usage = self.read_usage(key)?;
+        let has_capacity = self.fits_share(&usage, RECORD_OVERHEAD_BYTES)
+            || (self.is_known_account(key)? && self.fits_reserve(&usage, RECORD_OVERHEAD_BYTES)?);
+        Ok((!has_capacity).then(|| self.build_capacity_failure(&usage, false, "the idempotency key cannot be kept")))
+    }
+
+    /// Returns the outcome that replaces that of an update without effects, if its key is not kept.
+    pub(super) fn refuse_key_without_effects(&mut self, key: &KeyReference) -> Result<Option<CallOutcome>, StateError> {
+        let usage = self.read_usage(key)?;
+        let is_refused = usage.account.is_some() && !self.is_known_account(key)?;
+        Ok(is_refused.then(|| self.build_capacity_failure(&usage, false, "the update had no effect, and keeps no key")))
+    }
+
+    /// Counts a completed key, and returns the outcome to keep under it.
+    pub(super) fn charge_outcome(
+        &mut self,
+        key: &KeyReference,
+        outcome: &CallOutcome,
+        has_effects: bool,
+    ) -> Result<CallOutcome, StateError> {
+        let (usage, bytes) = (self.read_usage(key)?, measure_outcome(outcome));
+        let is_kept = bytes <= MAX_SMALL_OUTCOME_BYTES
+            || (usage.account.is_none() && self.fits_share(&usage, bytes))
+            || (self.is_known_account(key)? && (self.fits_share(&usage, bytes) || self.fits_reserve(&usage, bytes)?));
+        let outcome = if is_kept {
+            outcome.clone()
+        } else {
+            let subject = format!("the update ran, but its outcome of {bytes} bytes was not kept");
+            self.build_capacity_failure(&usage, true, &subject)
+        };
+        if has_effects {
+            self.register_account(key.service_id, &key.account, usage.account.is_none())?;
+        }
+        let bytes = RECORD_OVERHEAD_BYTES + measure_outcome(&outcome);
+        for counter in [usage.service, usage.group].into_iter().chain(usage.account) {
+            self.increase_counter(counter, bytes, self.limits.idempotency_retention_ms);
+        }
+        Ok(outcome)
+    }
+
+    /// Returns what the keys of a service count.
+    pub fn measure_service_keys(&self, service_id: u64) -> Result<u64, StateError> {
+        Ok(self.read_counter(Section::KeyBytes.build_key(service_id, &[]))?.get_total())
+    }
+
+    /// Counts `bytes` of imported keys, or returns why they do not fit. The share does not apply, because the replaced
+    /// service may still hold the same keys.
+    pub fn charge_imported_keys(&mut self, service_id: u64, bytes: u64) -> Result<Result<(), String>, StateError> {
+        let [service, group] = self.read_counters(Section::KeyBytes, service_id)?;
+        let (used_bytes, max_bytes) = (group.get_total(), self.limits.max_idempotency_bytes);
+        if used_bytes + bytes > max_bytes {
+            return Ok(Err(format!(
+                "{bytes} more bytes of idempotency keys exceed max_idempotency_bytes: {used_bytes} of {max_bytes} are used"
+            )));
+        }
+        for counter in [service, group] {
+            self.increase_counter(counter, bytes, self.limits.idempotency_retention_ms);
+        }
+        Ok(Ok(()))
+    }
+
+    /// Renews the record of a known account when it is due. With `may_add`, another account becomes known if it fits.
+    pub(super) fn register_account(
+        &mut self,
+        service_id: u64,
+        account: &PublicKey,
+        may_add: bool,
+    ) -> Result<(), StateError> {
+        let (key, now) = (Section::KnownAccounts.build_key(service_id, &account.0), self.get_retention_time());
+        let renewal_time: Option<Timestamp> = read_record(self.tree, &key)?;
+        if !renewal_time.map_or(may_add, |time| time < now) {
+            return Ok(());
+        }
+        let counters = self.read_counters(Section::KnownAccountCount, service_id)?;
+        let reserved_bytes = counters.iter().map(Counter::get_total).sum::<u64>() * MIN_RESERVE_PART_BYTES;
+        if renewal_time.is_some() || reserved_bytes < self.get_reserve_bytes() {
+            // A renewed account counts twice until its first period ends, which only makes the parts smaller.
+            let lifetime_ms = KNOWN_PERIOD_COUNT * self.limits.idempotency_retention_ms;
+            self.tree.put_expiring(&key, codec::encode(&now.add_ms(lifetime_ms / 2)), now.add_ms(lifetime_ms));
+            counters.into_iter().for_each(|counter| self.increase_counter(counter, 1, lifetime_ms));
+        }
+        Ok(())
+    }
+
+    /// Subtracts the counters of an erased service from those of the group.
+    pub(super) fn release_counters(&mut self, service_id: u64) -> Result<(), StateError> {
+        for section in [Section::KeyBytes, Section::KnownAccountCount] {
+            let [service, mut group] = self.read_counters(section, service_id)?;
+            if service.buckets.is_empty() {
+                continue;
+            }
+            for released in &service.buckets {
+                if let Some(bucket) = group.buckets.iter_mut().find(|bucket| bucket.end_time >= released.end_time) {
+                    bucket.amount = bucket.amount.saturating_sub(released.amount);
+                }
+            }
+            self.tree.delete(&service.key);
+            self.write_counter(&group);
+        }
+        Ok(())
+    }
+
+    /// The owners and controllers of a service are always known.
+    fn is_known_account(&mut self, key: &KeyReference) -> Result<bool, StateError> {
+        let record_key = Section::KnownAccounts.build_key(key.service_id, &key.account.0);
+        Ok(read_record::<Timestamp>(self.tree, &record_key)?.is_some()
+            || self.may_manage(&Caller::User(key.account), &key.name)?)
+    }
+
+    fn get_reserve_bytes(&self) -> u64 {
+        self.limits.max_idempotency_bytes / RESERVE_DIVISOR
+    }
+
+    fn read_usage(&self, key: &KeyReference) -> Result<Usage, StateError> {
+        let [service, group] = self.read_counters(Section::KeyBytes, key.service_id)?;
+        let is_contended = service.get_total() + group.get_total() > self.limits.max_idempotency_bytes / 2;
+        let account =
+            is_contended.then(|| self.read_counter(Section::AccountBytes.build_key(key.service_id, &key.account.0)));
+        Ok(Usage { service, group, account: account.transpose()? })
+    }
+
+    /// Returns whether, with `bytes` more, the keys of a service are not larger than the unused part of the limit, and
+    /// the counted keys of an account not larger than the unused part of the share of the service.
+    fn fits_share(&self, usage: &Usage, bytes: u64) -> bool {
+        let account_bytes = usage.account.as_ref().map_or(0, Counter::get_total) + bytes;
+        usage.service.get_total() + usage.group.get_total() + 2 * account_bytes <= self.limits.max_idempotency_bytes
+    }
+
+    /// Returns whether `bytes` more fit the part of one known account.
+    fn fits_reserve(&self, usage: &Usage, bytes: u64) -> Result<bool, StateError> {
+        let account_count = self.read_counter(Section::KnownAccountCount.build_key(GROUP_ID, &[]))?.get_total();
+        let account_bytes = usage.account.as_ref().map_or(0, Counter::get_total) + bytes;
+        Ok(account_bytes <= self.get_reserve_bytes() / account_count.max(1)
+            && usage.group.get_total() + bytes <= self.limits.max_idempotency_bytes + self.get_reserve_bytes())
+    }
+
+    fn build_capacity_failure(&self, usage: &Usage, has_committed: bool, subject: &str) -> CallOutcome {
+        let message = format!(
+            "{subject}: of max_idempotency_bytes = {}, the account counts {} bytes, the service {} and the group {}",
+            self.limits.max_idempotency_bytes,
+            usage.account.as_ref().map_or(0, Counter::get_total),
+            usage.service.get_total(),
+            usage.group.get_total()
+        );
+        build_failure(FailureReason::StorageFull, has_committed, message)
+    }
+
+    /// Returns the counter `section` of a service and that of the group.
+    fn read_counters(&self, section: Section, service_id: u64) -> Result<[Counter; 2], StateError> {
+        Ok([
+            self.read_counter(section.build_key(service_id, &[]))?,
+            self.read_counter(section.build_key(GROUP_ID, &[]))?,
+        ])
+    }
+
+    fn read_counter(&self, key: Key) -> Result<Counter, StateError> {
+        let mut buckets: Vec<Bucket> = read_record(self.tree, &key)?.unwrap_or_default();
+        buckets.retain(|bucket| bucket.end_time >= self.get_retention_time());
+        Ok(Counter { key, buckets })
+    }
+
+    fn increase_counter(&mut self, mut counter: Counter, amount: u64, lifetime_ms: u64) {
+        let expiry = self.get_retention_time().add_ms(lifetime_ms);
+        let end_time = Timestamp(expiry.0.next_multiple_of(lifetime_ms.div_ceil(BUCKET_COUNT)));
+        match counter.buckets.last_mut() {
+            Some(last) if last.end_time >= end_time => last.amount += amount,
+            _ => counter.buckets.push(Bucket { end_time, amount }),
+        }
+        self.write_counter(&counter);
+    }
+
+    fn write_counter(&mut self, Counter { key, buckets }: &Counter) {
+        if let Some(last) = buckets.last() {
+            self.tree.put_expiring(key, codec::encode(buckets), last.end_time);
+        }
+    }
+}

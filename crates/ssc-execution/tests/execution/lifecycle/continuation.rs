@@ -1,0 +1,150 @@
+//! An imported service continues the exported one: its idempotency keys and events agree with its storage.
+
+use super::export::*;
+use super::*;
+use crate::events::request_grant;
+use crate::identity::{run_keyed, submit_keyed};
+
+type Export = (SnapshotDescription, Vec<Bytes>);
+
+fn stage_export(cluster: &mut Cluster, target: &str, (snapshot, pages): &Export) -> ImportPlan {
+    let plan = build_plan(snapshot, pages, true);
+    cluster.call_command::<ImportProgress>(target, Command::StartImport(plan.clone()));
+    (0..pages.len()).for_each(|index| cluster.call_command(target, build_page(&plan, pages, index)));
+    plan
+}
+
+fn import_export(cluster: &mut Cluster, target: &str, export: &Export) {
+    let plan = stage_export(cluster, target, export);
+    cluster.call_command(target, build_finish(&plan))
+}
+
+/// Appends the line `key` under that idempotency key.
+fn append_keyed(cluster: &mut Cluster, service: &str, key: &str) -> u64 {
+    decode_reply(&run_keyed(cluster, key, &build_call(service, "append", (key,))))
+}
+
+#[test]
+fn imported_service_has_exactly_the_keys_of_the_snapshot() {
+    let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    append_keyed(&mut cluster, &service, "before");
+    let snapshot = start_export(&mut cluster, &service);
+    append_keyed(&mut cluster, &service, "during");
+    let pages = read_pages(&mut cluster, &service, snapshot.id, |_| {});
+    let mut export = (snapshot, pages);
+    append_keyed(&mut cluster, &service, "after");
+    for target in [service.clone(), cluster.find_name(1, "dev/copy"), cluster.find_name(0, "dev/second-copy")] {
+        import_export(&mut cluster, &target, &export);
+        export = export_pages(&mut cluster, &target);
+        let replies = ["before", "after", "during", "after"].map(|key| append_keyed(&mut cluster, &target, key));
+        assert_eq!(replies, [1, 2, 3, 2]);
+        assert_eq!(cluster.list_lines(&target), ["before", "after", "during"]);
+        let outcome = run_keyed(&mut cluster, "before", &build_call(&target, "append", ("other",)));
+        assert_eq!(expect_rejection(&outcome), RejectionReason::IdempotencyKeyReused);
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn key_belongs_to_the_service_that_runs_its_update_even_within_one_block() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let export = export_pages(&mut cluster, &service);
+    append_keyed(&mut cluster, &service, "replaced");
+    let (plan, call) = (stage_export(&mut cluster, &service, &export), build_call(&service, "append", ("k",)));
+    let earlier = submit_keyed(&mut cluster, USER, "k", &call);
+    cluster.submit_command(OWNER, &service, build_finish(&plan));
+    let later = submit_keyed(&mut cluster, USER, "k", &call);
+    assert_eq!([earlier, later].map(|id| cluster.wait_for_reply::<u64>(id)), [2, 1]);
+    assert_eq!(append_keyed(&mut cluster, &service, "k"), 1);
+    assert_eq!(cluster.list_lines(&service), ["k"]);
+    cluster.finish_test();
+}
+
+#[test]
+fn deletion_erases_the_keys_and_frees_their_capacity() {
+    let (mut cluster, [service]) =
+        Cluster::with_services(Limits { max_idempotency_bytes: 4096, ..build_limits() }, [0]);
+    for _ in 0..6 {
+        (0..8).for_each(|index| _ = append_keyed(&mut cluster, &service, &index.to_string()));
+        assert_eq!(cluster.list_lines(&service).len(), 8);
+        cluster.submit_delete(&service);
+        let outcome = run_keyed(&mut cluster, "0", &build_call(&service, "append", ("0",)));
+        assert_eq!(expect_rejection(&outcome), RejectionReason::NoSuchService);
+        cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn update_that_was_suspended_in_an_incomplete_export_does_not_run_again() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let id = submit_keyed(&mut cluster, USER, "k", &build_call(&service, "append_after_sleep", ("x", 100)));
+    let snapshot: SnapshotDescription =
+        cluster.call_command(&service, Command::StartExport { allows_incomplete: true });
+    assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
+    let pages = read_pages(&mut cluster, &service, snapshot.id, |_| {});
+    import_export(&mut cluster, "dev/copy", &(snapshot, pages));
+    let outcome = run_keyed(&mut cluster, "k", &build_call("dev/copy", "append_after_sleep", ("x", 100)));
+    assert_eq!(expect_failure(&outcome), (FailureReason::Aborted, true));
+    cluster.finish_test();
+}
+
+#[test]
+fn export_with_a_queued_call_needs_consent() {
+    let (mut cluster, [caller, service]) = Cluster::with_services(build_limits(), [0, 0]);
+    cluster.call_command::<()>(&service, Command::Pause);
+    cluster.run_update(&caller, "send_one_way", (&service, "record_caller"));
+    let outcome = cluster.run_command(&service, Command::StartExport { allows_incomplete: false });
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    assert!(format!("{outcome:?}").contains("1 queued calls"), "{outcome:?}");
+    cluster.call_command::<SnapshotDescription>(&service, Command::StartExport { allows_incomplete: true });
+    cluster.call_command::<()>(&service, Command::Resume);
+    cluster.finish_test();
+}
+
+#[test]
+fn imported_service_has_the_events_and_counters_of_the_snapshot() {
+    let limits = Limits { max_retained_event_count: 150, ..build_limits() };
+    let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
+    let emit_event = |cluster: &mut Cluster, service: &str, index: u64| {
+        let emitted: Option<u64> = cluster.call_update(service, "emit_events", (format!("{index:04}"), 2500, 1));
+        assert_eq!(emitted, Some(index));
+    };
+    (0..160).for_each(|index| emit_event(&mut cluster, &service, index));
+    cluster.run_update(&service, "send_one_way", (&service, "missing"));
+    let read_backlogs = |cluster: &mut Cluster, service: &str| {
+        let backlogs = [0, 30, 80, 150].map(|index| request_grant(cluster, service, Some(index)).backlog);
+        backlogs.map(|backlog| (backlog.first_index, backlog.events))
+    };
+    let expected = read_backlogs(&mut cluster, &service);
+    let snapshot = start_export(&mut cluster, &service);
+    (160..200).for_each(|index| emit_event(&mut cluster, &service, index));
+    let pages = read_pages(&mut cluster, &service, snapshot.id, |_| {});
+    import_export(&mut cluster, "dev/copy", &(snapshot, pages));
+    assert!(expected[0].0 == 10 && read_backlogs(&mut cluster, "dev/copy") == expected);
+    emit_event(&mut cluster, "dev/copy", 160);
+    assert_eq!(cluster.call_query::<u64>("dev/copy", "get_one_way_failure_count", ()), 1);
+    cluster.submit_delete("dev/copy");
+    cluster.finish_test();
+}
+
+#[test]
+fn replacement_of_another_service_or_of_unfinished_work_must_be_forced() {
+    let (mut cluster, [source, other, busy, retyped]) = Cluster::with_services(build_limits(), [0; 4]);
+    let exports = [&source, &busy, &retyped].map(|service| export_pages(&mut cluster, service));
+    cluster.submit_update(&busy, "append_after_sleep", ("x", 60_000));
+    cluster.submit_delete(&retyped);
+    cluster.deploy_services(std::slice::from_ref(&retyped), NOTEBOOK_V1, ());
+    for ((target, expected), export) in
+        [(other, &*source), (busy, "suspended"), (retyped, "Notebook")].iter().zip(&exports)
+    {
+        let plan = stage_export(&mut cluster, target, export);
+        let outcome = cluster.run_command(target, build_finish(&plan));
+        assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+        assert!(format!("{outcome:?}").contains(expected), "{outcome:?}");
+        cluster.call_command::<()>(target, Command::ForceImport { checksum: plan.checksum, is_paused: false });
+        // The file that has created a service may also replace it.
+        import_export(&mut cluster, target, export);
+    }
+    cluster.finish_test();
+}

@@ -1,0 +1,79 @@
+//! Idempotency keys and devices that the service refuses.
+
+use ssc_types::*;
+
+use crate::harness::*;
+use crate::identity::{build_terms, build_with_options};
+
+const SERVICE: &str = "dev/bank";
+const ACCOUNT_KEY: Option<PublicKey> = None;
+const PHONE: Option<PublicKey> = Some(PublicKey([3; 32]));
+const LAPTOP: Option<PublicKey> = Some(PublicKey([4; 32]));
+const TABLET: Option<PublicKey> = Some(PublicKey([5; 32]));
+const PAID: RequestOutcome = RequestOutcome::Completed(CallOutcome::Replied(Bytes::from_static(&[1])));
+const WITHHELD: (FailureReason, bool) = (FailureReason::Aborted, true);
+const EARLY_CHECKS: [&str; 3] = ["refuse_with_error", "refuse_with_value", "refuse_with_trap"];
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::new(1, build_limits());
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(include_str!("device_guest.wat")).unwrap().leak(), ());
+    cluster
+}
+
+/// The idempotency key is the name of the method.
+fn submit_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> RequestId {
+    let terms = device.map(|device| DelegationTerms { device, ..build_terms(cluster, USER) });
+    let delegation = terms.map(|terms| Delegation { terms, signature: Signature::default() });
+    let options = RequestOptions { delegation, idempotency_key: method.parse().ok() };
+    let action = Action::Update(build_call(SERVICE, method, ()));
+    let request = build_with_options(cluster, device.unwrap_or(USER), action, options);
+    cluster.submit_request(GroupId(0), &request)
+}
+
+fn run_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> RequestOutcome {
+    let id = submit_from(cluster, device, method);
+    cluster.wait_for_outcome(id)
+}
+
+#[test]
+fn refused_device_gets_no_stored_reply() {
+    for method in EARLY_CHECKS.into_iter().chain(["refuse_after_funds_check", "refuse_after_await"]) {
+        for first_signer in [PHONE, ACCOUNT_KEY] {
+            let mut cluster = start_cluster();
+            run_from(&mut cluster, TABLET, "report_own_loss");
+            let [first, concurrent] = [first_signer, TABLET].map(|device| submit_from(&mut cluster, device, method));
+            assert_eq!(cluster.wait_for_outcome(first), PAID);
+            assert_eq!(expect_failure(&cluster.wait_for_outcome(concurrent)), WITHHELD, "{method}");
+            assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, method)), WITHHELD, "{method}");
+            for device in [first_signer, ACCOUNT_KEY] {
+                assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
+            }
+            cluster.finish_test();
+        }
+    }
+}
+
+#[test]
+fn other_device_gets_the_reply_and_the_first_one_loses_it_when_it_is_refused() {
+    for method in EARLY_CHECKS {
+        let mut cluster = start_cluster();
+        for device in [PHONE, LAPTOP] {
+            assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
+        }
+        run_from(&mut cluster, PHONE, "report_own_loss");
+        assert_eq!(expect_failure(&run_from(&mut cluster, PHONE, method)), WITHHELD, "{method}");
+        assert_eq!(run_from(&mut cluster, ACCOUNT_KEY, method), PAID, "{method}");
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn refused_device_cannot_occupy_a_key() {
+    for method in EARLY_CHECKS {
+        let mut cluster = start_cluster();
+        run_from(&mut cluster, TABLET, "report_own_loss");
+        assert_ne!(run_from(&mut cluster, TABLET, method), PAID);
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
+        cluster.finish_test();
+    }
+}
