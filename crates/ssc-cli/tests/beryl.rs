@@ -178,7 +178,8 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
         tokio::time::sleep(Duration::from_millis(1500)).await;
         assert_eq!(run_transfer(payments, recipient, 5).await, Ok((Delivery::Applied(4), Delivery::Refused)));
         assert_eq!(beryl.audit_service(sender).await.unwrap().unsettled_amount, 100);
-        beryl.client.delete(&beryl.administrator, beryl.get_name(payments_service).clone()).await.unwrap();
+        let (name, command) = (beryl.get_name(payments_service).clone(), ssc_types::Command::ForceDelete);
+        beryl.client.manage_service(&beryl.administrator, name, command).await.unwrap();
         fixture.cluster.restart(get_replica(2)).unwrap();
     };
     let (reply, ()) = tokio::join!(run_transfer(payments, recipient, 100), interrupt_transfer);

@@ -95,6 +95,20 @@ impl Rollout {
 impl Client {
     /// Runs `rollout`, in all groups at once. Each upgrade is atomic, and a failed one does not stop the others.
     pub async fn run_rollout(&self, key: &SigningKey, rollout: &Rollout) -> Result<RolloutReport, ManagementError> {
+        self.apply_rollout(key, rollout, false).await
+    }
+
+    /// Like [`Self::run_rollout`], with [`Command::ForceDeploy`] for each service.
+    pub async fn force_rollout(&self, key: &SigningKey, rollout: &Rollout) -> Result<RolloutReport, ManagementError> {
+        self.apply_rollout(key, rollout, true).await
+    }
+
+    async fn apply_rollout(
+        &self,
+        key: &SigningKey,
+        rollout: &Rollout,
+        is_forced: bool,
+    ) -> Result<RolloutReport, ManagementError> {
         let services = self.list_services(key, &rollout.prefix).await?;
         if services.is_empty() {
             let message =
@@ -107,7 +121,7 @@ impl Client {
             report.skipped_count += 1;
             changes.entry(self.get_registry().route_service(&change.0)).or_default().push(change);
         }
-        let groups = changes.into_values().map(|changes| self.apply_changes(key, rollout, changes));
+        let groups = changes.into_values().map(|changes| self.apply_changes(key, rollout, changes, is_forced));
         for (name, result) in join_all(groups).await.into_iter().flatten() {
             report.skipped_count -= 1;
             match result {
@@ -125,6 +139,7 @@ impl Client {
         key: &SigningKey,
         rollout: &Rollout,
         changes: Vec<Change>,
+        is_forced: bool,
     ) -> Vec<(ServiceName, Result<(), ManagementError>)> {
         if let RolloutDirection::Upgrade { wasm, .. } = &rollout.direction {
             let name = changes[0].0.clone();
@@ -139,7 +154,7 @@ impl Client {
             };
             let (argument, unchecked_fields) = (rollout.argument.clone(), rollout.unchecked_fields.clone());
             let upgrade = Upgrade { module, argument, expected_module: Some(current_module), unchecked_fields };
-            let result = self.require_success(key, name.clone(), Command::Upgrade(upgrade)).await;
+            let result = self.require_success(key, name.clone(), upgrade.into_command(is_forced)).await;
             is_stopped.fetch_or(matches!(result, Err(ManagementError::Client(_))), Ordering::Relaxed);
             (name, result)
         };

@@ -4,12 +4,14 @@
 //! when it runs.
 
 mod deployment;
+mod deployment_checks;
 mod export;
 mod import;
 mod inspection;
 mod module_store;
 mod retention;
 mod schema;
+mod timer_check;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
@@ -72,6 +74,8 @@ fn fail_storage_full(message: String) -> CommandError {
 pub enum Instruction {
     /// Creates or upgrades it.
     Deploy(Digest, Bytes),
+    /// Unlike [`Command::ForceDeploy`], it never creates the service.
+    ForceUpgrade(Upgrade),
     Delete,
     Command(Command),
 }
@@ -135,6 +139,8 @@ impl Instruction {
         Some(Self::Command(match method {
             "create" => Command::Create { module, argument, controllers: vec![Caller::Service(caller.clone())] },
             "upgrade" => Command::Upgrade(build_upgrade(module, argument)),
+            "force_upgrade" => return Some(Self::ForceUpgrade(build_upgrade(module, argument))),
+            "force_delete" => Command::ForceDelete,
             "delete" => return Some(Self::Delete),
             _ => return None,
         }))
@@ -189,12 +195,15 @@ impl BlockContext<'_> {
         if !self.may_manage(&caller, name)? {
             return Ok(self.send_outcome(origin, reject_unauthorized(&caller, name))?);
         }
-        let deployment = Deployment { name, origin, caller, depth };
+        let is_forced =
+            matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
+        let deployment = Deployment { name, origin, caller, depth, is_forced };
         // The invocation of `init` or `post_upgrade` sends its own outcome.
         let result = match instruction {
             Instruction::Deploy(module, argument) => {
                 self.deploy_service(deployment, &build_upgrade(module, argument)).map(|()| None)
             }
+            Instruction::ForceUpgrade(upgrade) => self.upgrade_service(deployment, &upgrade).map(|()| None),
             Instruction::Delete => self.require_no_work(name).and_then(|()| self.delete_service(name)).map(Some),
             Instruction::Command(command) => self.run_command(deployment, command),
         };

@@ -47,11 +47,22 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
 
 /// Returns the name of the method with the [index](crate::Method::index) `index`, without loading the valid `wasm`.
 pub fn find_method_name(wasm: &[u8], index: u32) -> Option<MethodName> {
+    parse_method_name(iter_entry_points(wasm).nth(index as usize)?)
+}
+
+/// Iterates over the names of the methods, without loading the valid `wasm`.
+pub fn iter_method_names(wasm: &[u8]) -> impl Iterator<Item = MethodName> {
+    iter_entry_points(wasm).filter_map(parse_method_name)
+}
+
+fn iter_entry_points(wasm: &[u8]) -> impl Iterator<Item = &str> {
     let exports = Parser::new(0).parse_all(wasm).find_map(|payload| match payload {
         Ok(Payload::ExportSection(exports)) => Some(exports),
         _ => None,
-    })?;
-    let names = exports.into_iter().flatten().map(|export| export.name);
-    let name = names.filter(|name| name.starts_with(EXPORT_PREFIX)).nth(index as usize)?;
-    name.strip_prefix(UPDATE_PREFIX).or(name.strip_prefix(QUERY_PREFIX))?.parse().ok()
+    });
+    exports.into_iter().flatten().flatten().map(|export| export.name).filter(|name| name.starts_with(EXPORT_PREFIX))
+}
+
+fn parse_method_name(export_name: &str) -> Option<MethodName> {
+    export_name.strip_prefix(UPDATE_PREFIX).or(export_name.strip_prefix(QUERY_PREFIX))?.parse().ok()
 }

@@ -29,10 +29,16 @@ pub fn expand_storage(arguments: TokenStream, mut item: ItemStruct) -> Result<To
         "ssc_query___schema",
         quote! {
             ::ssc_sdk::macro_support::begin_invocation();
-            let service = <#service as ::ssc_sdk::macro_support::Storage>::open();
             let mut schema = ::ssc_sdk::schema::Schema { service_type: #service_type.into(), fields: ::std::vec::Vec::new() };
-            #(::ssc_sdk::schema::DescribeField::describe_field(&service.#members, &mut schema);)*
+            describe_fields(&mut schema);
             ::ssc_sdk::macro_support::send_reply(schema, false);
+        },
+    );
+    let check_export = wrap_export(
+        "ssc_query___check_values",
+        quote! {
+            ::ssc_sdk::macro_support::begin_invocation();
+            ::ssc_sdk::macro_support::check_values(describe_fields);
         },
     );
     Ok(quote! {
@@ -45,7 +51,15 @@ pub fn expand_storage(arguments: TokenStream, mut item: ItemStruct) -> Result<To
             }
         }
 
-        #schema_export
+        const _: () = {
+            #[allow(dead_code, unused_variables)]
+            fn describe_fields(schema: &mut ::ssc_sdk::schema::Schema) {
+                let service = <#service as ::ssc_sdk::macro_support::Storage>::open();
+                #(::ssc_sdk::schema::DescribeField::describe_field(&service.#members, schema);)*
+            }
+            #schema_export
+            #check_export
+        };
     })
 }
 

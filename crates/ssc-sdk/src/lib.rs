@@ -62,7 +62,9 @@ pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
 pub use context::{get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
 pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
-pub use lifecycle::{ModuleDigest, create_service, delete_service, upgrade_service};
+pub use lifecycle::{
+    ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
+};
 pub use ssc_sdk_macros::{Key, describe, interface, service};
 pub use ssc_value::cbor;
 pub use storage::{Cell, Key, Log, Map};
@@ -75,4 +77,5 @@ pub mod macro_support {
     pub use crate::argument::ArgumentReader;
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
+    pub use crate::storage::value_check::check_values;
 }

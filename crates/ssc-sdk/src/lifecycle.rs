@@ -40,7 +40,21 @@ pub fn upgrade_service(service: impl AsRef<str>, module: ModuleDigest, arguments
     start_deployment(service.as_ref(), "__upgrade", module, &cbor::encode(&arguments))
 }
 
-/// Deletes `service`, of which this service is a controller.
+/// Like [`upgrade_service`], even if that abandons data, timers or `arguments`, or if `module` is another service's.
+pub fn force_upgrade_service(
+    service: impl AsRef<str>,
+    module: ModuleDigest,
+    arguments: impl Serialize,
+) -> Call<IgnoredAny> {
+    start_deployment(service.as_ref(), "__force_upgrade", module, &cbor::encode(&arguments))
+}
+
+/// Deletes `service`, of which this service is a controller, unless it has queued calls, timers or suspended invocations.
 pub fn delete_service(service: impl AsRef<str>) -> Call<()> {
     Call::start(service.as_ref(), "__delete", &[], 0)
+}
+
+/// Like [`delete_service`], but discards unfinished work.
+pub fn force_delete_service(service: impl AsRef<str>) -> Call<()> {
+    Call::start(service.as_ref(), "__force_delete", &[], 0)
 }

@@ -3,6 +3,7 @@
 pub use ssc_value::schema::*;
 
 use crate::storage::Value;
+use crate::storage::value_check::visit_field;
 use crate::{Cell, Key, Log, Map};
 
 /// Implemented by each type of storage field. One that consists of other fields describes each of them.
@@ -13,7 +14,7 @@ pub trait DescribeField {
 
 impl<T: Value> DescribeField for Cell<T> {
     fn describe_field(&self, schema: &mut Schema) {
-        schema.add_field::<T>(str::from_utf8(self.key).unwrap_or_default(), String::new());
+        visit_field::<T>(schema, str::from_utf8(self.key).unwrap_or_default(), String::new());
     }
 }
 
@@ -22,12 +23,12 @@ impl<K: Key, V: Value> DescribeField for Map<K, V> {
         let mut key_layout = String::new();
         K::describe_key(&mut key_layout);
         key_layout.pop();
-        schema.add_field::<V>(self.prefix, key_layout);
+        visit_field::<V>(schema, self.prefix, key_layout);
     }
 }
 
 impl<T: Value> DescribeField for Log<T> {
     fn describe_field(&self, schema: &mut Schema) {
-        schema.add_field::<T>(self.prefix, LOG_KEY_LAYOUT.into());
+        visit_field::<T>(schema, self.prefix, LOG_KEY_LAYOUT.into());
     }
 }

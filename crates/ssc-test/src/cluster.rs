@@ -67,9 +67,34 @@ impl TestCluster {
     /// Like [`Self::deploy`], but returns the error.
     #[track_caller]
     pub fn try_deploy(&self, name: &str, module: &Module, arguments: impl Serialize) -> Result<TestService, CallError> {
-        let (service, digest) = (parse_name(name), Digest::hash_parts(Domain::Module, &[&module.0]));
+        let argument = cbor::encode(&arguments).into();
+        self.run_deployment(name, module, |service, module| Action::Deploy { service, module, argument })
+    }
+
+    /// Like [`Self::try_deploy`], with the effect of `ssc deploy --force`.
+    #[track_caller]
+    pub fn force_deploy(
+        &self,
+        name: &str,
+        module: &Module,
+        arguments: impl Serialize,
+    ) -> Result<TestService, CallError> {
+        let argument = cbor::encode(&arguments).into();
+        self.run_deployment(name, module, |service, module| {
+            let upgrade = ssc_types::Upgrade { module, argument, expected_module: None, unchecked_fields: Vec::new() };
+            Action::Manage { service, command: upgrade.into_command(true) }
+        })
+    }
+
+    #[track_caller]
+    fn run_deployment(
+        &self,
+        name: &str,
+        module: &Module,
+        build_action: impl FnOnce(ssc_types::ServiceName, Digest) -> Action,
+    ) -> Result<TestService, CallError> {
         self.run_as_developer(name, Action::UploadModule(module.0.clone())).get_outcome()?;
-        let action = Action::Deploy { service, module: digest, argument: cbor::encode(&arguments).into() };
+        let action = build_action(parse_name(name), Digest::hash_parts(Domain::Module, &[&module.0]));
         self.run_as_developer(name, action).get_outcome()?;
         Ok(self.connect(name))
     }

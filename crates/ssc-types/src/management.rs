@@ -114,6 +114,13 @@ pub struct Upgrade {
     pub unchecked_fields: Vec<String>,
 }
 
+impl Upgrade {
+    /// Returns [`Command::ForceDeploy`] if `is_forced`, and otherwise [`Command::Upgrade`].
+    pub fn into_command(self, is_forced: bool) -> Command {
+        if is_forced { Command::ForceDeploy(self) } else { Command::Upgrade(self) }
+    }
+}
+
 /// A format in which a storage field was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldFormat {

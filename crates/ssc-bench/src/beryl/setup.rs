@@ -83,8 +83,15 @@ impl Deployment {
     }
 
     pub(crate) async fn deploy_service(&self, name: &ServiceName, module: Digest, argument: Bytes) -> Result<()> {
-        let outcome = retry_request(|| {
-            self.client.deploy_uploaded_module(&self.administrator, name.clone(), module, argument.clone())
+        let deploy = |argument| self.client.deploy_uploaded_module(&self.administrator, name.clone(), module, argument);
+        let outcome = retry_request(|| async {
+            match deploy(argument.clone()).await {
+                // The service exists, and only `init` takes the argument.
+                Ok(outcome) if outcome.is_rejected_for(ssc_types::RejectionReason::Conflict) => {
+                    deploy(Bytes::new()).await
+                }
+                result => result,
+            }
         });
         outcome.await.and_then(require_reply).map(drop).with_context(|| format!("cannot deploy {name}"))
     }

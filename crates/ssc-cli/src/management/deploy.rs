@@ -45,6 +45,9 @@ pub struct DeployArguments {
     /// Upgrade even if the schema check cannot prove that the module reads this storage field; may be repeated
     #[arg(long = "unchecked-field", value_name = "FIELD")]
     unchecked_fields: Vec<String>,
+    /// Deploy even if that abandons stored data, pending timers or the argument, or if MODULE is another service's
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     request: RequestArguments,
 }
@@ -63,7 +66,8 @@ impl DeployArguments {
     }
 
     fn build_upgrade(&self, module: Digest, argument: Bytes, expected_module: Option<Digest>) -> Command {
-        Command::Upgrade(Upgrade { module, argument, expected_module, unchecked_fields: self.unchecked_fields.clone() })
+        let unchecked_fields = self.unchecked_fields.clone();
+        Upgrade { module, argument, expected_module, unchecked_fields }.into_command(self.force)
     }
 }
 
@@ -88,7 +92,7 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
         let Some(previous_module) = description.previous_module else { bail!("{service} has no previous module") };
         module = previous_module;
         client.manage_service(&key, service.clone(), arguments.build_upgrade(module, argument, Some(undone))).await
-    } else if arguments.unchecked_fields.is_empty() {
+    } else if arguments.unchecked_fields.is_empty() && !arguments.force {
         client.deploy(&key, service.clone(), wasm, argument).await
     } else {
         let action =
@@ -119,10 +123,11 @@ async fn deploy_prefix(arguments: DeployArguments, printer: Printer) -> Result<E
             RolloutDirection::Upgrade { wasm, percent, service_type, from_module: arguments.from },
         )
     };
-    let DeployArguments { name: prefix, unchecked_fields, request, undo, .. } = arguments;
+    let DeployArguments { name: prefix, unchecked_fields, request, undo, force, .. } = arguments;
     let rollout = Rollout { prefix, direction, argument, unchecked_fields };
+    let (client, key) = (request.create_client()?, request.load_key()?);
     let RolloutReport { service_count, changed_count, skipped_count, failures } =
-        request.create_client()?.run_rollout(&request.load_key()?, &rollout).await?;
+        if force { client.force_rollout(&key, &rollout).await? } else { client.run_rollout(&key, &rollout).await? };
     let change = if undo {
         format!("returned {changed_count} of {service_count} services from")
     } else {

@@ -78,7 +78,8 @@ fn an_interrupted_call_can_be_looked_up_until_delete_answers_it() {
     let lookup = || cluster.run(&["lookup", report["reference"].as_str().unwrap(), "--json"]);
     assert_eq!(lookup().parse_json(6)["outcome"], "pending");
 
-    assert_eq!(cluster.run(&["delete", &peer.name]).stdout, format!("deleted {}\n", peer.name));
+    cluster.run(&["delete", &peer.name]).assert_error(4, "suspended invocations");
+    assert_eq!(cluster.run(&["delete", &peer.name, "--force"]).stdout, format!("deleted {}\n", peer.name));
     wait_until("the call has finished", || lookup().exit_code != Some(6));
     assert_eq!(lookup().parse_json(0)["reply"], json!([0, u64::MAX]));
     assert_eq!(peer.run("query", "list_lines", json!([])).parse_json(4)["reason"], "NoSuchService");

@@ -41,14 +41,14 @@ fn a_suspended_invocation_survives_an_upgrade_and_a_restart() {
         Process::spawn(cluster.build_command().args(["call", &caller.name, "collect_unordered", &argument, "--json"]));
     wait_until("the call has started", || !peer.list_lines().is_empty());
     let report = call.stop(Signal::TERM).parse_json(6);
-    cluster.deploy("a", 0, COUNTER_MODULE);
+    cluster.run(&["deploy", &caller.name, COUNTER_MODULE, "--force", "--json"]).parse_json(0);
     peer.call("set_timers", json!([1000, false]));
     cluster.stop_dev(Signal::TERM);
 
     cluster.start_dev(&[]);
     let peer = cluster.open_service("a", 1);
     wait_until("the timers have run", || peer.list_lines().len() == 3);
-    cluster.run(&["delete", &peer.name, "--json"]).parse_json(0);
+    cluster.run(&["delete", &peer.name, "--force", "--json"]).parse_json(0);
     let lookup = || cluster.run(&["lookup", report["reference"].as_str().unwrap()]);
     wait_until("the call has finished", || lookup().exit_code != Some(6));
     assert_eq!(lookup().parse_json(0), json!([0, u64::MAX]));

@@ -3,6 +3,7 @@
 use ssc_runtime::Entry;
 use ssc_types::{Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
+use super::deployment_checks::ModuleChange;
 use super::{CommandResult, Controller, Metadata, build_command_error, check_controllers, fail_storage_full};
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
@@ -17,6 +18,8 @@ pub struct Deployment<'a> {
     pub origin: Origin,
     pub caller: Caller,
     pub depth: u32,
+    /// Whether it may abandon data, timers or its argument.
+    pub is_forced: bool,
 }
 
 impl BlockContext<'_> {
@@ -42,6 +45,9 @@ impl BlockContext<'_> {
         check_controllers(&controllers)?;
         let module_id = self.require_module(module)?;
         let formats = self.load_schema(name, module_id)?.formats;
+        if !deployment.is_forced {
+            self.check_creation(name, module_id, argument)?;
+        }
         let metadata = Metadata { controllers, deployed_time: self.time, formats, ..Metadata::default() };
         self.check_capacity(metadata.measure_records(), false).map_err(fail_storage_full)?;
         let service = self.allocate_service(module_id);
@@ -64,8 +70,9 @@ impl BlockContext<'_> {
         let module_id = self.require_module(&upgrade.module)?;
         let mut metadata = self.read_metadata(&service)?;
         let old_bytes = metadata.measure_records();
-        let new_formats = self.load_schema(name, module_id)?.formats;
-        self.add_formats(name, &service, &mut metadata.formats, new_formats, &upgrade.unchecked_fields)?;
+        let (old_schema, new_schema) = (self.load_schema(name, service.module_id)?, self.load_schema(name, module_id)?);
+        let change = ModuleChange { name, service, module_id, old_schema, new_schema };
+        self.check_upgrade(&change, upgrade, &mut metadata.formats, deployment.is_forced)?;
         // An upgrade can be what frees storage.
         self.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
         if !self.run_deployment(deployment, Service { module_id, ..service }, Entry::PostUpgrade, &upgrade.argument)? {
@@ -85,7 +92,7 @@ impl BlockContext<'_> {
     /// Runs `entry` and sends its outcome. Returns whether it has committed, and so has stored `service`.
     fn run_deployment(
         &mut self,
-        Deployment { name, origin, caller, depth }: Deployment,
+        Deployment { name, origin, caller, depth, .. }: Deployment,
         service: Service,
         entry: Entry,
         argument: &[u8],

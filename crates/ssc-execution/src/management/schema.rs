@@ -5,6 +5,7 @@
 //! few enough and no suspended invocation can write another one.
 
 mod compatibility;
+mod field_check;
 mod values;
 
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, SCHEMA_METHOD, Schema
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
-use crate::keys::{Table, build_storage_prefix, join_key, read_record, scan_records};
+use crate::keys::{Key, Table, build_storage_prefix, join_key, read_record, scan_records};
 use crate::services::Service;
 
 /// The fuel limit of the query that returns a schema.
@@ -72,6 +73,17 @@ fn decode_format(format: &FieldFormat) -> Option<FieldSchema> {
     };
     let has_valid_names = is_name(&format.prefix) && is_name(&schema.key_layout);
     (is_index(&0) && has_valid_names && schema.nodes.iter().all(is_valid)).then_some(schema)
+}
+
+fn get_field_name(prefix: &str) -> &str {
+    prefix.trim_end_matches('\0')
+}
+
+/// Returns the first key of a storage field in the state tree, and the exclusive end of its keys.
+fn build_field_range(service: &Service, prefix: &str) -> (Key, Key) {
+    let start = join_key(&build_storage_prefix(service.id), prefix.as_bytes());
+    let end = join_key(&start, &[0xff; ssc_runtime::MAX_KEY_BYTES + 1]);
+    (start, end)
 }
 
 fn check_size(formats: &[FieldFormat]) -> Result<(), String> {
@@ -140,7 +152,7 @@ impl BlockContext<'_> {
         new_formats: Vec<FieldFormat>,
         unchecked_fields: &[String],
     ) -> CommandResult<()> {
-        let is_named = |format: &FieldFormat, field: &str| format.prefix.trim_end_matches('\0') == field;
+        let is_named = |format: &FieldFormat, field: &str| get_field_name(&format.prefix) == field;
         if unchecked_fields.len() > MAX_UNCHECKED_FIELD_COUNT {
             let message = format!("an upgrade may have at most {MAX_UNCHECKED_FIELD_COUNT} unchecked fields");
             return Err(build_command_error(RejectionReason::InvalidRequest, message));
@@ -180,7 +192,7 @@ impl BlockContext<'_> {
                 // Only the older formats describe the fields that the new one skips.
                 Ok(has_unknown_field) => history.retain(|format| has_unknown_field || format.prefix != new.prefix),
                 Err(evidence) => {
-                    let field = new.prefix.trim_end_matches('\0');
+                    let field = get_field_name(&new.prefix);
                     let message =
                         format!("the module cannot read the storage field `{field}`: {mismatch}, and {evidence}");
                     return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
@@ -202,8 +214,7 @@ impl BlockContext<'_> {
         has_same_keys: bool,
         budget: &mut Budget,
     ) -> Result<Result<bool, &'static str>, StateError> {
-        let start = join_key(&build_storage_prefix(service.id), prefix.as_bytes());
-        let end = join_key(&start, &[0xff; ssc_runtime::MAX_KEY_BYTES + 1]);
+        let (start, end) = build_field_range(service, prefix);
         let mut result = Ok(false);
         scan_records(self.tree, &start, &end, |key, value| {
             budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);

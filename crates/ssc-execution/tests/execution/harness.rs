@@ -217,6 +217,14 @@ impl Cluster {
         self.submit_action(self.route_name(service), Some(OWNER), action)
     }
 
+    pub fn submit_forced_deploy(&mut self, service: &str, module: Digest, arguments: impl Serialize) -> RequestId {
+        let upgrade =
+            Upgrade { module, argument: encode_cbor(&arguments), expected_module: None, unchecked_fields: Vec::new() };
+        let action = Action::Manage { service: service.parse().unwrap(), command: Command::ForceDeploy(upgrade) };
+        self.submit_action(self.route_name(service), Some(OWNER), action)
+    }
+
+    /// Submits a forced deletion.
     pub fn submit_delete(&mut self, service: &str) -> RequestId {
         let action = Action::Manage { service: service.parse().unwrap(), command: Command::ForceDelete };
         self.submit_action(self.route_name(service), Some(OWNER), action)

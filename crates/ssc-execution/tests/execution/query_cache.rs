@@ -32,7 +32,7 @@ fn repeated_query_follows_writes_time_deployments_and_deletion() {
 
     assert_eq!(decode_reply::<u64>(&repeat_query(&mut cluster, "get_line_count")), 4);
     let counter = cluster.upload_module(COUNTER);
-    let id = cluster.submit_deploy(&service, counter, ());
+    let id = cluster.submit_forced_deploy(&service, counter, ());
     cluster.wait_for_reply::<()>(id);
     assert_eq!(expect_rejection(&repeat_query(&mut cluster, "get_line_count")), RejectionReason::NoSuchMethod);
 

@@ -99,14 +99,14 @@ fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) ->
     Ok(Some(merge(&|key| kept_keys.contains(&key))?.0))
 }
 
-enum Item<'a> {
+pub enum Item<'a> {
     Array(Vec<&'a [u8]>),
     /// Keys and values alternate.
     Map(Vec<&'a [u8]>),
     Other,
 }
 
-fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
+pub fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
     let mut reader = Reader::new(encoded);
     let (is_map, mut remaining_count) = match reader.read_head()? {
         Head::Array(count) => (false, count),

@@ -12,6 +12,7 @@ mod log;
 mod map;
 mod merge;
 mod range;
+pub(crate) mod value_check;
 
 pub use cell::Cell;
 pub use key::{HasPrefix, Key};

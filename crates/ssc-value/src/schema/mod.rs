@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 
 /// The query that returns the [`Schema`] of a module.
 pub const SCHEMA_METHOD: &str = "__schema";
+/// The query that takes the prefix of a storage field and a list of its values as byte strings. For each value, it
+/// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
+pub const CHECK_VALUES_METHOD: &str = "__check_values";
+/// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.
+pub const UNDECODABLE_VALUE: u32 = u32::MAX;
 /// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
 pub const LOG_KEY_LAYOUT: &str = "log index";
 

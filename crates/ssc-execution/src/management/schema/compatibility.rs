@@ -16,6 +16,31 @@ pub fn find_mismatch(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Bu
     if reader.key_layout != writer.key_layout {
         return Some(format!("its keys were ({}) and are ({})", writer.key_layout, reader.key_layout));
     }
+    find_difference(reader, writer, budget, pair_parts)
+}
+
+/// Returns a description of the first struct that both loses and gains a field, which may be a renamed one.
+pub fn find_renamed_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> Option<String> {
+    find_difference(reader, writer, budget, |reader, writer| {
+        let is_same = |new: &StructField, old: &StructField| old.names.iter().any(|name| new.names.contains(name));
+        if let (Node::Struct(new, _), Node::Struct(old, _)) = (reader.0, writer.0)
+            && let Some(removed) = old.iter().find(|old| !new.iter().any(|new| is_same(new, old)))
+            && let Some(added) = new.iter().find(|new| !old.iter().any(|old| is_same(new, old)))
+        {
+            let (removed, added) = (removed.names[0].escape_debug(), added.names[0].escape_debug());
+            return Err(format!("replaces `{removed}` with `{added}` without a serde alias"));
+        }
+        Ok(pair_parts(reader, writer).unwrap_or_default())
+    })
+}
+
+/// Visits the corresponding parts of two types, and returns the first error of `list_pairs` with its path.
+fn find_difference(
+    reader: &FieldSchema,
+    writer: &FieldSchema,
+    budget: &mut Budget,
+    list_pairs: impl Fn((&Node, NodeIndex), (&Node, NodeIndex)) -> Result<Vec<Pair>, String>,
+) -> Option<String> {
     let (mut queue, mut visited) = (VecDeque::from([(0, 0, String::from("value"))]), BTreeSet::new());
     while let Some((reader_index, writer_index, path)) = queue.pop_front() {
         if !visited.insert((reader_index, writer_index)) {
@@ -27,7 +52,7 @@ pub fn find_mismatch(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Bu
         if !budget.take_steps(8 * count_parts(reader_node) * count_parts(writer_node)) {
             return Some("its types are too large to compare".into());
         }
-        match pair_parts((reader_node, reader_index), (writer_node, writer_index)) {
+        match list_pairs((reader_node, reader_index), (writer_node, writer_index)) {
             Ok(pairs) => queue.extend(pairs.into_iter().map(|(reader, writer, step)| {
                 (reader, writer, if path.len() < MAX_PATH_BYTES { format!("{path}{step}") } else { path.clone() })
             })),

@@ -1,6 +1,7 @@
 //! Controllers, pauses, creation by services and the deletion of modules.
 
 mod continuation;
+mod deployment_checks;
 mod export;
 mod schema;
 
@@ -13,6 +14,8 @@ use crate::registry::{build_payload, sign_change};
 
 const NOTEBOOK_V1: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v1.wasm");
 const NOTEBOOK_V2: &[u8] = include_bytes!("../../../../../examples/modules/notebook-v2.wasm");
+const ORDERS_V1: &[u8] = include_bytes!("../../../../../examples/modules/orders-v1.wasm");
+const ORDERS_V2: &[u8] = include_bytes!("../../../../../examples/modules/orders-v2.wasm");
 
 impl Cluster {
     pub fn submit_command(&mut self, sender: PublicKey, service: &str, command: Command) -> RequestId {
@@ -33,6 +36,12 @@ impl Cluster {
     fn run_deploy(&mut self, service: &str, module: Digest) -> RequestOutcome {
         let id = self.submit_deploy(service, module, ());
         self.wait_for_outcome(id)
+    }
+
+    #[track_caller]
+    fn force_deploy(&mut self, service: &str, module: Digest) {
+        let id = self.submit_forced_deploy(service, module, ());
+        self.wait_for_reply(id)
     }
 
     fn run_inspection(&mut self, sender: PublicKey, inspection: Inspection) -> RequestOutcome {
@@ -74,7 +83,8 @@ fn controller_manages_only_its_service_and_only_until_it_is_revoked() {
     cluster.call_command::<()>(&service, set_controller(true));
     assert_eq!(list_names(&mut cluster), [&*service]);
     let module = Digest::hash_parts(Domain::Module, &[NOTEBOOK_V1]);
-    for command in [Command::UploadModule(NOTEBOOK_V1.into()), build_upgrade(module, None, &[]), Command::Pause] {
+    let upgrade = Upgrade { module, argument: Bytes::new(), expected_module: None, unchecked_fields: Vec::new() };
+    for command in [Command::UploadModule(NOTEBOOK_V1.into()), Command::ForceDeploy(upgrade), Command::Pause] {
         let id = cluster.submit_command(USER, &other, command.clone());
         assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::NotAuthorized);
         let id = cluster.submit_command(USER, &service, command);
@@ -238,7 +248,7 @@ fn module_is_deleted_once_no_service_undo_continuation_or_pin_needs_it() {
     decode_reply::<()>(&cluster.run_deploy("dev/a", first));
     let sleeper = cluster.submit_update("dev/a", "append_after_sleep", ("first module", 2000));
     for module in [second, third] {
-        decode_reply::<()>(&cluster.run_deploy("dev/a", module));
+        cluster.force_deploy("dev/a", module);
     }
     assert_eq!(
         expect_rejection(&cluster.run_command("dev/a", build_upgrade(first, Some(second), &[]))),
@@ -272,7 +282,7 @@ fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
     let mut cluster = Cluster::new(1, limits);
     let deploy = |cluster: &mut Cluster, name, wasm: &'static [u8]| {
         cluster.submit_command(OWNER, name, Command::UploadModule(wasm.into()));
-        decode_reply::<()>(&cluster.run_deploy(name, Digest::hash_parts(Domain::Module, &[wasm])));
+        cluster.force_deploy(name, Digest::hash_parts(Domain::Module, &[wasm]));
     };
     deploy(&mut cluster, "dev/busy", NOTEBOOK_V1);
     (0..4000).for_each(|id| _ = cluster.submit_update("dev/busy", "set_text_later", (id, "", 3000)));

@@ -147,7 +147,7 @@ fn formats_of_earlier_versions_count_across_upgrades_and_rollbacks() {
     deploy_field::<Cell<Base>>(&mut cluster, "dev/a").unwrap();
     let without_schema =
         cluster.upload_module(wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap().leak());
-    decode_reply::<()>(&cluster.run_deploy("dev/a", without_schema));
+    cluster.force_deploy("dev/a", without_schema);
     assert_refused(
         deploy_field::<Cell<WithDefault<String>>>(&mut cluster, "dev/a"),
         "`value.extra` was u32 and is text",

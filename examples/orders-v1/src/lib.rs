@@ -1,0 +1,90 @@
+//! A service for the tests of timers, discarded calls and refused upgrades. It has no authorization.
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub enum Payment {
+    Cash,
+    Cheque,
+    Card { number: Option<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Settings {
+    limit: Option<u32>,
+}
+
+#[ssc_sdk::service]
+pub struct Orders {
+    next_id: Cell<u64>,
+    settings: Cell<Settings>,
+    payments: Map<u64, Payment>,
+    quantities: Log<u32>,
+    expired_ids: Log<u64>,
+}
+
+#[ssc_sdk::service]
+impl Orders {
+    #[update]
+    fn allocate_id(&mut self) {
+        self.next_id.update(|id| *id += 1);
+    }
+
+    #[update]
+    fn set_limit(&mut self, limit: Option<u32>) {
+        self.settings.set(&Settings { limit });
+    }
+
+    #[update]
+    fn set_payments(&mut self, start_id: u64, end_id: u64, payment: Payment) {
+        (start_id..end_id).for_each(|id| self.payments.overwrite(&id, &payment));
+    }
+
+    #[update]
+    fn add_quantity(&mut self, quantity: u32) {
+        self.quantities.append(&quantity);
+    }
+
+    #[update]
+    fn schedule_method(&self, method: String, id: u64, delay_ms: u64) -> Result<(), Refusal> {
+        ssc_sdk::set_timer(&method, (id,), delay_ms)
+    }
+
+    #[update]
+    fn expire_order(&mut self, id: u64) {
+        self.expired_ids.append(&id);
+    }
+
+    /// Panics for the ID 0, and returns an error for the ID 1.
+    #[update]
+    fn ship_order(&self, id: u64) -> Result<(), String> {
+        assert!(id != 0, "{:-<200}", "planned panic");
+        if id == 1 { Err("planned error".into()) } else { Ok(()) }
+    }
+
+    #[update]
+    fn audit_order(&self, _id: u64) {}
+
+    /// Upgrades `name` to `module`, or deletes it if there is none.
+    #[update]
+    async fn manage_service(
+        &self,
+        name: ServiceName,
+        module: Option<ModuleDigest>,
+        is_forced: bool,
+    ) -> Result<(), CallError> {
+        match (module, is_forced) {
+            (Some(module), false) => ssc_sdk::upgrade_service(name, module, ()).await.map(drop),
+            (Some(module), true) => ssc_sdk::force_upgrade_service(name, module, ()).await.map(drop),
+            (None, false) => ssc_sdk::delete_service(name).await,
+            (None, true) => ssc_sdk::force_delete_service(name).await,
+        }
+    }
+
+    #[query]
+    fn list_expired_ids(&self) -> Vec<u64> {
+        self.expired_ids.iter().map(|(_, id)| id).collect()
+    }
+}
