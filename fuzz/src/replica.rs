@@ -129,7 +129,8 @@ fn build_submission(tag: u64, is_update: bool) -> Bytes {
 fn build_rare_messages() -> Vec<(u8, PeerMessage)> {
     let (digest, part) = (Digest([1; 32]), BlobPart::Chunk { blob: Digest([1; 32]), offset: 0, length: 10 });
     let slice = crate::execution::build_slice(&CLUSTER.0, &[b"message"], 0);
-    let subscription = StreamMessage::Subscribe { subscription: 1, next_index: 0, ack_index: 0, window_bytes: 1000 };
+    let subscription =
+        StreamMessage::Subscribe { subscription: 1, generation: 0, next_index: 0, ack_index: 0, window_bytes: 1000 };
     let stream_messages = [
         subscription,
         StreamMessage::ExtendWindow { released_bytes: 10 },

@@ -40,7 +40,7 @@ impl BlockContext<'_> {
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
             let invocation = if is_one_way { one_way_key } else { key };
-            let origin = CallOrigin { group: self.group, invocation, handle, is_one_way };
+            let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
             let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };
             if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));

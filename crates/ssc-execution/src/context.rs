@@ -37,6 +37,7 @@ impl BlockContext<'_> {
     /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
     /// depends on the budget that the other reads leave.
     pub fn execute_payloads(&mut self, payloads: &[&Payload], needs_replies: bool) -> Result<(), ExecutionError> {
+        self.repair_streams(payloads)?;
         for slice in payloads.iter().flat_map(|payload| &payload.slices) {
             self.induct_slice(slice)?;
         }

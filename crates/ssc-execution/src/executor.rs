@@ -270,6 +270,7 @@ impl Executor {
         let Self { group, tree, modules, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
         let (group, time) = (*group, input.time);
+        state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;
         let registry = &state.history.get_registry().clone();
         BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }

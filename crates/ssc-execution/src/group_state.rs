@@ -161,7 +161,7 @@ impl GroupState {
         let is_late = |group: &GroupId| {
             streams.get_oldest_unacknowledged_time(*group).is_some_and(|oldest| time.get_ms_since(oldest) >= timeout_ms)
         };
-        counters.unavailable_groups.retain(is_late);
+        counters.unavailable_groups.retain(|group| is_late(group) || streams.get_fault(*group).is_some());
         if time.get_ms_since(counters.gap_end_time) >= timeout_ms {
             counters.unavailable_groups.extend(registry.iter_groups().map(|(group, _)| group).filter(is_late));
         }

@@ -1,6 +1,6 @@
 //! The delivery of calls and responses, from other groups and within the group.
 
-use ssc_messaging::{Callee, Slice};
+use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
 use ssc_types::{Bytes, CallOutcome, GroupId, RejectionReason, StateError};
 
@@ -15,8 +15,13 @@ impl BlockContext<'_> {
     /// Inducts the new messages of `slice`. A stale, forged or misaddressed slice changes nothing.
     pub fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
-        let Ok(messages) = self.state.streams.induct_slice(self.registry, slice, self.time) else {
-            return Ok(());
+        let messages = match self.state.streams.induct_slice(self.registry, slice, self.time) {
+            Ok(messages) => messages,
+            Err(SliceError::Broken(_)) => {
+                self.state.counters.unavailable_groups.insert(source);
+                return Ok(());
+            }
+            Err(_) => return Ok(()),
         };
         let mut verified_caller = None;
         for message in messages {
@@ -26,7 +31,8 @@ impl BlockContext<'_> {
                     Incoming::Response { invocation, handle, outcome } => {
                         self.deliver_response(source, invocation, handle, outcome)?;
                     }
-                    Incoming::Call { callee, call } => {
+                    Incoming::Call { callee, mut call } => {
+                        call.origin.generation = slice.head.continuity.generation;
                         if verified_caller.as_ref() != Some(&call.caller) {
                             if self.registry.route_service(&call.caller) != source {
                                 let message = format!("caller {} does not belong to group {source}", call.caller);
@@ -73,7 +79,10 @@ impl BlockContext<'_> {
             }
         }
         if origin.group != self.group {
-            self.state.outbox.push_response(&mut self.state.streams, origin, outcome);
+            // A repair has ended the calls of earlier generations, and a new call may have the ID of one.
+            if origin.generation == self.state.streams.get_generation(origin.group) {
+                self.state.outbox.push_response(&mut self.state.streams, origin, outcome);
+            }
         } else if let Some(callee) = self.deliver_response(self.group, origin.invocation, origin.handle, outcome)? {
             self.grant_credits(callee)?;
         }
@@ -81,7 +90,7 @@ impl BlockContext<'_> {
     }
 
     /// Closes the call that a response from `source` answers and returns its callee. Ignores any other response.
-    fn deliver_response(
+    pub fn deliver_response(
         &mut self,
         source: GroupId,
         key: InvocationKey,

@@ -54,6 +54,7 @@ mod service_load;
 mod service_log;
 mod services;
 mod storage;
+mod stream_repair;
 mod task;
 mod transaction;
 mod waits;

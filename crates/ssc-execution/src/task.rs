@@ -16,12 +16,30 @@ pub struct InvocationKey {
 
 /// Identifies an open call in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedCallOrigin", into = "EncodedCallOrigin")]
 pub struct CallOrigin {
     pub group: GroupId,
     pub invocation: InvocationKey,
     pub handle: Handle,
     /// Whether the response leaves out the reply value and the message.
     pub is_one_way: bool,
+    /// The generation of the stream that delivered the call. It is 0 before the induction, and within a group.
+    pub generation: ssc_types::StreamGeneration,
+}
+
+/// The last field is twice the generation, plus 1 for a one-way call.
+type EncodedCallOrigin = (GroupId, InvocationKey, Handle, u64);
+
+impl From<CallOrigin> for EncodedCallOrigin {
+    fn from(origin: CallOrigin) -> Self {
+        (origin.group, origin.invocation, origin.handle, origin.generation << 1 | u64::from(origin.is_one_way))
+    }
+}
+
+impl From<EncodedCallOrigin> for CallOrigin {
+    fn from((group, invocation, handle, bits): EncodedCallOrigin) -> Self {
+        Self { group, invocation, handle, is_one_way: bits & 1 == 1, generation: bits >> 1 }
+    }
 }
 
 /// What recording and certifying the outcome of a request needs.

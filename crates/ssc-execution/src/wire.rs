@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use ssc_messaging::{MAX_MESSAGE_BYTES, Streams};
 use ssc_runtime::Handle;
 use ssc_types::{
-    Bytes, CallOutcome, GroupId, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, MethodName, ServiceName, Timestamp, codec,
+    Bytes, CallOutcome, Digest, GroupId, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, MethodName, ServiceName, Timestamp,
+    codec,
 };
 
 use crate::requests::measure_outcome;
@@ -45,7 +46,12 @@ enum Item<'a> {
         handle: Handle,
         outcome: CallOutcome,
     },
+    /// Starts each message of calls. A group that repeats a lost call after a rollback thereby forks its stream.
+    Block(BlockTag),
 }
+
+/// The prefix of the digest of a block.
+type BlockTag = [u8; 4];
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
@@ -115,17 +121,28 @@ struct Destination {
 #[derive(Debug)]
 pub struct Outbox {
     destinations: Vec<Destination>,
+    block_tag: BlockTag,
 }
 
 impl Outbox {
     pub fn new(group_count: usize) -> Self {
-        Self { destinations: (0..group_count).map(|_| Destination::default()).collect() }
+        Self {
+            destinations: (0..group_count).map(|_| Destination::default()).collect(),
+            block_tag: BlockTag::default(),
+        }
+    }
+
+    pub fn begin_block(&mut self, block_digest: &Digest) {
+        self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
     }
 
     pub fn push_call(&mut self, streams: &mut Streams, destination: GroupId, callee: &ServiceName, call: QueuedCall) {
         let buffer = &mut self.destinations[destination.to_index()].calls;
         if call.payload.argument.len() >= MESSAGE_BYTES {
             buffer.close_message(streams, destination, false);
+        }
+        if buffer.bytes.is_empty() {
+            buffer.push_item(&Item::Block(self.block_tag));
         }
         let CallOrigin { invocation, handle, is_one_way, .. } = call.origin;
         if buffer.invocation.replace(invocation) != Some(invocation) {
@@ -211,10 +228,17 @@ impl Iterator for MessageReader<'_> {
                 }
                 Item::Call { handle, callee } => {
                     let (caller, depth, is_one_way) = self.caller.clone()?;
-                    let origin = CallOrigin { group: self.source, invocation: self.invocation, handle, is_one_way };
+                    let origin = CallOrigin {
+                        group: self.source,
+                        invocation: self.invocation,
+                        handle,
+                        is_one_way,
+                        generation: 0,
+                    };
                     let call = QueuedCall { origin, caller, depth, payload: self.payload.clone()? };
                     return Some(Incoming::Call { callee: callee.decode(&mut self.name)?, call });
                 }
+                Item::Block(_) => {}
                 Item::Receiver(invocation) => self.invocation = invocation,
                 Item::Response { handle, outcome } => {
                     return Some(Incoming::Response { invocation: self.invocation, handle, outcome });

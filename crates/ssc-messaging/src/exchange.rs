@@ -22,7 +22,7 @@ use self::assignment::Assignment;
 use self::context::{Context, InductionLatency, MemberSet};
 use self::peer_group::{OwnGroup, PeerGroup};
 pub use self::protocol::*;
-use crate::{CertifiedStreams, MAX_SLICE_MESSAGE_BYTES, Slice, StreamSnapshot};
+use crate::{CertifiedStreams, Continuity, MAX_SLICE_MESSAGE_BYTES, Slice, StreamSnapshot};
 
 /// How long after activation a member of the own group that has never connected still counts as live.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -103,10 +103,13 @@ impl StreamExchange {
     fn borrow_peer(&mut self, peer: GroupId) -> (&mut PeerGroup, Context<'_>, &OwnGroup) {
         let live_members = self.peers[self.own_group.id.to_index()].connected_members.union(self.presumed_members);
         let entry = &mut self.peers[peer.to_index()];
+        let continuity = self.own_group.get_continuity(peer);
         let context = Context {
             now: self.now,
             peer,
             is_active: self.is_active,
+            generation: continuity.generation,
+            is_broken: continuity.fault.is_some(),
             settings: &self.settings,
             assignment: &entry.assignment,
             connected_peers: entry.connected_members,
@@ -177,6 +180,16 @@ impl StreamExchange {
             if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(&previous.pairs[index], pair)) {
                 continue;
             }
+            let (peer, Continuity { generation, fault, .. }) = (GroupId(index as u16), pair.head.continuity);
+            let known = previous.as_ref().map(|previous| previous.get_head(peer).continuity).unwrap_or_default();
+            if generation != known.generation {
+                let (group, mut context, _) = self.borrow_peer(peer);
+                group.puller.handle_new_generation(&mut context);
+                group.server.handle_new_generation();
+            }
+            if let Some(fault) = fault.filter(|_| fault != known.fault) {
+                tracing::error!(%peer, "both streams with a group are stopped until `ssc stream repair`: {fault}");
+            }
             let PeerGroup { puller, server, .. } = &mut self.peers[index].group;
             server.handle_certified(self.now, pair.head.end_index, pair.incoming.ack_index);
             if let Some(latency) = puller.inbox.handle_certified(self.now, &pair.incoming) {
@@ -237,6 +250,7 @@ impl StreamExchange {
     pub fn observe_slice(&mut self, now: Now, origin: MemberIndex, slice: &Slice) {
         if origin != self.own_member
             && self.is_peer_group(slice.source)
+            && slice.head.continuity.generation == self.own_group.get_continuity(slice.source).generation
             && self.peers[slice.source.to_index()].group.puller.record_observation(now.monotonic, origin, slice)
         {
             let (group, mut context, _) = self.begin_event(now, slice.source);

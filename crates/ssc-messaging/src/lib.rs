@@ -5,15 +5,18 @@
 //! [`StreamExchange`] is the local half, which moves slices between the replicas of different groups.
 
 mod accumulator;
+mod continuity;
 mod credit;
 mod credit_waiters;
 mod exchange;
 mod message_list;
+mod record;
 mod segment;
 mod slice;
 mod snapshot;
 mod streams;
 
+pub use continuity::{Continuity, HeadDigest, HeadId};
 pub use credit::*;
 pub use credit_waiters::*;
 pub use exchange::*;

@@ -6,11 +6,13 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, Digest, Direction, GroupId, StateError, StateRead, Timestamp, codec};
+use ssc_types::{Bytes, Digest, Direction, GroupId, StateError, StateRead, Timestamp};
 
 use crate::StreamIndex;
 use crate::accumulator::{Frontier, Subtree, count_right_children};
+use crate::continuity::HeadDigest;
 use crate::message_list::{append_message, take_message};
+use crate::record::{decode_entry, encode_entry};
 
 /// The first key byte of segments. A new format takes a new prefix.
 const SEGMENT_PREFIX: u8 = 0x12;
@@ -24,9 +26,9 @@ pub(crate) fn build_segment_key(destination: GroupId, start_index: StreamIndex) 
     key
 }
 
-/// Decodes a state entry of this crate. State files are checksummed, so a failure means a format mismatch.
-pub(crate) fn decode_entry<'a, T: Deserialize<'a>>(key: &[u8], value: &'a [u8]) -> Result<T, StateError> {
-    codec::decode(value).map_err(|error| StateError::Io(format!("stream entry with key {key:02x?}: {error}")))
+pub(crate) fn decode_segment<'a>(key: &[u8], value: &'a [u8]) -> Result<Segment<'a>, StateError> {
+    let (segment, digest): (Segment, _) = decode_entry(key, value)?;
+    Ok(Segment { summary: SegmentSummary { digest, ..segment.summary }, ..segment })
 }
 
 /// The fields of a segment that acknowledgement needs.
@@ -37,6 +39,9 @@ pub(crate) struct SegmentSummary {
     /// The time of the block that wrote the segment.
     pub time: Timestamp,
     pub response_bytes: u64,
+    /// Identifies the stream up to `end_index`. It is the extension of the entry. Without it, any head matches.
+    #[serde(skip)]
+    pub digest: Option<HeadDigest>,
 }
 
 /// A stored segment.
@@ -73,12 +78,11 @@ pub(crate) fn read_segment<T>(
     // A subscriber that keeps up always asks for the start of a segment, and a point read is cheaper than a scan.
     let key = build_segment_key(destination, index);
     if let Some(value) = state.get(&key)? {
-        return Ok(Some(read(&decode_entry(&key, &value)?)));
+        return Ok(Some(read(&decode_segment(&key, &value)?)));
     }
     let mut result = Ok(None);
     state.scan(&build_segment_key(destination, 0), &key, Direction::Reverse, &mut |key, value| {
-        result = decode_entry(key, value)
-            .map(|segment: Segment| (index < segment.summary.end_index).then(|| read(&segment)));
+        result = decode_segment(key, value).map(|segment| (index < segment.summary.end_index).then(|| read(&segment)));
         ControlFlow::Break(())
     })?;
     result
@@ -93,7 +97,7 @@ pub fn visit_unacknowledged_messages(
     let (start_key, end_key) = (build_segment_key(destination, 0), build_segment_key(destination, StreamIndex::MAX));
     let mut result = Ok(true);
     state.scan(&start_key, &end_key, Direction::Forward, &mut |key, value| {
-        result = decode_entry(key, value).map(|Segment { summary, mut messages, .. }| {
+        result = decode_segment(key, value).map(|Segment { summary, mut messages, .. }| {
             std::iter::from_fn(|| take_message(&mut messages)).all(|message| visit(summary.time, message))
         });
         if result == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -131,10 +135,7 @@ impl SegmentBuilder {
     }
 
     pub fn encode_segment(&self) -> Bytes {
-        codec::encode(&Segment {
-            summary: self.summary,
-            messages: &self.messages,
-            right_children: &self.right_children,
-        })
+        let segment = Segment { summary: self.summary, messages: &self.messages, right_children: &self.right_children };
+        encode_entry(&segment, &self.summary.digest)
     }
 }

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use ssc_crypto::{ProofError, compute_root_from_proof};
 use ssc_types::{
     ClusterId, Digest, Domain, Epoch, GroupId, PublicKey, Purpose, Registry, Scope, Signature, SignedStatement,
-    compute_header_digest,
+    StreamFault, StreamGeneration, compute_header_digest,
 };
 
 use crate::accumulator::Frontier;
-use crate::{MAX_MESSAGE_BYTES, MessageList, StreamIndex};
+use crate::continuity::truncate_accumulator;
+use crate::{Continuity, HeadId, MAX_MESSAGE_BYTES, MessageList, StreamIndex};
 
 /// The maximum size of the messages of a slice, with their length prefixes.
 pub const MAX_SLICE_MESSAGE_BYTES: usize = MAX_MESSAGE_BYTES + 8;
@@ -31,11 +32,27 @@ pub struct StreamHead {
     pub ack_index: StreamIndex,
     /// Commits to all messages below `end_index`.
     pub accumulator: Digest,
+    /// What the source has seen of the destination.
+    pub continuity: Continuity,
 }
 
 impl StreamHead {
     pub(crate) fn compute_leaf(&self) -> Digest {
+        // As in a state entry, a default extension is omitted.
+        if self.continuity == Continuity::default() {
+            let base = (self.destination, self.end_index, self.ack_index, self.accumulator);
+            return Digest::hash_value(Domain::StreamHead, &base);
+        }
         Digest::hash_value(Domain::StreamHead, self)
+    }
+
+    pub(crate) fn get_id(&self) -> HeadId {
+        HeadId { end_index: self.end_index, digest: truncate_accumulator(&self.accumulator) }
+    }
+
+    /// Returns how many messages of the reverse stream the source knows to be certified.
+    pub(crate) fn get_inducted_end_index(&self) -> StreamIndex {
+        self.continuity.inducted_head.map_or(0, |head| head.end_index).max(self.ack_index)
     }
 }
 
@@ -66,7 +83,7 @@ pub struct Slice {
     pub range_proof: Vec<Digest>,
 }
 
-/// Why a slice is not accepted. It changes nothing.
+/// Why a slice is not accepted. Its messages and its acknowledgement have no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SliceError {
     /// The slice is for another group.
@@ -103,9 +120,20 @@ pub enum SliceError {
     /// The messages or the range proof are not the certified ones.
     #[error("the messages from index {0} do not match the certified accumulator")]
     WrongAccumulator(StreamIndex),
-    /// The source acknowledges messages that were never sent.
-    #[error("the slice has ack_index {0}, beyond the end of the reverse stream")]
-    AckBeyondEnd(StreamIndex),
+    /// One of the two groups has applied a repair that the other had not.
+    #[error("the slice has generation {actual}; expected {expected}")]
+    WrongGeneration {
+        /// The generation of the slice.
+        actual: StreamGeneration,
+        /// The generation at the receiver.
+        expected: StreamGeneration,
+    },
+    /// The receiver no longer has the digest of the head that the slice acknowledges.
+    #[error("the slice has ack_index {0}, which is too old to verify")]
+    OutdatedAck(StreamIndex),
+    /// This slice or an earlier one has proven a rollback, which stops both streams.
+    #[error("the stream is broken: {0}")]
+    Broken(StreamFault),
 }
 
 impl Slice {
@@ -116,7 +144,7 @@ impl Slice {
 
     /// Returns an upper bound of the size of the encoding.
     pub fn get_size_bytes(&self) -> usize {
-        self.messages.0.len() + 32 * (self.head_proof.len() + self.range_proof.len()) + 216
+        self.messages.0.len() + 32 * (self.head_proof.len() + self.range_proof.len()) + 256
     }
 
     /// Checks all that needs no state, and returns the signature that remains to be verified.

@@ -9,9 +9,10 @@ use ssc_types::{
 };
 
 use crate::accumulator::{Frontier, iter_subtrees};
+use crate::continuity::IncomingHistory;
 use crate::message_list::take_message;
 use crate::segment::{Segment, read_segment};
-use crate::{MAX_SLICE_MESSAGE_BYTES, MessageList, Slice, StreamHead, StreamIndex};
+use crate::{Continuity, MAX_SLICE_MESSAGE_BYTES, MessageList, Slice, StreamHead, StreamIndex};
 
 /// The replicated state of the stream to one peer group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,12 +20,18 @@ pub(crate) struct OutgoingState {
     pub frontier: Frontier,
     /// The published acknowledgement of the reverse stream.
     pub ack_index: StreamIndex,
+    /// The extension of the entry. Its `acknowledged_index` stays 0, so that an acknowledgement rewrites one entry only.
+    #[serde(skip)]
+    pub continuity: Continuity,
 }
 
 impl OutgoingState {
-    pub fn compute_head(&self, destination: GroupId) -> StreamHead {
-        let (end_index, accumulator) = (self.frontier.get_end_index(), self.frontier.compute_accumulator());
-        StreamHead { destination, end_index, ack_index: self.ack_index, accumulator }
+    /// `accumulator` is that of `self.frontier`.
+    pub fn build_head(&self, destination: GroupId, accumulator: Digest, incoming: &IncomingState) -> StreamHead {
+        let acknowledged_index = incoming.history.ack_end_index.map_or(0, |_| incoming.ack_index);
+        let (end_index, continuity) =
+            (self.frontier.get_end_index(), Continuity { acknowledged_index, ..self.continuity });
+        StreamHead { destination, end_index, ack_index: self.ack_index, accumulator, continuity }
     }
 }
 
@@ -37,6 +44,9 @@ pub(crate) struct IncomingState {
     pub ack_index: StreamIndex,
     /// The total size of the inducted messages.
     pub inducted_bytes: u64,
+    /// The extension of the entry.
+    #[serde(skip)]
+    pub history: IncomingHistory,
 }
 
 /// When the acknowledgement of inducted messages is published at the latest.

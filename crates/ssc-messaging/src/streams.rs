@@ -11,11 +11,15 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use ssc_crypto::MerkleTree;
-use ssc_types::{Direction, GroupId, Registry, StateError, StateRead, StateWrite, Timestamp, codec};
+use ssc_types::{
+    Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp, codec,
+};
 
-use crate::segment::{Segment, SegmentBuilder, SegmentSummary, build_segment_key, decode_entry};
+use crate::continuity::truncate_accumulator;
+use crate::record::{decode_entry, encode_entry};
+use crate::segment::{SegmentBuilder, SegmentSummary, build_segment_key, decode_segment};
 use crate::snapshot::{IncomingState, OutgoingState, PairSnapshot, PendingAck};
-use crate::{MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamSnapshot};
+use crate::{Continuity, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamSnapshot};
 
 /// The first key byte of the [`OutgoingState`] of a peer group. A new format takes a new prefix.
 const OUTGOING_PREFIX: u8 = 0x10;
@@ -24,7 +28,7 @@ const INCOMING_PREFIX: u8 = 0x11;
 /// The first key byte of the [`PendingAck`] of a peer group.
 const PENDING_ACK_PREFIX: u8 = 0x13;
 
-/// Why the induction of a slice is a no-op.
+/// Why a slice is not inducted.
 pub type InductionError = SliceError;
 
 fn build_key(prefix: u8, peer: GroupId) -> [u8; 3] {
@@ -32,7 +36,11 @@ fn build_key(prefix: u8, peer: GroupId) -> [u8; 3] {
     [prefix, high, low]
 }
 
-fn read_entry<T: DeserializeOwned>(state: &impl StateRead, prefix: u8, peer: GroupId) -> Result<Option<T>, StateError> {
+fn read_entry<B: DeserializeOwned, E: DeserializeOwned + Default>(
+    state: &impl StateRead,
+    prefix: u8,
+    peer: GroupId,
+) -> Result<Option<(B, E)>, StateError> {
     let key = build_key(prefix, peer);
     state.get(&key)?.map(|value| decode_entry(&key, &value)).transpose()
 }
@@ -56,10 +64,12 @@ struct Pair {
 
 impl Pair {
     fn load(state: &impl StateRead, peer: GroupId) -> Result<Self, StateError> {
-        let pending_ack = read_entry(state, PENDING_ACK_PREFIX, peer)?;
+        let pending_ack = read_entry(state, PENDING_ACK_PREFIX, peer)?.map(|(ack, ())| ack);
+        let (outgoing, continuity) = read_entry(state, OUTGOING_PREFIX, peer)?.unwrap_or_default();
+        let (incoming, history) = read_entry(state, INCOMING_PREFIX, peer)?.unwrap_or_default();
         let mut pair = Self {
-            outgoing: read_entry(state, OUTGOING_PREFIX, peer)?.unwrap_or_default(),
-            incoming: read_entry(state, INCOMING_PREFIX, peer)?.unwrap_or_default(),
+            outgoing: Arc::new(OutgoingState { continuity, ..outgoing }),
+            incoming: Arc::new(IncomingState { history, ..incoming }),
             pending_ack,
             stored_pending_ack: pending_ack,
             ..Self::default()
@@ -69,7 +79,7 @@ impl Pair {
             let mut summaries = Vec::new();
             let (start_key, end_key) = (build_segment_key(peer, 0), build_segment_key(peer, end_index));
             state.scan(&start_key, &end_key, Direction::Forward, &mut |key, value| {
-                summaries.push(decode_entry(key, value).map(|segment: Segment| segment.summary));
+                summaries.push(decode_segment(key, value).map(|segment| segment.summary));
                 ControlFlow::Continue(())
             })?;
             pair.segments = summaries.into_iter().collect::<Result<_, _>>()?;
@@ -82,6 +92,36 @@ impl Pair {
         self.segments.get(self.acknowledged_segment_count)
     }
 
+    /// Checks that the own stream has had the head that `head` acknowledges, which does not lie beyond its end.
+    fn check_inducted_head(&self, head: &StreamHead) -> Result<(), SliceError> {
+        let (end_index, deleted_heads) = (head.get_inducted_end_index(), &self.incoming.history.acknowledged_heads);
+        let segment = self.segments.get(self.segments.partition_point(|segment| segment.end_index < end_index));
+        let own_digest = match segment.filter(|segment| segment.start_index < end_index) {
+            Some(segment) => segment.digest,
+            None if end_index == 0 => None,
+            None if deleted_heads.first().is_some_and(|(oldest_index, _)| end_index < *oldest_index) => {
+                return Err(SliceError::OutdatedAck(head.ack_index));
+            }
+            None => deleted_heads.iter().find(|(index, _)| *index >= end_index).and_then(|(_, digest)| *digest),
+        };
+        if own_digest.is_some() && own_digest != head.continuity.inducted_head.map(|head| head.digest) {
+            return Err(SliceError::Broken(StreamFault::OwnRollback));
+        }
+        Ok(())
+    }
+
+    /// Releases the segments below `head.ack_index`, which is the highest acknowledgement so far.
+    fn apply_ack(&mut self, head: &StreamHead) {
+        let incoming = Arc::make_mut(&mut self.incoming);
+        (incoming.ack_index, incoming.history.ack_end_index) = (head.ack_index, Some(head.end_index));
+        let segments = self.segments.range(self.acknowledged_segment_count..);
+        for segment in segments.take_while(|segment| segment.end_index <= head.ack_index) {
+            incoming.history.acknowledged_heads.push((segment.end_index, segment.digest));
+            self.unacknowledged_response_bytes -= segment.response_bytes;
+            self.acknowledged_segment_count += 1;
+        }
+    }
+
     /// Writes the changes of the block, and returns the successor of `previous`.
     fn write_changes(&mut self, state: &mut impl StateWrite, previous: &PairSnapshot, time: Timestamp) -> PairSnapshot {
         let peer = previous.head.destination;
@@ -89,13 +129,20 @@ impl Pair {
             state.delete(&build_segment_key(peer, segment.start_index));
         }
         let has_new_messages = !self.new_segments.is_empty();
+        let keeps_accumulator =
+            !has_new_messages && self.outgoing.continuity.generation == previous.head.continuity.generation;
+        let accumulator =
+            if keeps_accumulator { previous.head.accumulator } else { self.outgoing.frontier.compute_accumulator() };
         for mut segment in self.new_segments.drain(..) {
+            segment.summary.digest.get_or_insert(truncate_accumulator(&accumulator));
             segment.summary.time = time;
             state.put_new(&build_segment_key(peer, segment.summary.start_index), segment.encode_segment());
             self.segments.push_back(segment.summary);
         }
         if self.pending_ack.take_if(|ack| has_new_messages || ack.deadline <= time).is_some() {
-            Arc::make_mut(&mut self.outgoing).ack_index = self.incoming.frontier.get_end_index();
+            let outgoing = Arc::make_mut(&mut self.outgoing);
+            outgoing.ack_index = self.incoming.frontier.get_end_index();
+            outgoing.continuity.inducted_head = self.incoming.history.inducted_head;
         }
         let key = build_key(PENDING_ACK_PREFIX, peer);
         match (std::mem::replace(&mut self.stored_pending_ack, self.pending_ack), self.pending_ack) {
@@ -106,13 +153,12 @@ impl Pair {
         }
         // The previous snapshot shares both states, so every change has replaced the allocation.
         if !Arc::ptr_eq(&self.incoming, &previous.incoming) {
-            state.put(&build_key(INCOMING_PREFIX, peer), codec::encode(&self.incoming));
+            state.put(&build_key(INCOMING_PREFIX, peer), encode_entry(&self.incoming, &self.incoming.history));
         }
-        let mut head = previous.head;
         if !Arc::ptr_eq(&self.outgoing, &previous.outgoing) {
-            state.put(&build_key(OUTGOING_PREFIX, peer), codec::encode(&self.outgoing));
-            head = self.outgoing.compute_head(peer);
+            state.put(&build_key(OUTGOING_PREFIX, peer), encode_entry(&self.outgoing, &self.outgoing.continuity));
         }
+        let head = self.outgoing.build_head(peer, accumulator, &self.incoming);
         self.is_changed = false;
         PairSnapshot { outgoing: self.outgoing.clone(), head, incoming: self.incoming.clone() }
     }
@@ -137,7 +183,8 @@ impl Streams {
             let pair = Pair::load(state, peer)?;
             ack_deadlines.extend(pair.pending_ack.map(|ack| (ack.deadline, peer)));
             let (outgoing, incoming) = (pair.outgoing.clone(), pair.incoming.clone());
-            snapshots.push(Arc::new(PairSnapshot { head: outgoing.compute_head(peer), outgoing, incoming }));
+            let head = outgoing.build_head(peer, outgoing.frontier.compute_accumulator(), &incoming);
+            snapshots.push(Arc::new(PairSnapshot { head, outgoing, incoming }));
             pairs.push(pair);
         }
         let tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());
@@ -161,6 +208,9 @@ impl Streams {
         let pair = self.mark_changed(destination);
         let frontier = &mut Arc::make_mut(&mut pair.outgoing).frontier;
         if pair.new_segments.last().is_none_or(SegmentBuilder::is_full) {
+            if let Some(segment) = pair.new_segments.last_mut() {
+                segment.summary.digest = Some(truncate_accumulator(&frontier.compute_accumulator()));
+            }
             pair.new_segments.push(SegmentBuilder::new(frontier.get_end_index()));
         }
         let response_bytes = if is_response { message.len() as u64 } else { 0 };
@@ -169,6 +219,7 @@ impl Streams {
     }
 
     /// Applies the acknowledgement of `slice` and returns its messages that were not inducted before, in order.
+    /// If its head proves a rollback of either group, both streams stop until [`Self::start_generation`].
     ///
     /// The caller must have verified [`Slice::get_signed_statement`] for this group.
     pub fn induct_slice(
@@ -178,25 +229,41 @@ impl Streams {
         time: Timestamp,
     ) -> Result<MessageList, InductionError> {
         slice.check_addressing(registry, self.own_group)?;
-        let (source, ack_index) = (slice.source, slice.head.ack_index);
+        let (source, head) = (slice.source, &slice.head);
         let pair = self.pairs.get(source.to_index()).ok_or(SliceError::InvalidSource(source))?;
-        if ack_index > self.snapshot.get_head(source).end_index {
-            return Err(SliceError::AckBeyondEnd(ack_index));
+        let Continuity { generation, fault, .. } = pair.outgoing.continuity;
+        if head.continuity.generation != generation {
+            return Err(SliceError::WrongGeneration { actual: head.continuity.generation, expected: generation });
+        }
+        if let Some(fault) = fault {
+            return Err(SliceError::Broken(fault));
+        }
+        let fault = pair.incoming.find_fault(self.snapshot.get_head(source).end_index, head);
+        if let Err(error) = fault.map_or_else(|| pair.check_inducted_head(head), |fault| Err(SliceError::Broken(fault)))
+        {
+            if let SliceError::Broken(fault) = error {
+                Arc::make_mut(&mut self.mark_changed(source).outgoing).continuity.fault = Some(fault);
+            }
+            return Err(error);
         }
         let new_messages = slice.verify_new_messages(&pair.incoming.frontier)?;
-        if ack_index > pair.incoming.ack_index {
-            let pair = self.mark_changed(source);
-            Arc::make_mut(&mut pair.incoming).ack_index = ack_index;
-            while let Some(segment) = pair.get_oldest_segment().filter(|segment| segment.end_index <= ack_index) {
-                pair.unacknowledged_response_bytes -= segment.response_bytes;
-                pair.acknowledged_segment_count += 1;
-            }
+        let has_new_ack = head.ack_index > pair.incoming.ack_index;
+        if !has_new_ack && new_messages.is_none() {
+            return Ok(MessageList::default());
         }
-        let Some((messages, frontier)) = new_messages else { return Ok(MessageList::default()) };
-        let message_bytes = messages.0.len() as u64;
         let pair = self.mark_changed(source);
-        let inducted_bytes = pair.incoming.inducted_bytes + message_bytes;
-        pair.incoming = Arc::new(IncomingState { frontier, ack_index: pair.incoming.ack_index, inducted_bytes });
+        if has_new_ack {
+            pair.apply_ack(head);
+        }
+        let incoming = Arc::make_mut(&mut pair.incoming);
+        let messages = new_messages.map(|(messages, frontier)| {
+            (incoming.frontier, incoming.history.inducted_head) = (frontier, Some(head.get_id()));
+            messages
+        });
+        incoming.trim_acknowledged_heads();
+        let Some(messages) = messages else { return Ok(MessageList::default()) };
+        let message_bytes = messages.0.len() as u64;
+        incoming.inducted_bytes += message_bytes;
         let deadline = time.add_ms(registry.limits.stream_ack_delay_ms);
         let ack = pair.pending_ack.get_or_insert(PendingAck { deadline, message_bytes: 0 });
         ack.message_bytes += message_bytes;
@@ -204,6 +271,26 @@ impl Streams {
             ack.deadline = time;
         }
         Ok(messages)
+    }
+
+    /// Discards both streams with `peer`, and starts empty ones. It must precede all other changes of its block.
+    pub fn start_generation(&mut self, state: &mut impl StateWrite, peer: GroupId, generation: StreamGeneration) {
+        let pair = self.mark_changed(peer);
+        assert!(pair.new_segments.is_empty(), "generation {generation} starts after a message to group {peer}");
+        pair.segments.iter().for_each(|segment| state.delete(&build_segment_key(peer, segment.start_index)));
+        let continuity = Continuity { generation, ..Continuity::default() };
+        let outgoing = Arc::new(OutgoingState { continuity, ..OutgoingState::default() });
+        *pair = Pair { outgoing, stored_pending_ack: pair.stored_pending_ack, is_changed: true, ..Pair::default() };
+    }
+
+    /// Returns the generation of the streams with `peer`.
+    pub fn get_generation(&self, peer: GroupId) -> StreamGeneration {
+        self.pairs[peer.to_index()].outgoing.continuity.generation
+    }
+
+    /// Returns why the streams with `peer` are stopped, if they are.
+    pub fn get_fault(&self, peer: GroupId) -> Option<StreamFault> {
+        self.pairs[peer.to_index()].outgoing.continuity.fault
     }
 
     /// Publishes the acknowledgements that are due, writes the changed streams and returns the new snapshot.

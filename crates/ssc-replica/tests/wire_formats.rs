@@ -24,7 +24,7 @@ fn message_layouts_are_unchanged() {
         ClientMessage, Action, Command, Inspection, DiagnosticQuery, InvocationOrigin, Caller, AdminCommand,
         ServerMessage, DeclineReason, RequestOutcome, CallOutcome, RejectionReason, FailureReason, UnknownReason,
         ReplicaPhase, AdminReply, AdminError, AdminRole, Result<AdminReply, AdminError>,
-        RegistryRecord, RegistryChange, RegistryPosition,
+        RegistryRecord, RegistryChange, RegistryPosition, StreamFault,
         ssc_replica::PeerMessage, ssc_replica::BatchList, ssc_messaging::StreamMessage, ssc_store::BlobPart,
         ssc_consensus::Message, ssc_consensus::Lock, ssc_consensus::SafetyRecord, ssc_crypto::KeyGenerationMessage,
     }

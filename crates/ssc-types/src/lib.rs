@@ -20,6 +20,7 @@ mod registry_record;
 mod request;
 mod state;
 mod status;
+mod stream;
 mod time;
 
 pub use admin::*;
@@ -41,4 +42,5 @@ pub use registry_record::*;
 pub use request::*;
 pub use state::*;
 pub use status::*;
+pub use stream::*;
 pub use time::*;

@@ -78,6 +78,8 @@ pub enum FailureReason {
     StorageFull = 3,
     /// Its service was deleted, or a controller aborted it.
     Aborted = 4,
+    /// The call was open when its broken stream was repaired. It may or may not have run, so `has_committed` is set.
+    OutcomeUnknown = 5,
 }
 
 /// The result of an invocation that ran and did not return.

@@ -191,6 +191,9 @@ pub enum RegistryError {
     /// A change names a group that does not exist or is in another epoch.
     #[error("the registry has no group {0} in epoch {1}")]
     UnknownEpoch(GroupId, Epoch),
+    /// A change names a group that does not exist, or the same group at both ends of a stream.
+    #[error("the cluster has no stream between group {0} and group {1}")]
+    UnknownStream(GroupId, GroupId),
     /// A change does not increase the protocol version.
     #[error("protocol version {requested} is not above the active version {active}")]
     ProtocolOrder {

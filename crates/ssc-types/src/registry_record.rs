@@ -73,6 +73,14 @@ pub enum RegistryChange {
         /// Its new value.
         value: u64,
     },
+    /// Replaces the streams between `group` and each of `peers` with empty ones, and ends their open calls with
+    /// [`crate::FailureReason::OutcomeUnknown`]. It changes the state of those groups, and no field of the registry.
+    RepairStreams {
+        /// One end of the streams.
+        group: GroupId,
+        /// The other ends.
+        peers: Vec<GroupId>,
+    },
 }
 
 impl RegistryChange {
@@ -243,6 +251,12 @@ impl Registry {
                 }
                 operators.validate()?;
                 self.operators = operators.clone();
+            }
+            RegistryChange::RepairStreams { group, peers } => {
+                let is_invalid = |peer: &&GroupId| *peer == group || self.get_group(*group.max(peer)).is_none();
+                if let Some(peer) = peers.iter().find(is_invalid) {
+                    return Err(RegistryError::UnknownStream(*group, *peer));
+                }
             }
             RegistryChange::SetMonitors { keys } => self.monitors.clone_from(keys),
             RegistryChange::SetAddress { group, key, address, .. } => {

@@ -158,6 +158,8 @@ pub struct ReplicaDurations {
 pub struct StreamStatus {
     /// The other group.
     pub peer: GroupId,
+    /// The generation of both streams. A repair restarts their counts at 0.
+    pub generation: crate::StreamGeneration,
     /// The messages to it.
     pub sent_count: u64,
     /// Those among them that it has acknowledged.
@@ -166,7 +168,7 @@ pub struct StreamStatus {
     pub inducted_count: u64,
     /// The age of the oldest unacknowledged message, or 0 without one.
     pub lag_ms: u64,
-    /// Whether new calls to it are refused, because that age exceeds `acknowledgement_timeout_ms`.
+    /// Whether new calls to it are refused, because that age exceeds `acknowledgement_timeout_ms` or the streams are broken.
     pub refuses_calls: bool,
 }
 
@@ -232,6 +234,8 @@ pub struct ReplicaStatus {
     pub checkpoint_height: Height,
     /// The other members of its group to which it is connected, in order.
     pub connected_peers: Vec<MemberIndex>,
+    /// The streams that its group has stopped after a rollback.
+    pub broken_streams: Vec<crate::BrokenStream>,
     /// The size of its state files.
     pub state_bytes: u64,
     /// The progress of the state sync, if one is running.

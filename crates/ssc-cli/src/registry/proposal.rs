@@ -80,6 +80,13 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
             format!("set the operators to {} of {}", operators.threshold, join_keys(&mut operators.keys.iter()))
         }
         RegistryChange::SetLimit { name, value } => format!("set the limit {name:?} to {value}"),
+        RegistryChange::RepairStreams { group, peers } => {
+            let peers = Vec::from_iter(peers.iter().map(ToString::to_string)).join(", ");
+            format!(
+                "restart the streams between group {group} and groups [{peers}], and end their open calls with an \
+                 unknown outcome"
+            )
+        }
         RegistryChange::SetMonitors { keys } => format!("set the monitors to {}", join_keys(&mut keys.iter())),
         RegistryChange::SetAddress { group, key, address, .. } => {
             format!("set the address of member {key} of group {group} to {address:?}")

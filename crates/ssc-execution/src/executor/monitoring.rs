@@ -1,6 +1,6 @@
 //! Figures about the state after the newest executed block. They are computed on request.
 
-use ssc_types::{QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
+use ssc_types::{BrokenStream, QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
 
 use super::Executor;
 use crate::group_state::GroupState;
@@ -37,13 +37,23 @@ impl Executor {
         let Some(GroupState { counters, streams, .. }) = &self.state else { return Vec::new() };
         let statuses = self.registry.iter_groups().map(|(peer, _)| StreamStatus {
             peer,
+            generation: streams.get_generation(peer),
             sent_count: self.streams.get_head(peer).end_index,
             acknowledged_count: self.streams.get_acknowledged_index(peer),
             inducted_count: self.streams.get_inducted_index(peer),
             lag_ms: streams.get_oldest_unacknowledged_time(peer).map_or(0, |time| now.get_ms_since(time)),
             refuses_calls: counters.unavailable_groups.contains(&peer),
         });
-        statuses.filter(|status| status.sent_count > 0 || status.inducted_count > 0).collect()
+        statuses.filter(|status| status.sent_count > 0 || status.inducted_count > 0 || status.generation > 0).collect()
+    }
+
+    /// Returns the streams that this group has stopped.
+    pub fn list_broken_streams(&self) -> Vec<BrokenStream> {
+        let find_broken_stream = |(peer, _)| {
+            let continuity = self.streams.get_head(peer).continuity;
+            Some(BrokenStream { peer, fault: continuity.fault?, generation: continuity.generation })
+        };
+        self.registry.iter_groups().filter_map(find_broken_stream).collect()
     }
 
     /// Returns those of the visible services that used the most fuel in the 5 to 10 s before `now`.

@@ -89,7 +89,7 @@ impl Replica {
             view: 0,
             height: self.executor.get_header().height + 1,
             time,
-            block_digest: Digest::default(),
+            block_digest: Digest::hash_value(Domain::Block, &time),
             log_bytes: 100,
             executes_nothing: payload.is_none(),
             payloads: payload.as_slice(),
@@ -301,8 +301,13 @@ impl Cluster {
         let pull_slice = |(source, group): (GroupId, &TestGroup)| {
             let (executor, start_index) = (&group.replica.executor, inducted.get_inducted_index(source));
             let head = *executor.get_stream_snapshot().get_head(destination);
-            let has_news = head.end_index > start_index || head.ack_index > inducted.get_acknowledged_index(source);
-            let streams = group.streams.as_ref().filter(|_| has_news)?;
+            let (continuity, own_continuity) = (head.continuity, inducted.get_head(source).continuity);
+            let has_news = head.end_index > start_index
+                || head.ack_index > inducted.get_acknowledged_index(source)
+                || continuity.fault.is_some();
+            let is_open = own_continuity.generation == continuity.generation && own_continuity.fault.is_none();
+            let streams = group.streams.as_ref().filter(|_| has_news && is_open)?;
+            let start_index = start_index.clamp(continuity.acknowledged_index, head.end_index);
             Some(
                 streams
                     .build_slice(executor.get_tree(), destination, start_index, self.max_slice_bytes)
@@ -358,6 +363,16 @@ impl Cluster {
         if self.is_recording {
             let next_work_time = group.replica.executor.get_next_work_time();
             group.blocks.push(RecordedBlock { payload, header, statistics, next_work_time });
+        }
+    }
+
+    /// Makes a group lose its certified blocks above `height`, as more than f restored members do.
+    pub fn restore_group(&mut self, index: usize, height: Height) {
+        let blocks = std::mem::take(&mut self.groups[index].blocks);
+        self.groups[index].replica = Replica::open(&self.registry, GroupId(index as u16), MemoryFileSystem::new());
+        for RecordedBlock { payload, header, .. } in blocks.into_iter().take(height as usize) {
+            let block = self.groups[index].replica.execute_block(header.time, payload.as_ref());
+            self.certify_block(index, payload, ExecutedBlock { replies: Vec::new(), ..block });
         }
     }
 

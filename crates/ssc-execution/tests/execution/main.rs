@@ -19,4 +19,5 @@ mod read_errors;
 mod refused_devices;
 mod registry;
 mod requests;
+mod rollback;
 mod scheduling;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ssc_types::{GroupId, MemberIndex, MonotonicTime, ReplicaId};
+use ssc_types::{GroupId, MemberIndex, MonotonicTime, ReplicaId, StreamGeneration};
 
 use super::assignment::Assignment;
 use super::{ExchangeAction, ExchangeSettings, StreamMessage};
@@ -73,6 +73,10 @@ pub(super) struct Context<'a> {
     pub now: MonotonicTime,
     pub peer: GroupId,
     pub is_active: bool,
+    /// The generation of both streams in the certified state.
+    pub generation: StreamGeneration,
+    /// Whether the certified state has stopped both streams.
+    pub is_broken: bool,
     pub settings: &'a ExchangeSettings,
     pub assignment: &'a Assignment,
     /// The connected members of the peer group.

@@ -59,6 +59,8 @@ pub(super) struct Inbox {
     pub released_bytes: usize,
     /// A batched slice whose latency is being measured. It survives a reset, so that a timeout hides no latency.
     latency_sample: Option<(Progress, MonotonicTime)>,
+    /// A verified head that may prove a rollback. It is batched once, outside the window.
+    pub conflicting_head: Option<Box<Slice>>,
 }
 
 impl Inbox {
@@ -75,7 +77,7 @@ impl Inbox {
     }
 
     pub fn has_queued_slices(&self) -> bool {
-        !self.queued.is_empty()
+        !self.queued.is_empty() || self.conflicting_head.is_some()
     }
 
     pub fn get_oldest_batch_time(&self) -> Option<MonotonicTime> {
@@ -113,6 +115,7 @@ impl Inbox {
             ack_index: self.certified.ack_index,
             certified: self.certified.clone(),
             latency_sample: self.latency_sample,
+            conflicting_head: self.conflicting_head.take(),
             ..Self::default()
         };
     }
@@ -159,6 +162,9 @@ impl Inbox {
 
     /// Returns the oldest queued slice for a batch, if it has at most `max_bytes`.
     pub fn take_slice(&mut self, now: MonotonicTime, max_bytes: usize) -> Option<Slice> {
+        if let Some(head) = self.conflicting_head.take_if(|head| head.get_size_bytes() <= max_bytes) {
+            return Some(*head);
+        }
         let QueuedSlice { slice, progress, window_bytes } =
             self.queued.pop_front_if(|queued| queued.slice.get_size_bytes() <= max_bytes)?;
         self.batched.push_back(BatchedSlice { signature: slice.signature, progress, window_bytes, batch_time: now });

@@ -10,10 +10,12 @@ use super::inbox::Progress;
 use super::puller::Puller;
 use super::server::{Server, Subscription};
 use super::{ExchangeAction, ExchangeError, StreamMessage};
-use crate::{CertifiedStreams, Slice, SliceError};
+use crate::{CertifiedStreams, Continuity, MessageList, Slice, SliceError};
 
 /// How long an unused connection stays open.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The minimum interval between two conflicting heads of one group in own batches.
+const CONFLICT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the exchange knows about the own group.
 pub(super) struct OwnGroup {
@@ -27,6 +29,16 @@ impl OwnGroup {
     /// Returns the streams to serve. After a handover there are none until the first certificate of the new epoch.
     fn get_current_streams(&self) -> Option<&CertifiedStreams> {
         self.streams.as_ref().filter(|streams| streams.epoch == self.registry.groups[self.id.to_index()].epoch)
+    }
+
+    pub fn get_continuity(&self, peer: GroupId) -> Continuity {
+        self.streams.as_ref().map(|streams| streams.snapshot.get_head(peer).continuity).unwrap_or_default()
+    }
+
+    /// Returns whether the head of `slice` proves a rollback, unless this replica lags.
+    fn is_conflicting(&self, source: GroupId, slice: &Slice) -> bool {
+        let pair = self.streams.as_ref().map(|streams| &streams.snapshot.pairs[source.to_index()]);
+        pair.is_some_and(|pair| pair.incoming.find_fault(pair.head.end_index, &slice.head).is_some())
     }
 
     /// Returns whether `slice` is from an epoch that has ended. An honest server may not know that yet.
@@ -51,6 +63,9 @@ pub(super) struct PeerGroup {
     /// The members for which [`ExchangeAction::Connect`] is in force.
     dialed_members: MemberSet,
     disconnect_time: Option<MonotonicTime>,
+    next_conflict_time: MonotonicTime,
+    /// Whether the messages of the last slice did not continue the stream, because of a forgery or a fork.
+    has_mismatched_messages: bool,
 }
 
 impl PeerGroup {
@@ -62,8 +77,12 @@ impl PeerGroup {
         message: StreamMessage,
     ) -> Result<(), ExchangeError> {
         match message {
-            StreamMessage::Subscribe { subscription: id, next_index, ack_index, window_bytes } => {
-                self.server.subscribe(context.now, member, Subscription { id, next_index, ack_index, window_bytes });
+            StreamMessage::Subscribe { subscription: id, generation, next_index, ack_index, window_bytes } => {
+                self.server.subscribe(
+                    context.now,
+                    member,
+                    Subscription { id, generation, next_index, ack_index, window_bytes },
+                );
                 self.puller.handle_server_available(context, member);
             }
             StreamMessage::ExtendWindow { released_bytes } => self.server.extend_window(member, released_bytes),
@@ -75,9 +94,12 @@ impl PeerGroup {
             }
             StreamMessage::Probe { head, .. } | StreamMessage::ProbeReply(head)
                 if own_group.is_outdated(context.peer, &head) => {}
+            StreamMessage::Slice { slice, .. }
+            | StreamMessage::Probe { head: slice, .. }
+            | StreamMessage::ProbeReply(slice)
+                if context.is_broken || slice.head.continuity.generation != context.generation => {}
             StreamMessage::Slice { subscription, slice } if self.puller.is_subscribed(member, subscription) => {
-                let result = own_group.check_slice(context.peer, &slice).map_err(ExchangeError::from);
-                let result = result.and_then(|_| self.puller.handle_slice(context, member, slice));
+                let result = self.handle_slice(context, own_group, member, slice);
                 result.inspect_err(|_| self.puller.handle_forgery(context))?;
             }
             StreamMessage::Slice { .. } => {}
@@ -95,6 +117,42 @@ impl PeerGroup {
         Ok(())
     }
 
+    fn handle_slice(
+        &mut self,
+        context: &mut Context,
+        own_group: &OwnGroup,
+        member: MemberIndex,
+        slice: Slice,
+    ) -> Result<(), ExchangeError> {
+        let signed = own_group.check_slice(context.peer, &slice)?;
+        if std::mem::take(&mut self.has_mismatched_messages) || own_group.is_conflicting(context.peer, &slice) {
+            self.submit_conflicting_head(context, &slice, &signed)?;
+        }
+        let result = self.puller.handle_slice(context, member, slice);
+        self.has_mismatched_messages =
+            matches!(result, Err(ExchangeError::InvalidSlice(SliceError::WrongAccumulator(_))));
+        result
+    }
+
+    /// Queues the head of `slice` for a batch, so that execution decides whether it proves a rollback.
+    fn submit_conflicting_head(
+        &mut self,
+        context: &Context,
+        slice: &Slice,
+        signed: &SignedStatement,
+    ) -> Result<(), ExchangeError> {
+        if context.is_active && context.now >= self.next_conflict_time {
+            if !verify_signature(signed) {
+                return Err(ExchangeError::InvalidSignature);
+            }
+            self.next_conflict_time = context.now + CONFLICT_INTERVAL;
+            let (start_index, messages) = (slice.head.end_index, MessageList::default());
+            self.puller.inbox.conflicting_head =
+                Some(Box::new(Slice { start_index, messages, range_proof: Vec::new(), ..slice.clone() }));
+        }
+        Ok(())
+    }
+
     fn handle_announcement(
         &mut self,
         context: &Context,
@@ -103,6 +161,9 @@ impl PeerGroup {
         slice: &Slice,
     ) -> Result<(), ExchangeError> {
         let signed = own_group.check_slice(context.peer, slice)?;
+        if own_group.is_conflicting(context.peer, slice) {
+            self.submit_conflicting_head(context, slice, &signed)?;
+        }
         let progress = Progress { end_index: slice.head.end_index, ack_index: slice.head.ack_index };
         if let Some(link_rank) = self.puller.find_announcing_link(context, member, progress) {
             if !verify_signature(&signed) {

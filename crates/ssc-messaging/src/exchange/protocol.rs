@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{MemberIndex, ReplicaId};
+use ssc_types::{MemberIndex, ReplicaId, StreamGeneration};
 
 use crate::{Slice, SliceError, StreamIndex};
 
@@ -20,6 +20,8 @@ pub enum StreamMessage {
     Subscribe {
         /// Identifies the subscription.
         subscription: SubscriptionId,
+        /// The generation to which the indices refer. The server sends nothing while its group has another.
+        generation: StreamGeneration,
         /// The first message that the puller lacks.
         next_index: StreamIndex,
         /// The highest acknowledgement that the puller has.
@@ -41,14 +43,15 @@ pub enum StreamMessage {
         /// The slice.
         slice: Slice,
     },
-    /// Reports that messages of the sender's stream have been unacknowledged for too long.
+    /// Reports that messages of the sender's stream have been unacknowledged for too long, or that it is broken.
     Probe {
         /// The certified head of that stream.
         head: Slice,
         /// The highest acknowledgement that the sender's group has inducted.
         ack_index: StreamIndex,
     },
-    /// Answers a probe with a certified head that carries a higher acknowledgement.
+    /// Answers a probe with a certified head that carries a higher acknowledgement, or a subscription to messages that
+    /// are acknowledged with the head that says so.
     ProbeReply(Slice),
     /// Names the member of the sender's group that carries the pair of streams. The sender keeps serving meanwhile.
     Redirect(MemberIndex),

@@ -220,6 +220,12 @@ impl Puller {
         }
     }
 
+    /// Forgets all about the discarded stream. The next step subscribes to the new one.
+    pub fn handle_new_generation(&mut self, context: &mut Context) {
+        self.unsubscribe(context);
+        *self = Self { subscription: self.subscription, ..Self::default() };
+    }
+
     pub fn handle_induction(&mut self) {
         self.induction_timeout_count = 0;
     }
@@ -266,7 +272,7 @@ impl Puller {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
-        if !context.is_active {
+        if !context.is_active || context.is_broken {
             self.announcements.clear();
             return self.stop_pulling(context);
         }
@@ -361,7 +367,8 @@ impl Puller {
         self.inbox.released_bytes = 0;
         let Progress { end_index: next_index, ack_index } = self.inbox.get_received_progress();
         let window_bytes = context.settings.window_bytes as i64 - self.inbox.held_bytes as i64;
-        let message = StreamMessage::Subscribe { subscription: self.subscription, next_index, ack_index, window_bytes };
+        let (subscription, generation) = (self.subscription, context.generation);
+        let message = StreamMessage::Subscribe { subscription, generation, next_index, ack_index, window_bytes };
         context.send_message(server, message);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ssc_types::{MemberIndex, MonotonicTime, StateError, StateRead};
+use ssc_types::{MemberIndex, MonotonicTime, StateError, StateRead, StreamGeneration};
 
 use super::context::{Context, MemberSet};
 use super::{MAX_WINDOW_BYTES, StreamMessage, SubscriptionId};
@@ -19,6 +19,7 @@ const MAX_AGE_COUNT: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Subscription {
     pub id: SubscriptionId,
+    pub generation: StreamGeneration,
     pub next_index: StreamIndex,
     pub ack_index: StreamIndex,
     pub window_bytes: i64,
@@ -84,6 +85,10 @@ impl Server {
         }
     }
 
+    pub fn handle_new_generation(&mut self) {
+        self.unacknowledged_ranges.clear();
+    }
+
     /// Tells the subscribers when another member should serve them, or this one again.
     pub fn send_redirects(&mut self, context: &mut Context) {
         for (&member, subscriber) in self.subscribers.iter_mut().filter(|(_, entry)| entry.subscription.is_some()) {
@@ -107,7 +112,15 @@ impl Server {
             let Some(subscription) = subscription.as_mut().filter(|_| context.poll_deadline(*start_time)) else {
                 continue;
             };
-            subscription.next_index = subscription.next_index.max(streams.snapshot.get_acknowledged_index(peer));
+            if context.is_broken || subscription.generation != context.generation {
+                continue;
+            }
+            let acknowledged_index = streams.snapshot.get_acknowledged_index(peer);
+            if subscription.next_index < acknowledged_index {
+                // The subscriber lags, or its group has lost the blocks that inducted these messages.
+                subscription.next_index = acknowledged_index;
+                context.send_message(member, StreamMessage::ProbeReply(streams.build_head_slice(peer)));
+            }
             while subscription.window_bytes > 0
                 && (subscription.next_index < head.end_index || subscription.ack_index < head.ack_index)
             {
@@ -125,14 +138,15 @@ impl Server {
         Ok(())
     }
 
-    /// Probes the links of this replica if an acknowledgement is overdue. Returns the members to keep connected.
+    /// Probes the links of this replica if an acknowledgement is overdue or the stream is broken. Returns the members
+    /// to keep connected.
     pub fn send_probes(&mut self, context: &mut Context, streams: &CertifiedStreams) -> MemberSet {
-        let Some(&(_, oldest_time)) = self.unacknowledged_ranges.front() else { return MemberSet::default() };
+        let overdue_time = self.unacknowledged_ranges.front().map(|(_, time)| *time + context.settings.probe_timeout);
+        let Some(start_time) = context.is_broken.then_some(context.now).or(overdue_time) else {
+            return MemberSet::default();
+        };
         let links: MemberSet = context.assignment.iter_links().map(|(_, member)| member).collect();
-        if !context.is_active
-            || links.is_empty()
-            || !context.poll_deadline(oldest_time + context.settings.probe_timeout)
-        {
+        if !context.is_active || links.is_empty() || !context.poll_deadline(start_time) {
             return MemberSet::default();
         }
         if context.now >= self.probe_interval_end {

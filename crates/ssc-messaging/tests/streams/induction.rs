@@ -133,12 +133,12 @@ fn delayed_acknowledgement_frees_storage_and_is_not_acknowledged() {
     assert_eq!(destination.build_slice(SOURCE, 0, 0).head.ack_index, 0);
     destination.certify_block(350);
 
-    let stream_root = source.certificate.header.stream_root;
     source.induct_slice(&destination.build_slice(SOURCE, 0, 0), 400).unwrap();
     source.certify_block(400);
     assert_eq!(source.streams.get_oldest_unacknowledged_time(DESTINATION), None);
     assert_eq!((source.streams.get_unacknowledged_response_bytes(DESTINATION), count_entries(&source)), (0, 2));
-    assert_eq!(source.certificate.header.stream_root, stream_root);
+    let head = source.build_slice(DESTINATION, 2, 0).head;
+    assert_eq!((head.end_index, head.ack_index, head.continuity.acknowledged_index), (2, 0, 2));
     assert_eq!((source.streams.get_next_ack_deadline(), destination.streams.get_next_ack_deadline()), (None, None));
 }
 

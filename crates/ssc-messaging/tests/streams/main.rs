@@ -4,3 +4,4 @@ mod exchange;
 mod group;
 mod induction;
 mod network;
+mod rollback;

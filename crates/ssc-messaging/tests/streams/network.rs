@@ -1,10 +1,14 @@
 //! Exchanges of several groups, joined by a network with a delay of one tick.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_messaging::{ExchangeAction, ExchangeSettings, MessageList, Slice, StreamExchange, StreamMessage};
-use ssc_types::{Bytes, GroupId, Now, ReplicaId, Timestamp};
+use ssc_messaging::{
+    ExchangeAction, ExchangeError, ExchangeSettings, MessageList, Slice, SliceError, StreamExchange, StreamMessage,
+    Streams,
+};
+use ssc_types::{Bytes, GroupId, MemoryState, Now, Registry, ReplicaId, Timestamp};
 
 use crate::group::{TestGroup, create_groups};
 
@@ -45,6 +49,7 @@ pub struct Network {
     pub time_ms: u64,
     /// No slices are taken into batches before this time.
     pub stall_end_ms: u64,
+    has_restored_group: bool,
     dials: BTreeSet<(ReplicaId, ReplicaId)>,
     packets: VecDeque<(u64, ReplicaId, ReplicaId, StreamMessage)>,
     batches: Vec<(u64, GroupId, Slice)>,
@@ -55,16 +60,9 @@ impl Network {
     pub fn new(group_sizes: &[usize], settings: ExchangeSettings) -> Self {
         let groups = create_groups(group_sizes);
         let (registry, now) = (groups[0].registry.clone(), Now::default());
-        let create_exchange = |(id, _): (ReplicaId, _)| {
-            let mut exchange = StreamExchange::new(registry.clone(), id, settings.clone(), now);
-            for member in (0..group_sizes[id.group.to_index()] as u8).filter(|&member| member != id.member) {
-                exchange.handle_peer_connected(now, ReplicaId { member, ..id });
-            }
-            exchange.set_active(now, true);
-            (id, exchange)
-        };
+        let replicas = registry.iter_replicas();
         let mut network = Self {
-            exchanges: registry.iter_replicas().map(create_exchange).collect(),
+            exchanges: replicas.map(|(id, _)| (id, create_exchange(&registry, id, settings.clone(), now))).collect(),
             groups,
             faults: BTreeMap::new(),
             inducted: BTreeMap::new(),
@@ -73,6 +71,7 @@ impl Network {
             batched_slice_count: 0,
             time_ms: 0,
             stall_end_ms: 0,
+            has_restored_group: false,
             dials: BTreeSet::new(),
             packets: VecDeque::new(),
             batches: Vec::new(),
@@ -97,6 +96,27 @@ impl Network {
         self.groups.iter_mut().for_each(|group| group.registry = registry.clone());
         self.exchanges.values_mut().for_each(|exchange| exchange.set_registry(now, registry.clone()));
         self.changed_groups.insert(GroupId(group));
+    }
+
+    /// Restarts the replicas of `group` from the older `state`.
+    pub fn restore_group(&mut self, group: u16, state: MemoryState) {
+        self.has_restored_group = true;
+        self.exchanges.retain(|id, _| id.group.0 != group);
+        self.dials.retain(|(id, _)| id.group.0 != group);
+        self.update_connections();
+        let entry = &mut self.groups[usize::from(group)];
+        (entry.streams, entry.state) = (Streams::load(&entry.registry, entry.id, &state).unwrap(), state);
+        let (registry, now) = (entry.registry.clone(), self.get_now());
+        for (id, _) in registry.iter_replicas().filter(|(id, _)| id.group.0 == group) {
+            self.exchanges.insert(id, create_exchange(&registry, id, ExchangeSettings::default(), now));
+        }
+        self.changed_groups.insert(GroupId(group));
+    }
+
+    pub fn start_generation(&mut self, group: u16, peer: u16, generation: u64) {
+        let entry = &mut self.groups[usize::from(group)];
+        entry.streams.start_generation(&mut entry.state, GroupId(peer), generation);
+        self.changed_groups.insert(entry.id);
     }
 
     pub fn count_inducted(&self, source: u16, destination: u16) -> usize {
@@ -159,7 +179,12 @@ impl Network {
                 self.packets.push_back((time_ms, from, to, message));
             } else if self.connections.contains(&(from.min(to), from.max(to))) {
                 let result = self.exchanges.get_mut(&to).unwrap().handle_message(now, from, message);
-                assert!(result.is_ok() || self.faults.contains_key(&from), "honest {from} caused {result:?}");
+                let is_fork = self.has_restored_group
+                    && matches!(result, Err(ExchangeError::InvalidSlice(SliceError::WrongAccumulator(_))));
+                assert!(
+                    result.is_ok() || is_fork || self.faults.contains_key(&from),
+                    "honest {from} caused {result:?}"
+                );
             }
         }
     }
@@ -240,6 +265,15 @@ impl Network {
             }
         }
     }
+}
+
+fn create_exchange(registry: &Arc<Registry>, id: ReplicaId, settings: ExchangeSettings, now: Now) -> StreamExchange {
+    let mut exchange = StreamExchange::new(registry.clone(), id, settings, now);
+    for (peer, _) in registry.iter_replicas().filter(|(peer, _)| peer.group == id.group && *peer != id) {
+        exchange.handle_peer_connected(now, peer);
+    }
+    exchange.set_active(now, true);
+    exchange
 }
 
 fn get_delay_ms(fault: Option<Fault>) -> u64 {

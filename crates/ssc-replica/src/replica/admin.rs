@@ -100,6 +100,7 @@ impl Replica {
             time: now.wall,
             checkpoint_height: tree.map_or(0, |tree| tree.get_durable_checkpoint().height),
             connected_peers: self.outbox.get_connected_peers().to_vec(),
+            broken_streams: pipeline.map(|pipeline| pipeline.executor.list_broken_streams()).unwrap_or_default(),
             state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
             sync: self.state.get_sync_progress(),
             registry_version: registry.version,

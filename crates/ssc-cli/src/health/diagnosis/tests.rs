@@ -18,6 +18,7 @@ fn build_replica(group: u16, member: u8) -> ReplicaDetails {
         time: Timestamp(1000),
         checkpoint_height: 0,
         connected_peers: (0..4).filter(|peer| *peer != member).collect(),
+        broken_streams: Vec::new(),
         state_bytes: 0,
         sync: None,
         registry_version: 1,
@@ -102,6 +103,7 @@ fn faults_of_a_serving_group_are_named() {
 fn streams_come_from_the_median_replica_and_invalid_peers_are_ignored() {
     let build_stream = |peer| StreamStatus {
         peer: GroupId(peer),
+        generation: 0,
         sent_count: 9,
         acknowledged_count: 4,
         inducted_count: 0,

@@ -1,0 +1,90 @@
+//! The repair of the streams between two groups, which an update of the registry orders.
+//!
+//! Each of the two groups applies it by itself. The version of the update is the generation of the new streams, so
+//! neither group inducts a slice or delivers a response from the other side of the repair.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ssc_types::{FailureReason, GroupId, RegistryChange, RegistryRecord, StateError, StreamGeneration};
+
+use crate::Payload;
+use crate::context::BlockContext;
+use crate::cost::SLOT_FUEL;
+use crate::invocation::SlotState;
+use crate::invocation_table::InvocationTable;
+use crate::service_log::LogBuffer;
+use crate::transaction::build_failure;
+
+impl BlockContext<'_> {
+    /// Applies the repairs that the records of this block have added to the registry. It precedes all other steps.
+    pub fn repair_streams(&mut self, payloads: &[&Payload]) -> Result<(), StateError> {
+        if payloads.iter().all(|payload| payload.records.is_empty()) {
+            return Ok(());
+        }
+        let mut peers = BTreeSet::new();
+        for (peer, generation) in self.collect_generations() {
+            if generation > self.state.streams.get_generation(peer) {
+                self.state.streams.start_generation(self.tree, peer, generation);
+                peers.insert(peer);
+            }
+        }
+        if peers.is_empty() { Ok(()) } else { self.end_open_calls(&peers) }
+    }
+
+    /// Returns the version of the newest repair for each peer group that has one.
+    fn collect_generations(&self) -> BTreeMap<GroupId, StreamGeneration> {
+        let mut generations = BTreeMap::new();
+        for record in self.state.history.get_records() {
+            let RegistryRecord::Update(signed) = &**record else { continue };
+            for change in &signed.update.changes {
+                let RegistryChange::RepairStreams { group, peers } = change else { continue };
+                if *group == self.group {
+                    generations.extend(peers.iter().map(|peer| (*peer, signed.update.version)));
+                } else if peers.contains(&self.group) {
+                    generations.insert(*group, signed.update.version);
+                }
+            }
+        }
+        generations.retain(|peer, _| *peer != self.group && self.registry.get_group(*peer).is_some());
+        generations
+    }
+
+    /// Ends each open call to one of `peers` with an unknown outcome, and logs that for its service.
+    fn end_open_calls(&mut self, peers: &BTreeSet<GroupId>) -> Result<(), StateError> {
+        let mut callers = Vec::new();
+        InvocationTable::load(self.tree, |key, invocation| {
+            let calls = Vec::from_iter(invocation.slots.entries.iter().filter_map(|slot| match slot.state {
+                SlotState::Call { callee, .. } if peers.contains(&callee.group) => Some((slot.handle, callee.group)),
+                _ => None,
+            }));
+            if !calls.is_empty() {
+                callers.push((key, invocation.service.clone(), calls));
+            }
+        })?;
+        for (key, name, calls) in callers {
+            let mut call_counts = BTreeMap::<GroupId, u64>::new();
+            for (handle, peer) in calls {
+                let message = format!(
+                    "the stream to group {peer} was repaired after a rollback; the call may or may not have run"
+                );
+                self.deliver_response(peer, key, handle, build_failure(FailureReason::OutcomeUnknown, true, message))?;
+                self.charge_fuel(SLOT_FUEL);
+                *call_counts.entry(peer).or_default() += 1;
+            }
+            if self.state.services.find_same_service(self.tree, &name, key.service_id)?.is_none() {
+                continue;
+            }
+            let mut log = LogBuffer::default();
+            for (peer, call_count) in call_counts {
+                let line = format!(
+                    "a stream repair ended calls of invocation {} to group {peer} with an unknown outcome (count: {call_count})",
+                    key.invocation_id
+                );
+                log.push_line(line, true);
+            }
+            let log_fuel = self.append_log(key.service_id, log)?;
+            self.charge_fuel(log_fuel);
+        }
+        Ok(())
+    }
+}

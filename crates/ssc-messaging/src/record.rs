@@ -1,0 +1,20 @@
+//! The encoding of the state entries of this crate: a base value, followed by an extension unless that is the default.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Bytes, StateError, codec};
+
+pub(crate) fn encode_entry<E: Serialize + Default + PartialEq>(base: &impl Serialize, extension: &E) -> Bytes {
+    if *extension == E::default() { codec::encode(base) } else { codec::encode(&(base, extension)) }
+}
+
+/// Returns the base value and the extension. State files are checksummed, so a failure means a format mismatch.
+pub(crate) fn decode_entry<'a, B: Deserialize<'a>, E: Deserialize<'a> + Default>(
+    key: &[u8],
+    value: &'a [u8],
+) -> Result<(B, E), StateError> {
+    let build_error = |cause: String| StateError::Io(format!("stream entry with key {key:02x?}: {cause}"));
+    match postcard::take_from_bytes(value).map_err(|error| build_error(error.to_string()))? {
+        (base, []) => Ok((base, E::default())),
+        (base, remainder) => Ok((base, codec::decode(remainder).map_err(|error| build_error(error.to_string()))?)),
+    }
+}
