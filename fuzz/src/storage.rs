@@ -72,10 +72,14 @@ fn append_record(log: &mut Log, record: &[u8]) {
     }
 }
 
+fn build_limits() -> Limits {
+    Limits { flush_bytes: 4 << 10, ..Limits::default() }
+}
+
 fn open_tree(file_system: &MemoryFileSystem) -> StateTree {
-    let settings = TreeSettings { cache_bytes: 16 << 10, max_open_files: 8, ..TreeSettings::default() };
-    StateTree::open(Arc::new(file_system.clone()), settings, &Limits { flush_bytes: 4 << 10, ..Limits::default() })
-        .unwrap()
+    let settings =
+        TreeSettings { cache_bytes: 16 << 10, metadata_bytes: 6 << 10, max_open_files: 8, ..TreeSettings::default() };
+    StateTree::open(Arc::new(file_system.clone()), settings, &build_limits()).unwrap()
 }
 
 fn scan_entries(tree: &StateTree) -> Result<Entries, StateError> {
@@ -142,7 +146,8 @@ fn check_reads(tree: &StateTree) {
 
 /// Peer 0 corrupts its responses with `corruptions`, and peer 1 is honest.
 fn run_sync<'a>(file_system: &MemoryFileSystem, mut corruptions: impl Iterator<Item = &'a [u8]>) {
-    let mut sync = StateSync::new(Arc::new(file_system.clone()), FIXTURE.checkpoint, SyncSettings::default());
+    let mut sync =
+        StateSync::new(Arc::new(file_system.clone()), FIXTURE.checkpoint, SyncSettings::default(), &build_limits());
     for now in (0..1000).map(|index| Duration::from_millis(100) * index) {
         for peer in 0..2 {
             while let Some(request) = sync.poll_request(peer, now) {

@@ -136,6 +136,11 @@ impl Executor {
         })
     }
 
+    /// Returns [`Self::get_next_work_time`], or an earlier time at which the state tree needs blocks to reclaim space.
+    pub fn get_next_block_time(&self) -> Option<Timestamp> {
+        self.get_next_work_time().into_iter().chain(self.tree.get_next_work_time()).min()
+    }
+
     /// Returns whether further updates for `service` would wait long or be answered as overloaded.
     pub fn is_service_backlogged(&self, service: &ServiceName) -> bool {
         let Some(GroupState { scheduler, .. }) = &self.state else { return false };

@@ -36,7 +36,10 @@ pub struct NodeArguments {
     /// The bearer token of /metrics, which is created if it is missing [default: metrics.token beside the cluster file]
     #[arg(long, value_name = "FILE", requires = "metrics_port")]
     pub metrics_token_file: Option<PathBuf>,
-    /// The size of the state cache of a replica
+    /// The memory from which a replica sizes its caches [default: its share of the memory of the host or the cgroup]
+    #[arg(long, value_name = "BYTES")]
+    pub memory_bytes: Option<u64>,
+    /// The size of the state cache of a replica [default: about a quarter of its memory, up to 1 GiB]
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
     /// Send votes to all members, which saves half a round trip per block and costs more messages

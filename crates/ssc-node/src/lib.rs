@@ -18,6 +18,7 @@ mod inventory;
 mod key_file;
 mod lanes;
 mod local_cluster;
+mod memory;
 mod monitoring;
 mod node;
 mod partition;

@@ -19,6 +19,7 @@ use crate::data_directory::open_data_directory;
 use crate::event_loop::{Clock, EventLoop};
 use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
+use crate::memory::size_caches;
 use crate::monitoring::{BearerToken, initialize_logging, is_log_format_json, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::{STACK_BYTES, exit_with_parent};
@@ -126,9 +127,10 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
-    if let Some(cache_bytes) = arguments.cache_bytes {
-        settings.tree.cache_bytes = cache_bytes as u64;
-    }
+    size_caches(&mut settings.tree, arguments, history.get_registry(), id);
+    // Reopening a table costs a further read from the disk.
+    settings.tree.max_open_files =
+        (raise_descriptor_limit() / 4).clamp(settings.tree.max_open_files as u64, 1 << 16) as usize;
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok((ReplicaConfig { registry, id, keys, settings }, history))
 }

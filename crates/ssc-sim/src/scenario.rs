@@ -193,6 +193,7 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
     settings.log.min_segment_bytes = random.draw_scaled(4096, 32 << 10);
     settings.log.max_segment_bytes = settings.log.min_segment_bytes << random.draw_index(3);
     settings.tree.cache_bytes = random.draw_scaled(1024, 1 << 20);
+    settings.tree.metadata_bytes = settings.tree.cache_bytes / 2;
     settings.tree.lease_timeout = random.draw_duration_ms(1000, 30_000);
     settings.consensus.min_view_timeout = random.draw_duration_ms(200, 1000);
     settings.consensus.resend_interval = random.draw_duration_ms(200, 500);
@@ -206,10 +207,11 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
         settings.exchange.max_slice_bytes => 20, 4000;
         settings.exchange.window_bytes => 500, 20_000;
         settings.tree.max_open_files => 1, 16;
-        settings.tree.min_lease_checkpoints => 2, 64;
+        settings.tree.lease_bytes => 20_000, 1 << 20;
         settings.sync.max_requests_per_peer => 1, 8;
         settings.sync.max_active_files => 1, 16;
         settings.sync.max_buffered_bytes => 1000, 100_000;
     }
+    settings.sync.max_duplicate_bytes = settings.sync.max_buffered_bytes as u64 / 4;
     settings
 }

@@ -8,6 +8,7 @@
 //!
 //! A blob gets its name only after it has been synced, so a power loss leaves no incomplete blob.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -40,6 +41,26 @@ pub(crate) fn format_partial_name(digest: Digest) -> String {
 /// Returns the digest in `name`, if it starts with `prefix`.
 pub(crate) fn parse_digest(name: &str, prefix: &str) -> Option<Digest> {
     name.strip_prefix(prefix)?.parse().ok()
+}
+
+/// Deletes the complete and the partial blobs that are not in `live_blobs`.
+pub(crate) fn remove_unlisted_blobs(directory: &Directory, live_blobs: &BTreeSet<Digest>) -> Result<(), StoreError> {
+    for name in directory.list_files()? {
+        let digest = parse_digest(&name, BLOB_PREFIX).or_else(|| parse_digest(&name, PARTIAL_PREFIX));
+        if digest.is_some_and(|digest| !live_blobs.contains(&digest)) {
+            directory.remove_file(&name)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn remove_temporary_files(directory: &Directory) -> Result<(), StoreError> {
+    let names = directory.list_files()?;
+    names.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)).try_for_each(|name| directory.remove_file(name))
+}
+
+pub(crate) fn list_complete_blobs(directory: &Directory) -> Result<BTreeSet<Digest>, StoreError> {
+    Ok(directory.list_files()?.iter().filter_map(|name| parse_digest(name, BLOB_PREFIX)).collect())
 }
 
 /// A chunk list that matches the digest of its blob.
@@ -132,6 +153,7 @@ pub(crate) fn read_blob(directory: &Directory, digest: Digest) -> Result<Vec<u8>
 }
 
 /// A synced blob that still has its temporary name.
+#[derive(Clone)]
 pub(crate) struct StagedBlob {
     temporary_name: String,
     pub digest: Digest,
@@ -139,9 +161,15 @@ pub(crate) struct StagedBlob {
 }
 
 impl StagedBlob {
-    /// Gives the blob its final name, which is durable after the next sync of `directory`.
+    /// Gives the blob its final name, unless an earlier call has. The name is durable after the next sync of `directory`.
     pub fn install(&self, directory: &Directory) -> Result<(), StoreError> {
-        directory.rename_file(&self.temporary_name, &format_blob_name(self.digest))
+        let name = format_blob_name(self.digest);
+        match directory.rename_file(&self.temporary_name, &name) {
+            Err(_) if directory.open_file(&self.temporary_name)?.is_none() && directory.open_file(&name)?.is_some() => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 }
 

@@ -17,6 +17,8 @@ use crate::table::{Geometry, Run, Table, compare_keys, find_table};
 const FORMAT_VERSION: u32 = 1;
 
 const POINTER_NAME: &str = "checkpoint";
+/// An empty file that marks the blobs beside those of the durable checkpoint as the progress of a state sync.
+pub(crate) const SYNC_MARKER_NAME: &str = "syncing";
 
 /// A merge in progress. It advances by one step per checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,21 +62,44 @@ pub(crate) struct ChainState {
     pub named_checkpoint: CheckpointId,
 }
 
+/// What the schedule assumes about a checkpoint until a header names it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Forecast {
+    /// The block time from which a header names it, even if little is written.
+    pub naming_time: Timestamp,
+    /// The size of the tables of its predecessor, plus that of the memtable.
+    pub table_bytes: u64,
+}
+
 /// The default is the empty state at height 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub chain: ChainState,
     pub annotation: Bytes,
-    /// The input bytes that the next step of each merge consumes.
+    /// The bytes that the next step of each merge writes, if its inputs hold no garbage.
     pub step_bytes: u64,
     /// Newest first.
     pub levels: Vec<Level>,
+    pub forecast: Forecast,
+    /// The block time from which the next checkpoint is due even without writes, to merge or to look for garbage.
+    pub review_time: Timestamp,
+    /// The length of the newest run if this checkpoint has flushed it, and otherwise 0.
+    pub flushed_table_count: u32,
 }
 
 impl Manifest {
     /// Yields all tables, those of the deepest level first.
     pub fn iter_tables(&self) -> impl DoubleEndedIterator<Item = &Arc<Table>> {
         self.levels.iter().rev().flat_map(|level| level.iter_runs().rev()).flatten()
+    }
+
+    /// Returns the tables that hold the writes since the previous checkpoint.
+    pub fn get_flushed_tables(&self) -> &[Arc<Table>] {
+        self.levels
+            .iter()
+            .flat_map(Level::iter_runs)
+            .next()
+            .map_or(&[], |run| &run[..self.flushed_table_count as usize])
     }
 
     /// Returns the maximum number of runs that a lookup consults.
@@ -145,6 +170,12 @@ pub(crate) fn read_pointer(directory: &Directory) -> Result<CheckpointId, StoreE
     }
 }
 
+/// Durably makes a restart open the empty state.
+pub(crate) fn remove_pointer(directory: &Directory) -> Result<(), StoreError> {
+    directory.remove_file(POINTER_NAME)?;
+    directory.sync()
+}
+
 /// Atomically and durably makes `id` the checkpoint that a restart opens. Its blobs must be durable.
 pub(crate) fn write_pointer(directory: &Directory, id: CheckpointId) -> Result<(), StoreError> {
     let mut content = encode_with_version(&id);
@@ -153,5 +184,6 @@ pub(crate) fn write_pointer(directory: &Directory, id: CheckpointId) -> Result<(
     file.write_at(0, &content)?;
     file.sync()?;
     file.rename_to(directory, POINTER_NAME)?;
-    directory.sync()
+    directory.sync()?;
+    directory.remove_file(SYNC_MARKER_NAME)
 }

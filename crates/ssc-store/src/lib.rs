@@ -18,6 +18,6 @@ pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFile
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
-    BlockInfo, BlockSummary, RecordedWrite, StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings,
+    BlockInfo, BlockSummary, DiskUsage, RecordedWrite, StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings,
     TreeStatistics, read_state_file,
 };

@@ -47,8 +47,8 @@ fn state_digest_and_checkpoint_root_are_unchanged() {
     let summary = summary.unwrap();
     expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"]
         .assert_eq(&summary.state_digest.to_string());
-    expect!["7dba8cde08f8d7ee490d2fc5a390bfbfdb4caaad2abe85f38e2c67024c87c782"]
+    expect!["56f5772e31d587175e937e93cc6af0760815b2b3bc83ea4bac66ffc72ed66d67"]
         .assert_eq(&summary.checkpoint.root.to_string());
-    expect!["61538a4e555746f198381f4e795ac5efd0f6d01aaaf9aec9290096642aa2d41c"]
+    expect!["c89e2229dff9713b394d6e40dc37fd6880bdae7598175a3a4cbb20668c1ff8d1"]
         .assert_eq(&hash_file(&file_system, "checkpoint"));
 }

@@ -35,6 +35,7 @@ pub fn sync_directory(source: &mut Tree, path: &Path) -> Result<()> {
         Arc::new(OsFileSystem::open(path)?),
         source.tree.get_durable_checkpoint(),
         SyncSettings::default(),
+        &ssc_types::Limits::default(),
     );
     let start = Instant::now();
     while !sync.is_complete() {

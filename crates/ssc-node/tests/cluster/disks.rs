@@ -241,6 +241,21 @@ pub async fn full_disk_stops_the_replica_without_a_wrong_answer() {
     group.verify_target().await;
 }
 
+pub async fn idle_group_returns_the_space_of_a_deleted_service() {
+    let mut group = LineGroup::start(None).await;
+    group.append_lines(40).await;
+    group.wait_for_target().await;
+    let compute_table_bytes = || group.list_files("state-").iter().map(|path| get_file_length(path)).sum::<u64>();
+    assert!(compute_table_bytes() > 20 * LINE_BYTES as u64);
+    let Fixture { client, key, .. } = &group.fixture;
+    client.delete(key, SERVICE.parse().unwrap()).await.unwrap().get_reply().unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while compute_table_bytes() > 2 * LINE_BYTES as u64 {
+        assert!(Instant::now() < deadline, "{} bytes of tables remain", compute_table_bytes());
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
 pub async fn disk_memory_and_replay_stay_flat_at_a_constant_state_size() {
     let group = LineGroup::start(None).await;
     let mut samples = Vec::new();

@@ -43,6 +43,7 @@ fn main() -> ExitCode {
         disks::state_sync_reports_progress_and_resumes_after_a_kill,
         #[cfg(target_os = "linux")]
         disks::full_disk_stops_the_replica_without_a_wrong_answer,
+        disks::idle_group_returns_the_space_of_a_deleted_service,
         disks::disk_memory_and_replay_stay_flat_at_a_constant_state_size,
         faults::partition_silences_a_replica_until_it_heals,
         faults::calls_cross_groups_and_survive_a_restart_of_all_processes,

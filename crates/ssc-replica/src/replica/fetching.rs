@@ -131,10 +131,11 @@ impl Replica {
             return self.outbox.send_member(peer, &PeerMessage::Trimmed { height });
         }
         // A peer that fetches old blocks after a state sync still needs its lease.
-        if block.is_some_and(|(height, _)| height.saturating_add(BLOCKS_PER_ANSWER) < self.log.get_certified_height())
+        if let Some((height, _)) = block
+            && height.saturating_add(BLOCKS_PER_ANSWER) < self.log.get_certified_height()
             && let Some(tree) = self.state.get_tree_mut()
         {
-            tree.renew_lease(now.monotonic, peer);
+            tree.renew_lease(now.monotonic, peer, height.saturating_sub(BLOCKS_PER_ANSWER));
         }
         let (budget, digests) = (&mut self.serve_budgets[usize::from(peer)], BTreeSet::from_iter(digests));
         let mut batches = Vec::new();

@@ -24,7 +24,7 @@ impl Replica {
 
     /// Returns whether a block without batches would have work now, and otherwise schedules a wake-up for then.
     pub(super) fn has_runnable_work(&mut self, now: Now) -> bool {
-        let Some(time) = self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_next_work_time()) else {
+        let Some(time) = self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_next_block_time()) else {
             return false;
         };
         // The wall clock may jump, so a distant deadline is checked again in between.

@@ -186,14 +186,23 @@ impl Replica {
             State::Executing(pipeline) => {
                 let applied_height = pipeline.get_applied_header().height;
                 let fault_tolerance = self.config.get_group().get_fault_tolerance();
+                // A restart deletes the files of a checkpoint that was not durable yet. If all replicas restart, only
+                // their replay writes those again, so no claim of a peer may interrupt it.
+                let can_replay =
+                    self.log.find_certified_key(applied_height + 1).is_some_and(|key| self.log.has_batches(key));
                 newest.height > applied_height
-                    && (self.catch_up.is_sync_needed(now.monotonic, fault_tolerance)
+                    && ((!can_replay && self.catch_up.is_sync_needed(now.monotonic, fault_tolerance))
                         || self.log.is_trimmed(applied_height + 1))
             }
         };
         if is_sync_needed {
             tracing::info!(checkpoint_height = newest.height, "state sync starts");
-            let sync = StateSync::new(self.file_system.clone(), newest, self.config.settings.sync.clone());
+            let sync = StateSync::new(
+                self.file_system.clone(),
+                newest,
+                self.config.settings.sync.clone(),
+                &self.config.registry.limits,
+            );
             self.state = State::Syncing(Box::new(sync));
         }
     }

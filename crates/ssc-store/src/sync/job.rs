@@ -1,18 +1,24 @@
 //! The disk I/O of state sync. A job runs its tasks in order, and only one job is in flight.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ssc_types::{CheckpointId, Digest};
 
+use super::merging::run_local_merge_steps;
 use crate::StoreError;
-use crate::blob::{ChunkList, format_blob_name, format_partial_name};
-use crate::checkpoint::{Checkpoint, write_pointer};
+use crate::blob::{ChunkList, format_blob_name, format_partial_name, remove_temporary_files, remove_unlisted_blobs};
+use crate::checkpoint::{Checkpoint, SYNC_MARKER_NAME, read_pointer, remove_pointer, write_pointer};
 use crate::file_system::{Directory, NamedFile};
 use crate::job_scope::{JobToken, ScopedResult};
+use crate::table::Geometry;
 
 /// Blocking I/O of a state sync. Pass its result to [`super::StateSync::handle_job_result`].
 pub struct SyncJob {
     pub(super) token: JobToken,
     pub(super) directory: Directory,
+    pub(super) geometry: Geometry,
     pub(super) tasks: Vec<Task>,
 }
 
@@ -42,39 +48,52 @@ pub(super) enum Task {
         digest: Digest,
         file: NamedFile,
     },
-    Remove(String),
+    /// Runs the merge steps between two consecutive checkpoints, as far as their inputs are local.
+    Merge {
+        checkpoint: Arc<Checkpoint>,
+        successor: Arc<Checkpoint>,
+    },
+    /// Deletes the blobs that are neither needed nor part of a local checkpoint that is kept.
+    Collect {
+        needed_blobs: BTreeSet<Digest>,
+        keeps_local_checkpoint: bool,
+    },
     /// Makes the installed blobs durable, and then points restarts at the checkpoint.
     Publish(Option<CheckpointId>),
 }
 
 pub(super) enum Output {
-    Manifest(Checkpoint),
+    Manifest(Arc<Checkpoint>),
     MissingManifest(CheckpointId),
     MissingChunkList(Digest),
     MissingChunks { digest: Digest, blob: PartialBlob, indices: Vec<usize> },
     Written { byte_count: usize },
-    Verified(Digest),
-    Installed(Digest),
-    Removed,
+    Complete(Digest),
+    Merged(Vec<Digest>),
+    Collected,
     Published,
 }
 
 impl SyncJob {
     /// Performs the I/O.
     pub fn run(self) -> SyncJobResult {
-        let Self { token, directory, tasks } = self;
+        let Self { token, directory, geometry, tasks } = self;
         SyncJobResult(token.run_job(|token| {
-            tasks.into_iter().take_while(|_| !token.is_cancelled()).map(|task| task.run(&directory)).collect()
+            tasks
+                .into_iter()
+                .take_while(|_| !token.is_cancelled())
+                .map(|task| task.run(&directory, geometry, token))
+                .collect()
         }))
     }
 }
 
 impl Task {
-    fn run(self, directory: &Directory) -> Result<Output, StoreError> {
+    fn run(self, directory: &Directory, geometry: Geometry, token: &JobToken) -> Result<Output, StoreError> {
         match self {
             Self::ReadManifest(id) => match Checkpoint::read(directory, id) {
                 Err(StoreError::CorruptFile(_)) => Ok(Output::MissingManifest(id)),
-                result => result.map(Output::Manifest),
+                result => result.map(Arc::new).map(Output::Manifest),
             },
             Self::Inspect { digest, chunks: None } => inspect_local_blob(directory, digest),
             Self::Inspect { digest, chunks: Some(chunks) } => start_partial_blob(directory, digest, chunks),
@@ -82,13 +101,40 @@ impl Task {
                 file.write_at(offset, &data).map(|()| Output::Written { byte_count: data.len() })
             }
             Self::Install { digest, file } => install_blob(directory, digest, file),
-            Self::Remove(name) => directory.remove_file(&name).map(|()| Output::Removed),
+            Self::Merge { checkpoint, successor } => {
+                run_local_merge_steps(directory, geometry, &checkpoint.manifest, &successor.manifest, token)
+                    .map(Output::Merged)
+            }
+            Self::Collect { needed_blobs, keeps_local_checkpoint } => {
+                collect_garbage(directory, needed_blobs, keeps_local_checkpoint).map(|()| Output::Collected)
+            }
             Self::Publish(id) => {
                 directory.sync()?;
                 id.map_or(Ok(()), |id| write_pointer(directory, id)).map(|()| Output::Published)
             }
         }
     }
+}
+
+fn collect_garbage(
+    directory: &Directory,
+    mut live_blobs: BTreeSet<Digest>,
+    keeps_local_checkpoint: bool,
+) -> Result<(), StoreError> {
+    if directory.open_file(SYNC_MARKER_NAME)?.is_none() {
+        directory.create_file(SYNC_MARKER_NAME)?;
+        directory.sync()?;
+    }
+    if keeps_local_checkpoint {
+        match read_pointer(directory).and_then(|id| Checkpoint::read(directory, id)) {
+            Err(StoreError::CorruptFile(_) | StoreError::CorruptPointer) => {}
+            result => live_blobs.extend(result?.iter_blobs()),
+        }
+    } else {
+        remove_pointer(directory)?;
+    }
+    remove_temporary_files(directory)?;
+    remove_unlisted_blobs(directory, &live_blobs)
 }
 
 /// Verifies the local copy of a blob. A damaged copy becomes a partial blob, whose good chunks are reused.
@@ -98,7 +144,7 @@ fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, S
         if let Some(chunks) = ChunkList::read(&file, digest)?
             && has_all_chunks(&file, &chunks)?
         {
-            return Ok(Output::Verified(digest));
+            return Ok(Output::Complete(digest));
         }
         file.rename_to(directory, &partial_name)?;
     }
@@ -159,5 +205,5 @@ fn has_all_chunks(file: &NamedFile, chunks: &ChunkList) -> Result<bool, StoreErr
 fn install_blob(directory: &Directory, digest: Digest, file: NamedFile) -> Result<Output, StoreError> {
     file.sync()?;
     file.rename_to(directory, &format_blob_name(digest))?;
-    Ok(Output::Installed(digest))
+    Ok(Output::Complete(digest))
 }

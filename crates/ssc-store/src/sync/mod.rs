@@ -3,18 +3,17 @@
 //! - The checkpoint root names the manifest, the manifest names the tables, and each file's digest names the
 //!   hashes of its chunks. So every response is verified on arrival, and a faulty peer costs only time.
 //! - Local files are verified and reused, down to single chunks. This is also how a sync resumes after a crash.
-//! - Tables are fetched deepest level first, because those change least.
-//! - Every request leases the target on the peer. The target moves to a newer checkpoint only if that costs at most
-//!   half the progress since its last move, or if the peers no longer have it. So while its lease lasts, a sync
-//!   converges at any write rate and fetches at most twice the state.
-//! - The local checkpoint stays intact until the new one is complete and durable.
+//! - Every request leases the target on the peer. [`target`] moves it along with the checkpoints of the group.
+//! - The local checkpoint stays intact until the new one is durable, or until both together take too much space.
 
 mod download;
 mod job;
+mod merging;
 mod peer;
 mod protocol;
+mod target;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,16 +23,16 @@ use job::{Output, Task};
 pub use job::{SyncJob, SyncJobResult};
 use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
-use ssc_types::{CheckpointId, Digest, MemberIndex, MonotonicTime, SyncProgress, codec};
+use ssc_types::{CheckpointId, Digest, Limits, MemberIndex, MonotonicTime, SyncProgress};
+use target::Target;
 
-use crate::blob::{format_blob_name, format_partial_name};
-use crate::checkpoint::Checkpoint;
 use crate::file_system::Directory;
 use crate::job_scope::JobScope;
+use crate::table::Geometry;
 use crate::{FileSystem, StoreError};
 
-/// Bounds the share of the bandwidth that the manifests of newer checkpoints take.
-const TABLE_BYTES_PER_MANIFEST_BYTE: u64 = 16;
+/// Bounds the list of the checkpoints after the target. A manifest names its predecessor, so none is lost.
+const MAX_NEWER_CHECKPOINT_COUNT: usize = 4096;
 /// The longest idle time that `max_bytes_per_s` credits. It exceeds the interval at which the caller polls.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
 
@@ -46,6 +45,8 @@ pub struct SyncSettings {
     pub max_active_files: usize,
     /// No requests are sent while this many received bytes wait for the disk.
     pub max_buffered_bytes: usize,
+    /// Once this many bytes are fetched, the sync deletes the files of the local checkpoint that the target lacks.
+    pub max_duplicate_bytes: u64,
     /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
     /// After this time a request counts as lost, and the peer gets fewer requests.
@@ -61,23 +62,12 @@ impl Default for SyncSettings {
             max_requests_per_peer: 8,
             max_active_files: 16,
             max_buffered_bytes: 32 << 20,
+            max_duplicate_bytes: 96 << 20,
             hedging_delay: Duration::from_millis(200),
             request_timeout: Duration::from_secs(3),
             max_bytes_per_s: None,
         }
     }
-}
-
-/// The files to complete.
-struct Target {
-    /// `None` for the repair of one file.
-    id: Option<CheckpointId>,
-    /// The length of each table.
-    tables: BTreeMap<Digest, u64>,
-    /// The tables whose download has not started, deepest level first.
-    queue: VecDeque<Digest>,
-    /// The bytes that were missing when this became the target.
-    initial_missing_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,22 +81,23 @@ enum Phase {
 pub struct StateSync {
     directory: Directory,
     settings: SyncSettings,
+    geometry: Geometry,
     job_scope: JobScope,
     phase: Phase,
     target: Option<Target>,
     /// The newest certified checkpoint.
     newest: CheckpointId,
-    /// The checkpoint whose manifest is being loaded, to decide whether it becomes the target.
+    /// The known checkpoints after the target.
+    newer_checkpoints: BTreeSet<CheckpointId>,
+    /// The checkpoint whose manifest is being loaded.
     candidate: Option<CheckpointId>,
-    last_candidate: Option<CheckpointId>,
-    /// The value of `fetched_bytes` from which another candidate is worth the cost of its manifest.
-    next_candidate_bytes: u64,
-    /// In order of priority.
+    /// The candidate replaces the target, instead of becoming its last successor.
+    is_jumping: bool,
+    keeps_local_checkpoint: bool,
+    /// In order of priority: manifests and flushed tables, then the tables of the target by rank.
     downloads: Vec<Download>,
     /// The blobs that are complete on the local disk.
     complete_blobs: BTreeSet<Digest>,
-    /// Those of them that this sync has fetched, and deletes again if the target moves past them.
-    fetched_blobs: BTreeSet<Digest>,
     peers: BTreeMap<MemberIndex, Peer>,
     tasks: Vec<Task>,
     is_job_in_flight: bool,
@@ -119,20 +110,26 @@ pub struct StateSync {
 
 impl StateSync {
     /// Starts to fetch checkpoint `target`, which a certified header must name.
-    pub fn new(file_system: Arc<dyn FileSystem>, target: CheckpointId, settings: SyncSettings) -> Self {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        target: CheckpointId,
+        settings: SyncSettings,
+        limits: &Limits,
+    ) -> Self {
         Self {
             directory: Directory(file_system),
             settings,
+            geometry: Geometry::new(limits),
             job_scope: JobScope::default(),
             phase: Phase::Fetching,
             target: None,
             newest: target,
             candidate: None,
-            last_candidate: None,
-            next_candidate_bytes: 0,
+            newer_checkpoints: BTreeSet::new(),
+            is_jumping: false,
+            keeps_local_checkpoint: true,
             downloads: Vec::new(),
             complete_blobs: BTreeSet::new(),
-            fetched_blobs: BTreeSet::new(),
             peers: BTreeMap::new(),
             tasks: Vec::new(),
             is_job_in_flight: false,
@@ -146,19 +143,25 @@ impl StateSync {
     /// Starts to fetch the damaged chunks of the state file `digest`. This never completes if all peers have
     /// deleted the file; a full sync to a newer checkpoint then reuses the other files.
     pub fn repair_file(file_system: Arc<dyn FileSystem>, digest: Digest, settings: SyncSettings) -> Self {
-        let target =
-            Target { id: None, tables: [(digest, 0)].into(), queue: [digest].into(), initial_missing_bytes: 0 };
-        Self { target: Some(target), ..Self::new(file_system, CheckpointId::default(), settings) }
+        // A repair runs no merge step, so the limits do not matter.
+        let sync = Self::new(file_system, CheckpointId::default(), settings, &Limits::default());
+        Self { target: Some(Target::for_repair(digest)), ..sync }
     }
 
-    /// Reports a certified checkpoint. The sync moves to it if it is newer and that pays off.
+    /// Reports a certified checkpoint. The sync moves towards it if it is newer.
     pub fn set_target(&mut self, checkpoint: CheckpointId) {
-        self.newest = self.newest.max(checkpoint);
+        if checkpoint > self.newest {
+            self.newest = checkpoint;
+            self.newer_checkpoints.insert(checkpoint);
+            if self.newer_checkpoints.len() > MAX_NEWER_CHECKPOINT_COUNT {
+                self.newer_checkpoints.pop_first();
+            }
+        }
     }
 
     /// Returns the checkpoint that is being fetched, or that the directory holds once the sync is complete.
     pub fn get_target(&self) -> CheckpointId {
-        self.target.as_ref().and_then(|target| target.id).or(self.candidate).unwrap_or(self.newest)
+        self.target.as_ref().and_then(Target::get_id).or(self.candidate).unwrap_or(self.newest)
     }
 
     /// Returns true once all files are durable, and the tree can be opened.
@@ -173,11 +176,14 @@ impl StateSync {
 
     /// Returns the progress. Local files count as missing until they are verified.
     pub fn get_progress(&self) -> SyncProgress {
-        let tables = self.target.as_ref().map(|target| &target.tables);
+        let tables = self.target.iter().flat_map(|target| &target.tables);
+        let incomplete = tables.clone().filter(|(digest, _)| !self.complete_blobs.contains(digest));
+        let incomplete_bytes: u64 = incomplete.map(|(_, table)| table.length).sum();
+        let started = self.downloads.iter().filter(|download| self.get_rank(&download.digest).is_some());
         SyncProgress {
             checkpoint_height: self.get_target().height,
-            total_bytes: tables.map_or(0, |tables| tables.values().sum()),
-            missing_bytes: tables.map_or(0, |tables| self.compute_missing_bytes(tables)),
+            total_bytes: tables.map(|(_, table)| table.length).sum(),
+            missing_bytes: incomplete_bytes.saturating_sub(started.map(|download| download.present_bytes).sum()),
         }
     }
 
@@ -189,6 +195,9 @@ impl StateSync {
     /// Returns the next request for the connected member `peer`. Call it after every input, and every 100 ms.
     pub fn poll_request(&mut self, peer: MemberIndex, now: MonotonicTime) -> Option<SyncRequest> {
         self.now = now;
+        let urgent_count =
+            self.downloads.iter().take_while(|download| self.get_rank(&download.digest).is_none()).count();
+        let active_count = if self.is_lagging() { urgent_count } else { self.downloads.len() };
         let state = self.peers.entry(peer).or_default();
         if !state.poll_capacity(now, &self.settings)
             || self.buffered_bytes >= self.settings.max_buffered_bytes
@@ -197,13 +206,16 @@ impl StateSync {
             return None;
         }
         let is_overdue = |time: MonotonicTime| now >= time + self.settings.hedging_delay;
-        let (part, request_time) = self
-            .downloads
+        let (_, (part, request_time)) = self.downloads[..active_count]
             .iter_mut()
-            .filter(|download| download.lacking_peers.get(&peer).is_none_or(|time| is_overdue(*time)))
-            .flat_map(|download| &mut download.missing_parts)
-            .filter(|(part, request_time)| request_time.is_none_or(is_overdue) && !state.has_request(part))
-            .min_by_key(|(_, request_time)| **request_time)?;
+            .enumerate()
+            .filter(|(_, download)| download.lacking_peers.get(&peer).is_none_or(|time| is_overdue(*time)))
+            .flat_map(|(index, download)| download.missing_parts.iter_mut().map(move |part| (index, part)))
+            .filter(|(_, (part, request_time))| request_time.is_none_or(is_overdue) && !state.has_request(part))
+            // Parts that another peer owes come last, unless the next checkpoint waits for them.
+            .min_by_key(|(index, (_, request_time))| {
+                request_time.filter(|_| *index >= urgent_count || !state.is_fast())
+            })?;
         *request_time = Some(now);
         let part = *part;
         state.add_request(now, part);
@@ -262,35 +274,35 @@ impl StateSync {
             return None;
         }
         if self.phase == Phase::Fetching {
-            self.start_table_downloads();
-            self.select_candidate();
-            self.publish_if_complete();
+            self.plan_tasks();
         }
         let tasks = Some(std::mem::take(&mut self.tasks)).filter(|tasks| !tasks.is_empty())?;
         self.is_job_in_flight = true;
-        Some(SyncJob { token: self.job_scope.create_token(), directory: self.directory.clone(), tasks })
+        Some(SyncJob {
+            token: self.job_scope.create_token(),
+            directory: self.directory.clone(),
+            geometry: self.geometry,
+            tasks,
+        })
     }
 
     /// Handles the result of a job. Results of another sync's jobs are ignored. After an error the process must stop.
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: SyncJobResult) -> Result<(), StoreError> {
-        let Some(outputs) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
+        let Some(mut outputs) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
         self.now = now;
         self.is_job_in_flight = false;
-        // A manifest can move the target, which must see the other results of the job first.
-        let (manifests, others): (Vec<_>, _) =
-            outputs.into_iter().partition(|output| matches!(output, Output::Manifest(_)));
-        others.into_iter().chain(manifests).for_each(|output| self.handle_output(output));
+        // A move of the target must see the results for single blobs, and a manifest the move by merge steps.
+        outputs.sort_by_key(|output| (matches!(output, Output::Manifest(_)), matches!(output, Output::Merged(_))));
+        outputs.into_iter().for_each(|output| self.handle_output(output));
         Ok(())
     }
 
     fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Manifest(checkpoint) if self.candidate == Some(checkpoint.id) => {
-                self.evaluate_candidate(&checkpoint)
-            }
+            Output::Manifest(checkpoint) if self.candidate == Some(checkpoint.id) => self.handle_candidate(checkpoint),
             Output::MissingManifest(id) if self.candidate == Some(id) => {
-                self.downloads.insert(0, Download::new(id.root));
-                self.tasks.push(Task::Inspect { digest: id.root, chunks: None });
+                self.complete_blobs.remove(&id.root);
+                self.start_download(id.root);
             }
             Output::MissingChunkList(digest) => {
                 if let Some(download) = self.find_download(digest) {
@@ -303,26 +315,35 @@ impl StateSync {
                 }
             }
             Output::Written { byte_count } => self.buffered_bytes -= byte_count,
-            Output::Verified(digest) => self.finish_download(digest),
-            Output::Installed(digest) => {
-                self.fetched_blobs.insert(digest);
-                self.finish_download(digest);
+            Output::Complete(digest) => self.finish_download(digest),
+            Output::Merged(digests) => {
+                self.complete_blobs.extend(digests);
+                self.advance_target();
             }
             Output::Published => self.phase = Phase::Complete,
-            Output::Manifest(_) | Output::MissingManifest(_) | Output::Removed => {}
+            Output::Manifest(_) | Output::MissingManifest(_) | Output::Collected => {}
         }
     }
 
     fn get_leases(&self) -> [Option<CheckpointId>; 2] {
-        [self.target.as_ref().and_then(|target| target.id), self.candidate]
+        [self.target.as_ref().and_then(Target::get_id), self.candidate]
     }
 
-    fn is_repair(&self) -> bool {
-        self.target.as_ref().is_some_and(|target| target.id.is_none())
+    /// Returns `None` unless `digest` is a table of the target.
+    fn get_rank(&self, digest: &Digest) -> Option<usize> {
+        self.target.as_ref()?.tables.get(digest).map(|table| table.rank)
     }
 
     fn find_download(&mut self, digest: Digest) -> Option<&mut Download> {
         self.downloads.iter_mut().find(|download| download.digest == digest)
+    }
+
+    fn start_download(&mut self, digest: Digest) {
+        if !self.complete_blobs.contains(&digest) && self.find_download(digest).is_none() {
+            let index = self.downloads.partition_point(|other| self.get_rank(&other.digest) <= self.get_rank(&digest));
+            self.downloads.insert(index, Download::new(digest));
+            self.tasks.push(Task::Inspect { digest, chunks: None });
+        }
     }
 
     fn finish_download(&mut self, digest: Digest) {
@@ -331,96 +352,50 @@ impl StateSync {
         self.tasks.extend(self.candidate.filter(|candidate| candidate.root == digest).map(Task::ReadManifest));
     }
 
-    fn compute_missing_bytes(&self, tables: &BTreeMap<Digest, u64>) -> u64 {
-        let incomplete = tables.iter().filter(|(digest, _)| !self.complete_blobs.contains(digest));
-        let started = self.downloads.iter().filter(|download| tables.contains_key(&download.digest));
-        let incomplete_bytes: u64 = incomplete.map(|(_, length)| length).sum();
-        incomplete_bytes.saturating_sub(started.map(|download| download.present_bytes).sum())
-    }
-
-    fn start_table_downloads(&mut self) {
-        while self.downloads.len() < self.settings.max_active_files
+    /// Queues the tasks that are due.
+    fn plan_tasks(&mut self) {
+        while self.downloads.iter().filter_map(|download| self.get_rank(&download.digest)).count()
+            < self.settings.max_active_files
             && let Some(digest) = self.target.as_mut().and_then(|target| target.queue.pop_front())
         {
-            if !self.complete_blobs.contains(&digest) && self.find_download(digest).is_none() {
-                self.downloads.push(Download::new(digest));
-                self.tasks.push(Task::Inspect { digest, chunks: None });
-            }
+            self.start_download(digest);
         }
-    }
-
-    /// Returns whether a blob that `is_needed` accepts is missing on most peers, or none of them sends it.
-    fn is_unavailable(&self, is_needed: impl Fn(&Digest) -> bool) -> bool {
-        self.downloads.iter().filter(|download| is_needed(&download.digest)).any(|download| {
-            let is_stalled =
-                download.waiting_since.is_some_and(|time| self.now >= time + 2 * self.settings.request_timeout);
-            is_stalled || 2 * download.lacking_peers.len() > self.peers.len()
-        })
-    }
-
-    fn is_target_unavailable(&self) -> bool {
-        self.target.as_ref().is_some_and(|target| self.is_unavailable(|digest| target.tables.contains_key(digest)))
-    }
-
-    /// Starts to load the manifest of the newest checkpoint, if that may improve the target.
-    fn select_candidate(&mut self) {
-        let is_due = match self.candidate {
-            _ if self.is_repair() => false,
-            Some(candidate) => candidate != self.newest && self.is_unavailable(|digest| *digest == candidate.root),
-            None if self.last_candidate != Some(self.newest) && self.fetched_bytes >= self.next_candidate_bytes => true,
-            None => self.get_target() != self.newest && self.is_target_unavailable(),
-        };
-        if is_due {
-            (self.candidate, self.last_candidate) = (Some(self.newest), Some(self.newest));
-            self.discard_unneeded_blobs();
-            self.tasks.push(Task::ReadManifest(self.newest));
-        }
-    }
-
-    fn evaluate_candidate(&mut self, checkpoint: &Checkpoint) {
-        let tables = checkpoint.manifest.iter_tables().map(|table| (table.digest, table.get_length())).collect();
-        let missing_bytes = self.compute_missing_bytes(&tables);
-        let is_profitable = self.target.as_ref().is_none_or(|target| {
-            2 * missing_bytes <= target.initial_missing_bytes + self.compute_missing_bytes(&target.tables)
-        });
-        if is_profitable || self.is_target_unavailable() {
-            let queue = checkpoint.manifest.iter_tables().map(|table| table.digest).collect();
-            self.target = Some(Target { id: Some(checkpoint.id), tables, queue, initial_missing_bytes: missing_bytes });
-        }
-        self.candidate = None;
-        self.next_candidate_bytes = self.fetched_bytes
-            + TABLE_BYTES_PER_MANIFEST_BYTE * codec::compute_encoded_size(&checkpoint.manifest) as u64;
-        self.discard_unneeded_blobs();
-    }
-
-    /// Abandons the downloads, and deletes the fetched blobs, that neither the target nor the candidate has.
-    /// No job may be in flight.
-    fn discard_unneeded_blobs(&mut self) {
-        let roots = self.get_leases().map(|id| id.map(|id| id.root));
-        let is_needed = |digest: &Digest| {
-            roots.contains(&Some(*digest))
-                || self.target.as_ref().is_some_and(|target| target.tables.contains_key(digest))
-        };
-        for Download { digest, .. } in self.downloads.extract_if(.., |download| !is_needed(&download.digest)) {
-            self.tasks.retain(|task| !matches!(task, Task::Inspect { digest: other, .. } | Task::Install { digest: other, .. } if *other == digest));
-            self.tasks.push(Task::Remove(format_partial_name(digest)));
-        }
-        for digest in self.fetched_blobs.extract_if(.., |digest| !is_needed(digest)) {
-            self.complete_blobs.remove(&digest);
-            self.tasks.push(Task::Remove(format_blob_name(digest)));
-        }
-    }
-
-    fn publish_if_complete(&mut self) {
-        let Some(target) = &self.target else { return };
-        if target.queue.is_empty()
-            && self.downloads.iter().all(|download| !target.tables.contains_key(&download.digest))
-        {
-            let id = target.id;
-            self.candidate = None;
-            self.discard_unneeded_blobs();
-            self.tasks.push(Task::Publish(id));
+        let has_all_tables = self.downloads.iter().all(|download| self.get_rank(&download.digest).is_none());
+        if let Some(target) = self.target.as_ref().filter(|target| has_all_tables && target.queue.is_empty()) {
+            // The tree deletes the files of the successors when it opens.
+            self.tasks = vec![Task::Publish(target.get_id())];
+            self.downloads.clear();
             self.phase = Phase::Publishing;
+            return;
+        }
+        if self.keeps_local_checkpoint && self.fetched_bytes > self.settings.max_duplicate_bytes {
+            self.keeps_local_checkpoint = false;
+            self.collect_garbage();
+        }
+        self.steer_target();
+    }
+
+    /// Forgets the blobs that neither the target nor the candidate needs, and returns the others. No job may be in flight.
+    fn abandon_unneeded_blobs(&mut self) -> BTreeSet<Digest> {
+        let mut needed = self.target.as_ref().map(Target::collect_needed_blobs).unwrap_or_default();
+        needed.extend(self.candidate.map(|candidate| candidate.root));
+        self.complete_blobs.retain(|digest| needed.contains(digest));
+        self.tasks.retain(|task| match task {
+            Task::Inspect { digest, .. } | Task::Install { digest, .. } => needed.contains(digest),
+            _ => true,
+        });
+        let mut downloads = std::mem::take(&mut self.downloads);
+        downloads.retain(|download| needed.contains(&download.digest));
+        downloads.sort_by_key(|download| self.get_rank(&download.digest));
+        self.downloads = downloads;
+        needed
+    }
+
+    /// Deletes the blobs that are not needed, once the target is a checkpoint. No job may be in flight.
+    fn collect_garbage(&mut self) {
+        if self.target.as_ref().and_then(Target::get_id).is_some() {
+            let needed_blobs = self.abandon_unneeded_blobs();
+            self.tasks.push(Task::Collect { needed_blobs, keeps_local_checkpoint: self.keeps_local_checkpoint });
         }
     }
 }

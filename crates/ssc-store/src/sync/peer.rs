@@ -29,6 +29,11 @@ impl Peer {
         self.requests.len() <= self.extra_window && now >= self.backoff_end
     }
 
+    /// Returns whether the recent responses took less than half the hedging delay.
+    pub fn is_fast(&self) -> bool {
+        self.extra_window > 0
+    }
+
     pub fn has_request(&self, part: &BlobPart) -> bool {
         self.requests.contains_key(part)
     }

@@ -38,8 +38,8 @@ impl BlobPart {
 pub struct SyncRequest {
     /// The requested part.
     pub part: BlobPart,
-    /// The checkpoints whose files and following log the peer is asked to keep: the target, and a newer one whose
-    /// manifest is being fetched. That one may no longer be recent enough to lease when it becomes the target.
+    /// The target, and the checkpoint whose manifest is being fetched. The peer is asked to keep the files and the log
+    /// from the older one on.
     pub leases: [Option<CheckpointId>; 2],
 }
 

@@ -174,6 +174,18 @@ impl Block {
         BlockLocation { offset: read_varint(&mut input), length: read_varint(&mut input) as u32 }
     }
 
+    /// Returns the index of the entry that covers `offset`, if each entry followed its slot.
+    pub fn find_entry_at(&self, offset: usize) -> usize {
+        let compute_start = |index| read_u32(&self.data, self.slots_start + SLOT_BYTES * index) + SLOT_BYTES * index;
+        (1..self.entry_count).take_while(|index| compute_start(*index) - compute_start(0) <= offset).count()
+    }
+
+    /// Returns the index of the first child that ends after `offset`, or else of the last one.
+    pub fn find_child_at(&self, offset: u64) -> usize {
+        let children = (0..self.entry_count - 1).map(|index| self.get_child(index));
+        children.take_while(|child| child.offset + u64::from(child.length) <= offset).count()
+    }
+
     /// Returns the index of the first entry whose key is at least `key`, or the entry count.
     pub fn find_lower_bound(&self, key: &[u8]) -> usize {
         let prefix = self.get_prefix();

@@ -21,7 +21,7 @@ use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
 pub(crate) use filter::hash_key;
 pub(crate) use key::{InlineKey, compare_keys};
-pub(crate) use reader::TableReader;
+pub(crate) use reader::{TableMetadata, TableReader};
 use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, Limits, Timestamp};
 pub(crate) use writer::TableWriter;
@@ -57,6 +57,7 @@ pub(crate) struct BlockLocation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Table {
     pub digest: Digest,
+    /// No entry below this key counts. A table has such entries only if it is the first of an input of a merge.
     pub first_key: Bytes,
     pub last_key: Bytes,
     /// The earliest expiry of an entry, or 0 if the table has a tombstone.
@@ -78,6 +79,15 @@ impl Table {
 
 /// Tables with disjoint key ranges, in increasing order.
 pub(crate) type Run = Vec<Arc<Table>>;
+
+pub(crate) fn compute_run_bytes(run: &[Arc<Table>]) -> u64 {
+    run.iter().map(|table| table.get_length()).sum()
+}
+
+/// Returns the lowest key from `key` on for which an entry of `run` can count.
+pub(crate) fn compute_lower_bound<'a>(run: &'a [Arc<Table>], key: &'a [u8]) -> &'a [u8] {
+    run.first().map_or(key, |table| key.max(&table.first_key))
+}
 
 /// Returns the table of `run` whose key range contains `key`.
 pub(crate) fn find_table<'a>(run: &'a [Arc<Table>], key: &[u8]) -> Option<&'a Table> {

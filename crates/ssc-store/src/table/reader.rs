@@ -1,7 +1,7 @@
 //! Reads blocks through bounded caches of blocks and of open files.
 //!
-//! Every lookup probes the newer levels, so their filter pages and index blocks are pinned once read, and are found
-//! by index instead of through the cache. Pinned blocks take at most half of the cache's capacity.
+//! Filter pages and index blocks are pinned under a budget of their own, and are found by index instead of through the
+//! cache. So a lookup reads one block from the disk, however small the cache is.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -14,7 +14,7 @@ use quick_cache::{UnitWeighter, Weighter};
 use ssc_types::{Digest, Timestamp};
 
 use super::block::Block;
-use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, probe_bucket};
+use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, hash_key, probe_bucket};
 use super::writer::{CHECKSUM_BYTES, compute_checksum};
 use super::{BlockLocation, Table};
 use crate::StoreError;
@@ -50,6 +50,28 @@ impl Weighter<(TableKey, u64), BlockData> for BlockWeighter {
 /// The root block, the index blocks and the filter pages of one table, in that order.
 type PinnedBlocks = Box<[OnceCell<BlockData>]>;
 
+/// All blocks of a table that can be pinned.
+pub(crate) struct TableMetadata(TableKey, PinnedBlocks);
+
+impl TableMetadata {
+    pub fn read(directory: &Directory, table: &Arc<Table>) -> Result<Self, StoreError> {
+        let (reader, blocks) = (TableReader::new(directory.clone(), 0, 1), create_slots(table));
+        let open_table = OpenTable { reader: &reader, table, pinned_blocks: &blocks };
+        (0..count_filter_pages(table)).try_for_each(|index| open_table.read_filter_page(index, |_| ()))?;
+        let root = open_table.read_root_block()?;
+        (0..root.get_entry_count()).try_for_each(|index| open_table.read_index_block(&root, index).map(drop))?;
+        Ok(Self(get_table_key(&table.digest), blocks))
+    }
+}
+
+fn count_filter_pages(table: &Table) -> usize {
+    (table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES)
+}
+
+fn create_slots(table: &Table) -> PinnedBlocks {
+    vec![OnceCell::new(); 1 + table.index_block_count as usize + count_filter_pages(table)].into()
+}
+
 /// The reads that are started and not waited for.
 #[derive(Default)]
 struct Prefetch {
@@ -59,8 +81,9 @@ struct Prefetch {
 
 pub(crate) struct TableReader {
     directory: Directory,
-    cache_bytes: u64,
     pinned_tables: HashMap<TableKey, PinnedBlocks, FixedState>,
+    /// The pinned tables that [`Self::take_unloaded_tables`] has not returned yet.
+    unloaded_tables: Vec<Arc<Table>>,
     pinned_bytes: u64,
     /// By table and offset.
     blocks: RefCell<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
@@ -80,7 +103,7 @@ impl TableReader {
             Cache::with(max_open_files, max_open_files as u64, UnitWeighter, hasher, DefaultLifecycle::default());
         Self {
             directory,
-            cache_bytes,
+            unloaded_tables: Vec::new(),
             pinned_tables: HashMap::default(),
             pinned_bytes: 0,
             blocks: RefCell::new(blocks),
@@ -92,9 +115,9 @@ impl TableReader {
         }
     }
 
-    /// Pins the filters and indexes of as many of `tables` as fit, in order, and unpins all others. Evicts the
-    /// blocks of all tables that are not in `tables`, which would otherwise fill the cache whatever the state's size.
-    pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>) {
+    /// Pins the filters and indexes of as many of `tables` as fit into `max_pinned_bytes`, in order, and unpins all
+    /// others. Evicts the blocks of all tables that are not in `tables`, which would otherwise fill the cache.
+    pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>, max_pinned_bytes: u64) {
         let tables = Vec::from_iter(tables);
         let live_keys: HashSet<TableKey, FixedState> =
             tables.iter().map(|table| get_table_key(&table.digest)).collect();
@@ -102,16 +125,29 @@ impl TableReader {
         let mut previous = std::mem::take(&mut self.pinned_tables);
         self.pinned_bytes = 0;
         for table in tables {
-            if self.pinned_bytes + table.metadata_bytes > self.cache_bytes / 2 {
+            if self.pinned_bytes + table.metadata_bytes > max_pinned_bytes {
                 break;
             }
-            let page_count = (table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES);
-            let create_slots = || vec![OnceCell::new(); 1 + table.index_block_count as usize + page_count].into();
             let key = get_table_key(&table.digest);
-            self.pinned_tables.insert(key, previous.remove(&key).unwrap_or_else(create_slots));
+            self.pinned_tables.entry(key).or_insert_with(|| {
+                previous.remove(&key).unwrap_or_else(|| {
+                    self.unloaded_tables.push(table.clone());
+                    create_slots(table)
+                })
+            });
             self.pinned_bytes += table.metadata_bytes;
         }
-        self.blocks.get_mut().set_capacity(self.cache_bytes - self.pinned_bytes);
+        self.unloaded_tables.retain(|table| self.pinned_tables.contains_key(&get_table_key(&table.digest)));
+    }
+
+    /// Returns up to `count` pinned tables, each once, for [`TableMetadata::read`].
+    pub fn take_unloaded_tables(&mut self, count: usize) -> Vec<Arc<Table>> {
+        self.unloaded_tables.drain(..count.min(self.unloaded_tables.len())).collect()
+    }
+
+    /// Stores the blocks of a table, if it is still pinned.
+    pub fn install_metadata(&mut self, TableMetadata(key, blocks): TableMetadata) {
+        self.pinned_tables.entry(key).and_modify(|pinned| *pinned = blocks);
     }
 
     /// Closes all files, so that replaced ones are opened again.
@@ -159,6 +195,26 @@ impl TableReader {
             let _ = self.read_cached(&digest, location);
         }
         self.recent_disk_read_count.set(disk_read_count);
+    }
+
+    /// Returns the value of `key` at block time `time` in the first of `tables` that has an entry for it, or `None` if
+    /// none has. `key` must lie in the range of each table.
+    #[inline]
+    pub fn find_value<'a>(
+        &self,
+        tables: impl Iterator<Item = &'a Table>,
+        key: &[u8],
+        time: Timestamp,
+    ) -> Result<Option<Option<Bytes>>, StoreError> {
+        let key_hash = hash_key(key);
+        for table in tables.map(|table| self.open_table(table)) {
+            if table.probe_filter(key_hash)?
+                && let Some(value) = table.find_value(key, time)?
+            {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
     }
 
     pub fn open_table<'a>(&'a self, table: &'a Table) -> OpenTable<'a> {
@@ -237,24 +293,40 @@ pub(crate) struct OpenTable<'a> {
 impl OpenTable<'_> {
     /// Returns the value of `key` at block time `time`, or `None` if the table has no entry for it.
     /// `key` must lie in the range of the table.
-    pub fn find_value(self, key: &[u8], time: Timestamp) -> Result<Option<Option<Bytes>>, StoreError> {
+    fn find_value(self, key: &[u8], time: Timestamp) -> Result<Option<Option<Bytes>>, StoreError> {
         let root = self.read_root_block()?;
         let index = self.read_index_block(&root, root.find_lower_bound(key))?;
         Ok(self.read_data_block(&index, index.find_lower_bound(key))?.find_value(key, time))
     }
 
+    /// Returns the key of the entry at `offset` of the file, and its expiry unless it is a tombstone. The filter counts
+    /// towards all entries.
+    pub fn read_entry_at(self, offset: u64) -> Result<(Vec<u8>, Option<Timestamp>), StoreError> {
+        let offset = offset * self.table.filter_offset / self.table.get_length();
+        let root = self.read_root_block()?;
+        let index = self.read_index_block(&root, root.find_child_at(offset))?;
+        let child_index = index.find_child_at(offset);
+        let data = self.read_data_block(&index, child_index)?;
+        let entry_index = data.find_entry_at(offset.saturating_sub(index.get_child(child_index).offset) as usize);
+        let entry = data.get_entry(entry_index);
+        Ok(([data.get_prefix(), data.get_suffix(entry_index)].concat(), entry.value.map(|_| entry.expiry)))
+    }
+
     /// Returns false if the table has no entry for the key with `hash`.
     #[inline]
-    pub fn probe_filter(self, hash: u64) -> Result<bool, StoreError> {
-        let bucket_count = self.table.filter_bucket_count as usize;
-        let bucket_offset = compute_bucket_offset(hash, bucket_count);
-        let page_index = bucket_offset / PAGE_BYTES;
+    fn probe_filter(self, hash: u64) -> Result<bool, StoreError> {
+        let offset = compute_bucket_offset(hash, self.table.filter_bucket_count as usize);
+        self.read_filter_page(offset / PAGE_BYTES, |page| probe_bucket(&page[offset % PAGE_BYTES..], hash))
+    }
+
+    #[inline]
+    fn read_filter_page<T>(self, page_index: usize, decode: impl FnOnce(&BlockData) -> T) -> Result<T, StoreError> {
+        let filter_bytes = self.table.filter_bucket_count as usize * BUCKET_BYTES;
         let locate_page = || BlockLocation {
             offset: self.table.filter_offset + (page_index * (PAGE_BYTES + CHECKSUM_BYTES)) as u64,
-            length: (PAGE_BYTES.min(bucket_count * BUCKET_BYTES - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
+            length: (PAGE_BYTES.min(filter_bytes - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
         };
-        let slot_index = 1 + self.table.index_block_count as usize + page_index;
-        self.read_metadata(slot_index, locate_page, |page| probe_bucket(&page[bucket_offset % PAGE_BYTES..], hash))
+        self.read_metadata(1 + self.table.index_block_count as usize + page_index, locate_page, decode)
     }
 
     pub(super) fn read_root_block(self) -> Result<Block, StoreError> {

@@ -12,7 +12,7 @@ use super::merging_cursor::{MergingCursor, Source};
 use super::partition::compute_entry_size;
 use super::record_arena::Write;
 use crate::StoreError;
-use crate::table::{NO_EXPIRY, RunCursor, compare_keys, hash_key};
+use crate::table::{NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
 
 /// A scan consults the cache of empty ranges once per this many consecutive entries without a value.
 const GAP_LOOKUP_INTERVAL: u64 = 16;
@@ -59,18 +59,8 @@ impl StateTree {
     }
 
     fn find_in_tables(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let key_hash = hash_key(key);
-        for level in &self.checkpointer.newest.manifest.levels {
-            for table in level.iter_candidates(key) {
-                let table = self.reader.open_table(table);
-                if table.probe_filter(key_hash)?
-                    && let Some(value) = table.find_value(key, self.chain.time)?
-                {
-                    return Ok(value);
-                }
-            }
-        }
-        Ok(None)
+        let tables = self.checkpointer.newest.manifest.levels.iter().flat_map(|level| level.iter_candidates(key));
+        Ok(self.reader.find_value(tables, key, self.chain.time)?.flatten())
     }
 
     pub(super) fn seek_range<'a>(
@@ -88,8 +78,9 @@ impl StateTree {
                 .map(Source::Memtable),
         );
         for level in &self.checkpointer.newest.manifest.levels {
-            let inputs =
-                level.merge.iter().flat_map(|merge| merge.inputs.iter().map(|run| (run, start.max(&merge.next_key))));
+            let inputs = level.merge.iter().flat_map(|merge| {
+                merge.inputs.iter().map(|run| (run, compute_lower_bound(run, start.max(&merge.next_key))))
+            });
             for (run, lower_bound) in inputs.chain([(&level.run, start)]).filter(|(_, lower_bound)| *lower_bound < end)
             {
                 let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];

@@ -11,15 +11,14 @@ use bytes::Bytes;
 use ssc_types::CheckpointId;
 
 use super::compaction::RunExtension;
-use super::job::{Output, Task};
+use super::job::{Output, Seal, Task};
 use super::memtable::Memtable;
 use super::retention::Retention;
 use crate::StoreError;
-use crate::checkpoint::{ChainState, Checkpoint};
+use crate::checkpoint::{ChainState, Checkpoint, Forecast};
 
 enum Progress {
     Runnable,
-    /// The job is in flight, or its result has been passed to the seal job.
     Started,
     WaitingForRepair,
     Finished(RunExtension),
@@ -30,11 +29,8 @@ impl Progress {
         matches!(self, Self::Runnable).then(|| *self = Self::Started).is_some()
     }
 
-    fn take_result(&mut self) -> RunExtension {
-        match std::mem::replace(self, Self::Started) {
-            Self::Finished(extension) => extension,
-            _ => unreachable!("a checkpoint is sealed only after all its jobs have finished"),
-        }
+    fn get_result(&self) -> Option<&RunExtension> {
+        if let Self::Finished(extension) = self { Some(extension) } else { None }
     }
 }
 
@@ -42,9 +38,14 @@ impl Progress {
 struct Frozen {
     memtable: Arc<Memtable>,
     chain: ChainState,
+    forecast: Forecast,
+    log_bytes: u64,
     /// Set when the block at `chain.height` is committed.
     annotation: Option<Bytes>,
     flush: Progress,
+    seal: Progress,
+    /// A seal job has named the tables and written no manifest, so they must not be collected.
+    is_seal_interrupted: bool,
 }
 
 pub(super) struct Checkpointer {
@@ -84,7 +85,7 @@ impl Checkpointer {
         let merges = checkpoint.manifest.levels.iter().enumerate().filter(|(_, level)| level.merge.is_some());
         self.steps = merges.map(|(level_index, _)| (level_index, Progress::Runnable)).collect();
         self.newest = Arc::new(checkpoint);
-        self.retention.add_checkpoint(self.newest.clone());
+        self.retention.add_checkpoint(&self.newest, self.frozen.as_ref().map_or(0, |frozen| frozen.log_bytes));
         self.flushed_memtable = self.frozen.take().map(|frozen| frozen.memtable);
     }
 
@@ -92,9 +93,18 @@ impl Checkpointer {
         self.frozen.as_ref().map(|frozen| &*frozen.memtable)
     }
 
-    pub fn freeze(&mut self, memtable: Memtable, chain: ChainState) {
+    pub fn freeze(&mut self, memtable: Memtable, chain: ChainState, forecast: Forecast, log_bytes: u64) {
         assert!(self.frozen.is_none(), "height {} freezes before the previous checkpoint is sealed", chain.height);
-        self.frozen = Some(Frozen { memtable: Arc::new(memtable), chain, annotation: None, flush: Progress::Runnable });
+        self.frozen = Some(Frozen {
+            memtable: Arc::new(memtable),
+            chain,
+            forecast,
+            log_bytes,
+            annotation: None,
+            flush: Progress::Runnable,
+            seal: Progress::Runnable,
+            is_seal_interrupted: false,
+        });
     }
 
     /// Reverts the freeze of an uncommitted block.
@@ -110,10 +120,10 @@ impl Checkpointer {
         }
     }
 
-    pub fn retry_steps(&mut self) {
-        for step in self.steps.values_mut().filter(|step| matches!(step, Progress::WaitingForRepair)) {
-            *step = Progress::Runnable;
-        }
+    /// Makes the jobs runnable that have found a corrupt file.
+    pub fn retry_jobs(&mut self) {
+        let jobs = self.steps.values_mut().chain(self.frozen.as_mut().map(|frozen| &mut frozen.seal));
+        jobs.filter(|job| matches!(job, Progress::WaitingForRepair)).for_each(|job| *job = Progress::Runnable);
     }
 
     pub fn poll_task(&mut self) -> Option<Task> {
@@ -136,44 +146,59 @@ impl Checkpointer {
         if self.is_exclusive_job_in_flight {
             return None;
         }
-        let task = if self.certified > self.durable {
-            Task::Publish { id: self.certified, live_blobs: self.retention.collect_live_blobs(self.certified) }
+        let id = Some(self.certified).filter(|certified| *certified > self.durable);
+        let is_seal_interrupted = self.frozen.as_ref().is_some_and(|frozen| frozen.is_seal_interrupted);
+        let task = if !is_seal_interrupted && (id.is_some() || self.retention.has_ended_lease) {
+            Task::Publish { id, live_blobs: self.retention.collect_live_blobs(self.certified.height) }
         } else {
             let frozen = self.frozen.as_mut()?;
-            if !self.steps.values().chain([&frozen.flush]).all(|job| matches!(job, Progress::Finished(_))) {
+            let (flush, annotation) = (frozen.flush.get_result()?, frozen.annotation.clone()?);
+            if !self.steps.values().all(|step| step.get_result().is_some()) || !frozen.seal.try_start() {
                 return None;
             }
-            Task::Seal {
+            let steps = self.steps.values().filter_map(Progress::get_result).cloned().collect();
+            Task::Seal(Box::new(Seal {
                 chain: frozen.chain,
-                annotation: frozen.annotation.clone()?,
-                flush: frozen.flush.take_result(),
-                steps: self.steps.values_mut().map(Progress::take_result).collect(),
-            }
+                forecast: frozen.forecast,
+                annotation,
+                flush: flush.clone(),
+                steps,
+            }))
         };
         self.is_exclusive_job_in_flight = true;
         Some(task)
     }
 
+    fn get_frozen_mut(&mut self) -> &mut Frozen {
+        self.frozen.as_mut().expect("a memtable stays frozen until it is sealed")
+    }
+
     pub fn handle_output(&mut self, output: Output) -> Result<(), StoreError> {
         match output {
-            Output::Flushed(extension) => {
-                self.frozen.as_mut().expect("a memtable stays frozen until it is sealed").flush =
-                    Progress::Finished(extension);
+            Output::Flushed(extension) => self.get_frozen_mut().flush = Progress::Finished(extension),
+            Output::Merged { level_index, extension } => {
+                drop(self.steps.insert(level_index, Progress::Finished(extension)))
             }
-            Output::Merged { level_index, result } => {
+            Output::Corrupt { level_index: Some(level_index), file } => {
                 self.steps.insert(level_index, Progress::WaitingForRepair);
-                self.steps.insert(level_index, Progress::Finished(result?));
+                return Err(StoreError::CorruptFile(file));
+            }
+            Output::Corrupt { level_index: None, file } => {
+                let frozen = self.get_frozen_mut();
+                (frozen.seal, frozen.is_seal_interrupted) = (Progress::WaitingForRepair, true);
+                self.is_exclusive_job_in_flight = false;
+                return Err(StoreError::CorruptFile(file));
             }
             Output::Sealed { checkpoint, written_bytes } => {
                 self.is_exclusive_job_in_flight = false;
                 self.written_bytes += written_bytes;
-                self.install_checkpoint(checkpoint);
+                self.install_checkpoint(*checkpoint);
             }
             Output::Published(id) => {
                 self.is_exclusive_job_in_flight = false;
-                self.durable = id;
+                self.durable = id.unwrap_or(self.durable);
             }
-            Output::Released => {}
+            Output::Released | Output::Metadata(_) => {}
         }
         Ok(())
     }

@@ -12,11 +12,16 @@ use crate::blob::StagedBlob;
 use crate::checkpoint::{Level, Manifest};
 use crate::file_system::Directory;
 use crate::job_scope::JobToken;
-use crate::table::{Entry, Geometry, Run, RunCursor, Table, TableReader, TableWriter};
+use crate::table::{Entry, Geometry, Run, RunCursor, Table, TableReader, TableWriter, compute_lower_bound};
+
+/// What an entry takes in a table beyond its key and value, on average.
+const ENTRY_OVERHEAD_BYTES: usize = 8;
+/// Garbage is read and not written, so it counts towards a step at this fraction of its size.
+const GARBAGE_COST_DIVISOR: usize = 4;
 
 /// The tables that a flush or a merge step adds to a run.
-#[derive(Default)]
-pub(super) struct RunExtension {
+#[derive(Clone, Default)]
+pub(crate) struct RunExtension {
     pub tables: Run,
     pub staged_blobs: Vec<StagedBlob>,
     /// The key at which the merge continues, or `None` if the run is complete.
@@ -109,7 +114,7 @@ pub(super) fn flush_memtable(
 }
 
 /// Runs the step that `manifest` lists for the merge of level `level_index`.
-pub(super) fn run_merge_step(
+pub(crate) fn run_merge_step(
     directory: &Directory,
     geometry: Geometry,
     manifest: &Manifest,
@@ -120,15 +125,16 @@ pub(super) fn run_merge_step(
     let reader = TableReader::new(directory.clone(), 0, 2 * merge.inputs.len());
     let mut sources = Vec::new();
     for run in &merge.inputs {
-        let cursor = RunCursor::seek(&reader, run, &merge.next_key, Direction::Forward)?;
-        sources.extend(cursor.map(|cursor| Source::Run { cursor, lower_bound: &merge.next_key }));
+        let lower_bound = compute_lower_bound(run, &merge.next_key);
+        let cursor = RunCursor::seek(&reader, run, lower_bound, Direction::Forward)?;
+        sources.extend(cursor.map(|cursor| Source::Run { cursor, lower_bound }));
     }
     let mut cursor = MergingCursor::new(sources, Direction::Forward);
     let (time, older_levels) = (manifest.chain.time, &manifest.levels[level_index + 1..]);
     let mut writer = RunWriter::new(directory, geometry, format!("merge-{level_index}"), time, older_levels);
     let min_table_bytes = writer.get_min_table_bytes();
     let is_reusable = |table: &Table| table.get_length() >= min_table_bytes && table.earliest_garbage_time > time;
-    let mut consumed_bytes = 0;
+    let (mut live_bytes, mut garbage_bytes) = (0, 0);
     while !token.is_cancelled() {
         if let Some(table) = cursor.take_whole_table(is_reusable)? {
             writer.finish_table()?;
@@ -136,15 +142,13 @@ pub(super) fn run_merge_step(
             continue;
         }
         let Some((key, entry)) = cursor.get_current() else { return writer.finish(None) };
-        if consumed_bytes as u64 >= manifest.step_bytes {
+        if (live_bytes + garbage_bytes / GARBAGE_COST_DIVISOR) as u64 >= manifest.step_bytes {
             return writer.finish(Some(Bytes::copy_from_slice(key)));
         }
         writer.add_entry(key, entry)?;
-        consumed_bytes += key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
-        consumed_bytes += cursor.advance()?;
+        let counter = if entry.get_live_value(time).is_some() { &mut live_bytes } else { &mut garbage_bytes };
+        *counter += key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
+        garbage_bytes += cursor.advance()?;
     }
     Ok(RunExtension::default())
 }
-
-/// What an entry takes in a table beyond its key and value, on average.
-const ENTRY_OVERHEAD_BYTES: usize = 8;

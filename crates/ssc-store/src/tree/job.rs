@@ -7,14 +7,15 @@ use bytes::Bytes;
 use ssc_types::{CheckpointId, Digest, Timestamp};
 
 use super::compaction::{RunExtension, flush_memtable, run_merge_step};
+use super::garbage::estimate_garbage;
 use super::memtable::Memtable;
-use super::plan::build_manifest;
+use super::plan::{Planner, advance_levels};
 use crate::StoreError;
-use crate::blob::{BLOB_PREFIX, PARTIAL_PREFIX, parse_digest};
-use crate::checkpoint::{ChainState, Checkpoint, write_pointer};
+use crate::blob::remove_unlisted_blobs;
+use crate::checkpoint::{ChainState, Checkpoint, Forecast, Manifest, write_pointer};
 use crate::file_system::Directory;
 use crate::job_scope::{JobToken, ScopedResult};
-use crate::table::Geometry;
+use crate::table::{Geometry, Table, TableMetadata, compute_run_bytes};
 
 /// Blocking work of the state tree. Pass its result to [`super::StateTree::handle_job_result`].
 pub struct TreeJob {
@@ -37,79 +38,132 @@ pub(super) enum Task {
     MergeStep {
         level_index: usize,
     },
-    /// Names the staged tables and writes the next manifest.
-    Seal {
-        chain: ChainState,
-        annotation: Bytes,
-        flush: RunExtension,
-        steps: Vec<RunExtension>,
-    },
-    /// Points restarts at a certified checkpoint, then deletes the blobs that are not live.
+    Seal(Box<Seal>),
+    /// Points restarts at the certified checkpoint `id`, if there is one, then deletes the blobs that are not live.
     Publish {
-        id: CheckpointId,
+        id: Option<CheckpointId>,
         live_blobs: BTreeSet<Digest>,
     },
     /// Frees a flushed memtable, which takes milliseconds.
     Release(Arc<Memtable>),
+    /// Reads filters and indexes before lookups need them.
+    LoadMetadata(Vec<Arc<Table>>),
+}
+
+/// Names the staged tables and writes the next manifest.
+pub(super) struct Seal {
+    pub chain: ChainState,
+    pub forecast: Forecast,
+    pub annotation: Bytes,
+    pub flush: RunExtension,
+    pub steps: Vec<RunExtension>,
 }
 
 pub(super) enum Output {
     Flushed(RunExtension),
-    Merged { level_index: usize, result: Result<RunExtension, StoreError> },
-    Sealed { checkpoint: Checkpoint, written_bytes: u64 },
-    Published(CheckpointId),
+    Merged {
+        level_index: usize,
+        extension: RunExtension,
+    },
+    Sealed {
+        checkpoint: Box<Checkpoint>,
+        written_bytes: u64,
+    },
+    /// The merge step of `level_index`, or without one the seal, has found the corrupt `file`.
+    Corrupt {
+        level_index: Option<usize>,
+        file: Digest,
+    },
+    Published(Option<CheckpointId>),
     Released,
+    Metadata(Vec<TableMetadata>),
 }
 
 impl TreeJob {
-    /// Returns false for merge steps. The other jobs should not queue behind them.
+    /// Returns false for merge steps and the loading of filters. The other jobs should not queue behind them.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.task, Task::MergeStep { .. })
+        !matches!(self.task, Task::MergeStep { .. } | Task::LoadMetadata(_))
     }
 
     /// Does the work.
     pub fn run(self) -> TreeJobResult {
         let Self { token, directory, geometry, base, task } = self;
-        TreeJobResult(token.run_job(|token| match task {
+        TreeJobResult(token.run_job(|token| task.run(&directory, geometry, &base.manifest, token)))
+    }
+}
+
+impl Task {
+    fn run(
+        self,
+        directory: &Directory,
+        geometry: Geometry,
+        base: &Manifest,
+        token: &JobToken,
+    ) -> Result<Output, StoreError> {
+        let report_corruption = |level_index, result| match result {
+            Err(StoreError::CorruptFile(file)) => Ok(Output::Corrupt { level_index, file }),
+            result => result,
+        };
+        match self {
             Task::Flush { memtable, time } => {
-                flush_memtable(&directory, geometry, &base.manifest, &memtable, time, token).map(Output::Flushed)
+                flush_memtable(directory, geometry, base, &memtable, time, token).map(Output::Flushed)
             }
-            Task::MergeStep { level_index } => Ok(Output::Merged {
-                level_index,
-                result: run_merge_step(&directory, geometry, &base.manifest, level_index, token),
-            }),
-            Task::Seal { chain, annotation, flush, steps } => {
-                let mut written_bytes = 0;
-                for extension in steps.iter().chain([&flush]) {
-                    for blob in &extension.staged_blobs {
-                        blob.install(&directory)?;
-                        written_bytes += blob.length;
-                    }
-                }
-                let manifest = build_manifest(&base.manifest, chain, annotation, flush, steps, geometry);
-                let checkpoint = Checkpoint::write(&directory, manifest, geometry)?;
-                directory.sync()?;
-                Ok(Output::Sealed { checkpoint, written_bytes })
+            Task::MergeStep { level_index } => {
+                let result = run_merge_step(directory, geometry, base, level_index, token);
+                report_corruption(Some(level_index), result.map(|extension| Output::Merged { level_index, extension }))
             }
+            Task::Seal(seal) => report_corruption(None, seal.write_checkpoint(directory, geometry, base, token)),
             Task::Publish { id, live_blobs } => {
-                write_pointer(&directory, id)?;
-                collect_garbage(&directory, &live_blobs)?;
+                id.map_or(Ok(()), |id| write_pointer(directory, id))?;
+                remove_unlisted_blobs(directory, &live_blobs)?;
                 Ok(Output::Published(id))
             }
             Task::Release(memtable) => {
                 drop(memtable);
                 Ok(Output::Released)
             }
-        }))
+            Task::LoadMetadata(tables) => {
+                // The lookup that needs an unreadable block reports the error.
+                let tables = tables.iter().take_while(|_| !token.is_cancelled());
+                Ok(Output::Metadata(tables.filter_map(|table| TableMetadata::read(directory, table).ok()).collect()))
+            }
+        }
     }
 }
 
-fn collect_garbage(directory: &Directory, live_blobs: &BTreeSet<Digest>) -> Result<(), StoreError> {
-    for name in directory.list_files()? {
-        let digest = parse_digest(&name, BLOB_PREFIX).or_else(|| parse_digest(&name, PARTIAL_PREFIX));
-        if digest.is_some_and(|digest| !live_blobs.contains(&digest)) {
-            directory.remove_file(&name)?;
+impl Seal {
+    fn write_checkpoint(
+        &self,
+        directory: &Directory,
+        geometry: Geometry,
+        previous: &Manifest,
+        token: &JobToken,
+    ) -> Result<Output, StoreError> {
+        let (time, mut written_bytes) = (self.chain.time, 0);
+        for blob in self.steps.iter().chain([&self.flush]).flat_map(|extension| &extension.staged_blobs) {
+            blob.install(directory)?;
+            written_bytes += blob.length;
         }
+        let mut levels = advance_levels(&previous.levels, &self.flush, &self.steps);
+        let planner = Planner {
+            geometry,
+            previous_step_bytes: previous.step_bytes,
+            garbage: estimate_garbage(directory, geometry, &levels, time, token)?,
+            flushed_bytes: compute_run_bytes(&self.flush.tables),
+            interval_ms: time.get_ms_since(previous.chain.time),
+        };
+        planner.start_merges(&mut levels);
+        let manifest = Manifest {
+            chain: self.chain,
+            annotation: self.annotation.clone(),
+            step_bytes: planner.compute_step_bytes(),
+            review_time: planner.compute_review_time(&levels, time),
+            levels,
+            forecast: self.forecast,
+            flushed_table_count: self.flush.tables.len() as u32,
+        };
+        let checkpoint = Box::new(Checkpoint::write(directory, manifest, geometry)?);
+        directory.sync()?;
+        Ok(Output::Sealed { checkpoint, written_bytes })
     }
-    Ok(())
 }

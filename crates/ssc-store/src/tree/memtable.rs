@@ -45,6 +45,10 @@ impl Memtable {
         self.partitions.iter().flatten().map(|partition| partition.get_size()).sum()
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.partitions.iter().flatten().map(|partition| partition.count_entries()).sum()
+    }
+
     /// Returns the value of `key` at block time `time`, or `None` if the memtable has no entry for it.
     pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
         let partition = self.partitions.get(usize::from(get_kind(key)))?.as_ref()?;

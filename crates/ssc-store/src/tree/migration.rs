@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ssc_types::{CheckpointId, Digest, Direction, Header, Limits, Timestamp, codec};
 
-use super::schedule::Schedule;
 use super::{BlockInfo, BlockSummary, StateTree, TreeSettings};
 use crate::blob::read_blob;
 use crate::checkpoint::{ChainState, Checkpoint, Manifest, write_pointer};
@@ -58,8 +57,8 @@ impl StateTree {
         write_pointer(&directory, Checkpoint::write(&directory, manifest, geometry)?.id)?;
         let mut tree = Self::open(file_system, TreeSettings::default(), limits)?;
         tree.open_error.take().map_or(Ok(()), Err)?;
+        tree.schedule.name_checkpoint(&tree.checkpointer.newest.manifest);
         // A block of this size takes a checkpoint.
-        tree.schedule = Schedule::default();
         tree.begin_block(BlockInfo {
             height: height + 1,
             time,

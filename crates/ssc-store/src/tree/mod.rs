@@ -15,7 +15,9 @@
 mod access;
 mod checkpointer;
 mod compaction;
+mod disk_usage;
 mod empty_ranges;
+mod garbage;
 mod job;
 mod memtable;
 mod merging_cursor;
@@ -29,12 +31,14 @@ mod write_buffer;
 mod write_digest;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use checkpointer::Checkpointer;
+pub(crate) use compaction::run_merge_step;
+pub use disk_usage::DiskUsage;
 use empty_ranges::EmptyRanges;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
@@ -47,36 +51,40 @@ use write_buffer::WriteBuffer;
 pub use write_digest::RecordedWrite;
 use write_digest::WriteHasher;
 
-use crate::blob::{BLOB_PREFIX, TEMPORARY_PREFIX, parse_digest};
-use crate::checkpoint::{ChainState, Checkpoint, read_pointer};
+use crate::blob::{list_complete_blobs, remove_temporary_files, remove_unlisted_blobs};
+use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME, read_pointer};
 use crate::file_system::Directory;
 use crate::job_scope::JobScope;
 use crate::table::{Geometry, TableReader};
 use crate::{FileSystem, ServeJob, StoreError, SyncRequest};
 
 const RESERVED_CACHE_DIVISOR: u64 = 4;
+/// One job loads the filters and indexes of this many tables, so a merge step never queues long behind it.
+const TABLES_PER_METADATA_JOB: usize = 8;
 
 /// The local settings of a state tree. They affect no summary and no file.
 #[derive(Clone, Debug)]
 pub struct TreeSettings {
-    /// The capacity of the cache of data blocks, index blocks and filter pages, plus
-    /// [`StateTree::get_reserved_cache_bytes`].
+    /// The capacity of the block cache, plus [`StateTree::get_reserved_cache_bytes`].
     pub cache_bytes: u64,
+    /// The memory for the filters and indexes of the newest tables. Those of other tables share the block cache.
+    pub metadata_bytes: u64,
     /// The number of tables that are kept open.
     pub max_open_files: usize,
     /// How long a lease lasts after the peer's last request.
     pub lease_timeout: Duration,
-    /// The number of newer checkpoints that a lease survives, plus one per `flush_log_bytes` of leased state.
-    pub min_lease_checkpoints: u64,
+    /// The size of the old files and log that all leases together keep, beside a sixteenth of the size of the tables.
+    pub lease_bytes: u64,
 }
 
 impl Default for TreeSettings {
     fn default() -> Self {
         Self {
             cache_bytes: 256 << 20,
+            metadata_bytes: 256 << 20,
             max_open_files: 512,
             lease_timeout: Duration::from_secs(30),
-            min_lease_checkpoints: 64,
+            lease_bytes: 96 << 20,
         }
     }
 }
@@ -141,6 +149,8 @@ pub struct StateTree {
     limits: Limits,
     reader: TableReader,
     reserved_cache_bytes: u64,
+    metadata_bytes: u64,
+    is_metadata_job_in_flight: bool,
     checkpointer: Checkpointer,
     job_scope: JobScope,
     open_error: Option<StoreError>,
@@ -158,7 +168,8 @@ pub struct StateTree {
 }
 
 impl StateTree {
-    /// Opens the tree at its durable checkpoint, or empty at height 0 if there is none.
+    /// Opens the tree at its durable checkpoint, or empty at height 0 if there is none. Deletes the files of other
+    /// checkpoints, unless an unfinished state sync has fetched some. It needs no free space.
     ///
     /// If that checkpoint is damaged or incomplete, the tree opens empty, [`Self::get_open_error`] names the
     /// cause, and the files stay for a state sync to reuse.
@@ -175,10 +186,12 @@ impl StateTree {
         let reserved_cache_bytes = settings.cache_bytes / RESERVED_CACHE_DIVISOR;
         let block_cache_bytes = settings.cache_bytes - reserved_cache_bytes;
         let mut reader = TableReader::new(directory.clone(), block_cache_bytes, settings.max_open_files);
-        reader.pin_tables(checkpoint.manifest.iter_tables().rev());
+        reader.pin_tables(checkpoint.manifest.iter_tables().rev(), settings.metadata_bytes);
         Ok(Self {
             reader,
             reserved_cache_bytes,
+            metadata_bytes: settings.metadata_bytes,
+            is_metadata_job_in_flight: false,
             directory,
             limits: limits.clone(),
             job_scope: JobScope::default(),
@@ -188,8 +201,12 @@ impl StateTree {
             empty_ranges: RefCell::default(),
             skipped_entry_count: Cell::new(0),
             chain: migration::restore_chain(&checkpoint),
-            schedule: if has_checkpoint { Schedule::after_checkpoint() } else { Schedule::default() },
-            checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings, limits.flush_log_bytes)),
+            schedule: if has_checkpoint {
+                Schedule::after_checkpoint(checkpoint.manifest.forecast)
+            } else {
+                Schedule::at_genesis()
+            },
+            checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings)),
             open_block: None,
             write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
@@ -229,7 +246,12 @@ impl StateTree {
 
     /// Returns false while the next executing block has to wait for jobs.
     pub fn is_ready_for_block(&self) -> bool {
-        self.checkpointer.get_frozen_memtable().is_none() || !self.schedule.is_naming_due(&self.limits)
+        self.checkpointer.get_frozen_memtable().is_none() || !self.schedule.is_naming_due(&self.limits, self.chain.time)
+    }
+
+    /// Returns the block time from which the tree needs executing blocks, even empty ones, to reclaim disk space.
+    pub fn get_next_work_time(&self) -> Option<Timestamp> {
+        self.schedule.get_next_work_time()
     }
 
     /// Begins the next block. Unless it executes nothing, [`Self::is_ready_for_block`] must be true.
@@ -243,9 +265,9 @@ impl StateTree {
             first_write_index: self.committed_write_count + self.write_buffer.get_mut().undo_log.len(),
             has_frozen_memtable: false,
         });
-        if !block.executes_nothing && self.schedule.is_naming_due(&self.limits) {
+        if !block.executes_nothing && self.schedule.is_naming_due(&self.limits, self.chain.time) {
             self.chain.named_checkpoint = self.checkpointer.newest.id;
-            self.schedule.has_unnamed_checkpoint = false;
+            self.schedule.name_checkpoint(&self.checkpointer.newest.manifest);
         }
         self.chain.height = block.height;
         self.chain.time = self.chain.time.max(block.time);
@@ -276,12 +298,13 @@ impl StateTree {
         self.chain.state_digest = self.write_hasher.extend_digest(self.chain.state_digest);
         let buffer = self.write_buffer.get_mut();
         buffer.apply_queued_writes();
-        self.schedule.add_block(block.log_bytes, buffer.memtable.get_size());
-        self.schedule.executing_block_count += u64::from(!block.executes_nothing);
-        if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits) {
+        self.schedule.add_block(&self.limits, block, &buffer.memtable);
+        if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time) {
             let next_memtable = buffer.memtable.create_successor();
-            self.checkpointer.freeze(std::mem::replace(&mut buffer.memtable, next_memtable), self.chain);
-            self.schedule = Schedule::after_checkpoint();
+            let memtable = std::mem::replace(&mut buffer.memtable, next_memtable);
+            let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);
+            self.checkpointer.freeze(memtable, self.chain, forecast, self.schedule.log_bytes);
+            self.schedule = Schedule::after_checkpoint(forecast);
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }
         BlockSummary { state_digest: self.chain.state_digest, checkpoint: self.chain.named_checkpoint }
@@ -330,7 +353,11 @@ impl StateTree {
 
     /// Returns the next job that can start. Jobs may run concurrently and finish in any order.
     pub fn poll_job(&mut self) -> Option<TreeJob> {
-        let task = self.checkpointer.poll_task().filter(|_| !self.job_scope.is_cancelled())?;
+        let task = self
+            .checkpointer
+            .poll_task()
+            .or_else(|| self.poll_metadata_task())
+            .filter(|_| !self.job_scope.is_cancelled())?;
         if let Task::Publish { live_blobs, .. } = &task {
             // The job's thread, not this one, then pays for freeing the space.
             self.reader.retain_files(|digest| live_blobs.contains(digest));
@@ -344,14 +371,30 @@ impl StateTree {
         })
     }
 
+    fn poll_metadata_task(&mut self) -> Option<Task> {
+        if self.is_metadata_job_in_flight {
+            return None;
+        }
+        let tables = self.reader.take_unloaded_tables(TABLES_PER_METADATA_JOB);
+        self.is_metadata_job_in_flight = !tables.is_empty();
+        self.is_metadata_job_in_flight.then_some(Task::LoadMetadata(tables))
+    }
+
     /// Handles the result of a job. Results of another tree's jobs are ignored.
     ///
     /// After [`StoreError::CorruptFile`], repair the file and call [`Self::handle_file_repaired`].
     /// After any other error the process must stop.
     pub fn handle_job_result(&mut self, result: TreeJobResult) -> Result<(), StoreError> {
-        let Some(output) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
-        if let Output::Sealed { checkpoint, .. } = &output {
-            self.reader.pin_tables(checkpoint.manifest.iter_tables().rev());
+        let Some(mut output) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
+        match &mut output {
+            Output::Sealed { checkpoint, .. } => {
+                self.reader.pin_tables(checkpoint.manifest.iter_tables().rev(), self.metadata_bytes);
+            }
+            Output::Metadata(tables) => {
+                self.is_metadata_job_in_flight = false;
+                tables.drain(..).for_each(|metadata| self.reader.install_metadata(metadata));
+            }
+            _ => {}
         }
         self.checkpointer.handle_output(output)
     }
@@ -359,7 +402,7 @@ impl StateTree {
     /// Reopens the files, and retries the jobs that found a corrupt one.
     pub fn handle_file_repaired(&mut self) {
         self.reader.close_files();
-        self.checkpointer.retry_steps();
+        self.checkpointer.retry_jobs();
     }
 
     /// Interrupts the running jobs and disables all others, so that a state sync can own the directory.
@@ -368,15 +411,17 @@ impl StateTree {
         self.job_scope.cancel();
     }
 
-    /// Takes or renews the leases that `request` asks for, and returns a job that reads the response.
+    /// Takes or renews the lease that `request` asks for, and returns a job that reads the response.
     pub fn serve_sync_request(&mut self, now: MonotonicTime, peer: MemberIndex, request: SyncRequest) -> ServeJob {
-        self.checkpointer.retention.set_leases(now, peer, request.leases);
+        if let Some(oldest) = request.leases.into_iter().flatten().min() {
+            self.checkpointer.retention.lease_checkpoints(now, peer, oldest.height);
+        }
         ServeJob::new(self.directory.0.clone(), request.part)
     }
 
-    /// Renews the lease of `peer`, if it has one. Call it while the peer fetches the log after its checkpoint.
-    pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex) {
-        self.checkpointer.retention.renew_lease(now, peer);
+    /// Moves the lease of `peer`, if it has one, to the log after `height`. Call it while the peer fetches that log.
+    pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex, height: Height) {
+        self.checkpointer.retention.lease_log(now, peer, height);
     }
 
     /// Expires leases, and returns the height above which the log must keep all blocks, for a restart and for
@@ -404,13 +449,18 @@ impl StateTree {
 }
 
 fn load_durable_checkpoint(directory: &Directory) -> Result<Checkpoint, StoreError> {
-    let names = directory.list_files()?;
-    names.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)).try_for_each(|name| directory.remove_file(name))?;
+    remove_temporary_files(directory)?;
     // The previous process may have stopped between renaming the pointer and syncing the directory.
     directory.sync()?;
     let checkpoint = Checkpoint::read(directory, read_pointer(directory)?)?;
-    let local_blobs: BTreeSet<Digest> = names.iter().filter_map(|name| parse_digest(name, BLOB_PREFIX)).collect();
+    let local_blobs = list_complete_blobs(directory)?;
     let missing_table =
         checkpoint.manifest.iter_tables().map(|table| table.digest).find(|digest| !local_blobs.contains(digest));
-    missing_table.map_or(Ok(checkpoint), |digest| Err(StoreError::CorruptFile(digest)))
+    if let Some(digest) = missing_table {
+        return Err(StoreError::CorruptFile(digest));
+    }
+    if directory.open_file(SYNC_MARKER_NAME)?.is_none() {
+        remove_unlisted_blobs(directory, &checkpoint.iter_blobs().collect())?;
+    }
+    Ok(checkpoint)
 }

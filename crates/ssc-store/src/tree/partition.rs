@@ -67,6 +67,10 @@ impl Partition {
         self.size_bytes
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.hashed_keys.len()
+    }
+
     /// Returns the current record of `key`.
     pub fn find_record(&self, key: &[u8], hash: u32) -> Option<RecordAddress> {
         self.hashed_keys.find(widen_hash(hash), |entry| is_match(&self.arena, entry, hash, key)).map(|entry| entry.1)

@@ -1,65 +1,177 @@
-//! The compaction plan: derives each manifest from its predecessor.
+//! The compaction plan: derives the levels of each manifest from those of its predecessor.
 //!
-//! Runs of similar size are merged (tiering), which rewrites an entry about once per factor of 3 in state size.
+//! Two rules start merges. Runs of similar size are merged (tiering), which bounds the number of runs and rewrites an
+//! entry about once per factor of 3 in state size. Garbage above a share of the live data starts a merge of the runs
+//! that hold it, which bounds the space.
+//!
 //! A merge of any size advances by one bounded step per checkpoint, so the files that change between two
 //! checkpoints are proportional to the writes between them, and a restart loses at most one step.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use ssc_types::Timestamp;
 
 use super::compaction::RunExtension;
-use crate::checkpoint::{ChainState, Level, Manifest, Merge};
-use crate::table::{Geometry, Run};
+use super::garbage::GarbageEstimate;
+use crate::checkpoint::{Level, Merge};
+use crate::table::{Geometry, Run, compute_run_bytes};
 
-/// A merge consumes this many bytes per flushed byte. Faster merges leave fewer runs, but change more files at once.
+/// A block time that no block reaches.
+pub(super) const NEVER: Timestamp = Timestamp(u64::MAX);
+/// How long writes that may have left garbage wait for a checkpoint, and a busy group for the test whether it is quiet.
+pub(super) const REVIEW_DELAY_MS: u64 = 10_000;
+/// The block time per table of the merges that do not wait for writes. With the default limits they write 13 MB/s.
+pub(super) const STEP_INTERVAL_MS: u64 = 1250;
+
+/// A merge writes this many bytes per flushed byte. Faster merges leave fewer runs, but change more files at once.
 const MERGE_SPEED: u64 = 3;
 /// A run is merged with newer ones once they have this percentage of its size: two more of the same size.
 const MERGE_THRESHOLD_PERCENT: u64 = 150;
-/// The same for the oldest run. It bounds the space that obsolete entries take.
-const OLDEST_MERGE_THRESHOLD_PERCENT: u64 = 50;
 /// A merge starts with a run that has at least this fraction of the size of its oldest run.
 const MAX_SIZE_RATIO: u64 = 8;
+/// The garbage, as a percentage of the live data, that starts a merge in a busy group and in a quiet one.
+const BUSY_GARBAGE_PERCENT: u64 = 25;
+const QUIET_GARBAGE_PERCENT: u64 = 6;
+/// In a busy group such a merge leaves out the newest runs, which would stay on the read path for long,
+/// up to this fraction of the garbage.
+const EXCLUDED_GARBAGE_DIVISOR: usize = 8;
+/// A group is quiet if it takes longer than this to write one table.
+const QUIET_TABLE_INTERVAL_MS: u64 = 128_000;
+/// A smaller flush holds only the counters that empty blocks write.
+const MAX_IDLE_FLUSH_BYTES: u64 = 512;
+/// No merge starts over with more inputs than this, because each one is on the read path.
+const MAX_RESTART_RUN_COUNT: usize = 32;
 
-fn compute_run_bytes(run: &Run) -> u64 {
-    run.iter().map(|table| table.get_length()).sum()
+/// Returns the size below which garbage starts no merge, even in a quiet group.
+pub(super) fn compute_min_garbage_bytes(geometry: Geometry) -> u64 {
+    geometry.table_bytes / 4
 }
 
-/// Returns the successor of `previous`. `steps` has one element per merge of `previous`, in order.
-pub(super) fn build_manifest(
-    previous: &Manifest,
-    chain: ChainState,
-    annotation: Bytes,
-    flush: RunExtension,
-    steps: Vec<RunExtension>,
-    geometry: Geometry,
-) -> Manifest {
-    let step_bytes = geometry.table_bytes.max(MERGE_SPEED * compute_run_bytes(&flush.tables));
-    let mut levels = vec![Level { run: flush.tables, merge: None }];
-    levels.extend_from_slice(&previous.levels);
+/// Returns `previous` after `flush` and `steps`, which has one element per merge of `previous`, in order.
+pub(super) fn advance_levels(previous: &[Level], flush: &RunExtension, steps: &[RunExtension]) -> Vec<Level> {
+    let mut levels = vec![Level { run: flush.tables.clone(), merge: None }];
+    levels.extend_from_slice(previous);
     for (level, step) in levels.iter_mut().filter(|level| level.merge.is_some()).zip(steps) {
-        level.run.extend(step.tables);
-        level.merge = level.merge.take().zip(step.next_key).map(|(Merge { mut inputs, .. }, next_key)| {
+        level.run.extend_from_slice(&step.tables);
+        level.merge = level.merge.take().zip(step.next_key.clone()).map(|(Merge { mut inputs, .. }, next_key)| {
             inputs.iter_mut().for_each(|run| run.retain(|table| table.last_key >= next_key));
             inputs.retain(|run| !run.is_empty());
             Merge { next_key, inputs }
         });
     }
     levels.retain(|level| level.merge.is_some() || !level.run.is_empty());
-    while let Some(range) = select_merge(&levels) {
-        let inputs = levels.drain(range.clone()).map(|level| level.run).collect();
-        levels.insert(range.start, Level { run: Run::new(), merge: Some(Merge { next_key: Bytes::new(), inputs }) });
-    }
-    Manifest { chain, annotation, step_bytes, levels }
+    levels
 }
 
-/// Returns the oldest range of adjacent idle levels that is due for a merge.
-fn select_merge(levels: &[Level]) -> Option<Range<usize>> {
+/// What the plan knows about a checkpoint beside its levels.
+pub(super) struct Planner {
+    pub geometry: Geometry,
+    pub garbage: GarbageEstimate,
+    pub flushed_bytes: u64,
+    pub previous_step_bytes: u64,
+    /// The block time since the previous checkpoint.
+    pub interval_ms: u64,
+}
+
+impl Planner {
+    /// Returns the size of the next step of each merge. One large flush at most doubles it.
+    pub fn compute_step_bytes(&self) -> u64 {
+        (MERGE_SPEED * self.flushed_bytes).min(2 * self.previous_step_bytes).max(self.geometry.table_bytes)
+    }
+
+    /// Adds the merges that are due to `levels`.
+    pub fn start_merges(&self, levels: &mut Vec<Level>) {
+        let mut garbage_merge = self.select_garbage_merge(levels);
+        while let Some(range) = garbage_merge.take().or_else(|| select_tiering_merge(levels)) {
+            let inputs = levels.drain(range.clone()).flat_map(split_into_runs).collect();
+            levels
+                .insert(range.start, Level { run: Run::new(), merge: Some(Merge { next_key: Bytes::new(), inputs }) });
+        }
+    }
+
+    /// Returns the block time at which the successor of a checkpoint at `time` with `levels` is due without any write.
+    pub fn compute_review_time(&self, levels: &[Level], time: Timestamp) -> Timestamp {
+        let merges = levels.iter().filter_map(|level| level.merge.as_ref());
+        let input_sizes = merges.map(|merge| merge.inputs.iter().map(|run| compute_run_bytes(run)).sum::<u64>());
+        let work_bytes: u64 = input_sizes.map(|input_bytes| input_bytes.min(self.compute_step_bytes())).sum();
+        let garbage_bytes = self.garbage.merging_bytes + self.garbage.get_unplanned_bytes();
+        let missing_bytes = self.compute_garbage_threshold(true).saturating_sub(garbage_bytes);
+        if work_bytes > 0 && (self.is_quiet() || (missing_bytes == 0 && is_oldest_merging(levels))) {
+            return time.add_ms(STEP_INTERVAL_MS * work_bytes / self.geometry.table_bytes);
+        }
+        let earliest_time = time.add_ms(REVIEW_DELAY_MS);
+        if work_bytes > 0 || missing_bytes == 0 {
+            return earliest_time;
+        }
+        let expiry = self.garbage.expiries.get(((missing_bytes - 1) / self.garbage.sample_bytes) as usize);
+        expiry.map_or(NEVER, |expiry| earliest_time.max(expiry.add_ms(1)))
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.flushed_bytes * QUIET_TABLE_INTERVAL_MS / self.geometry.table_bytes < self.interval_ms
+    }
+
+    fn compute_garbage_threshold(&self, is_quiet: bool) -> u64 {
+        if is_quiet {
+            compute_min_garbage_bytes(self.geometry).max(self.garbage.live_bytes * QUIET_GARBAGE_PERCENT / 100)
+        } else {
+            (2 * self.geometry.table_bytes).max(self.garbage.live_bytes * BUSY_GARBAGE_PERCENT / 100)
+        }
+    }
+
+    /// Returns the levels whose merge removes most of the garbage, if that is due. Some of them may be merging.
+    fn select_garbage_merge(&self, levels: &[Level]) -> Option<Range<usize>> {
+        let mut ranges = self.garbage.level_ranges.clone();
+        ranges.sort_unstable_by_key(|range| range.end);
+        let end = ranges.get(ranges.len() / 2)?.end;
+        ranges.retain(|range| range.end <= end);
+        ranges.sort_unstable_by_key(|range| range.start);
+        let range =
+            if self.is_quiet() { 0..levels.len() } else { ranges[ranges.len() / EXCLUDED_GARBAGE_DIVISOR].start..end };
+
+        let merging = Vec::from_iter(levels[range.clone()].iter().filter(|level| level.merge.is_some()));
+        if !merging.is_empty()
+            && levels[range.clone()].iter().flat_map(Level::iter_runs).count() > MAX_RESTART_RUN_COUNT
+        {
+            return None;
+        }
+        // Merges in progress start over. Overwrites add garbage at `1 / MERGE_SPEED` of their output, so in a busy group
+        // only deletions justify that.
+        let repeated_bytes: u64 = merging.iter().map(|level| compute_run_bytes(&level.run)).sum();
+        let restart_bytes = if self.is_quiet() { repeated_bytes } else { 2 * repeated_bytes } / MERGE_SPEED;
+        // While the oldest run is rewritten anyway, less garbage is worth including, and any once the writes have ended.
+        let threshold_bytes = match range.end == levels.len() && is_oldest_merging(levels) {
+            true if self.flushed_bytes < MAX_IDLE_FLUSH_BYTES => compute_min_garbage_bytes(self.geometry),
+            restarts_oldest => self.compute_garbage_threshold(self.is_quiet() || restarts_oldest),
+        };
+        (self.garbage.get_unplanned_bytes() >= threshold_bytes + restart_bytes).then_some(range)
+    }
+}
+
+fn is_oldest_merging(levels: &[Level]) -> bool {
+    levels.last().is_some_and(|level| level.merge.is_some())
+}
+
+/// Returns runs, newest first, that hold the entries of `level` and no obsolete input of its merge.
+fn split_into_runs(level: Level) -> impl Iterator<Item = Run> {
+    let inputs = level.merge.into_iter().flat_map(|Merge { next_key, mut inputs }| {
+        for table in inputs.iter_mut().filter_map(|run| run.first_mut()).filter(|table| table.first_key < next_key) {
+            Arc::make_mut(table).first_key = next_key.clone();
+        }
+        inputs
+    });
+    inputs.chain([level.run]).filter(|run| !run.is_empty())
+}
+
+/// Returns the oldest range of adjacent idle levels of similar size.
+fn select_tiering_merge(levels: &[Level]) -> Option<Range<usize>> {
     let sizes: Vec<u64> = levels.iter().map(|level| compute_run_bytes(&level.run)).collect();
     (0..levels.len()).rev().filter(|oldest| levels[*oldest].merge.is_none()).find_map(|oldest| {
         let first_idle = levels[..oldest].iter().rposition(|level| level.merge.is_some()).map_or(0, |index| index + 1);
         let newest = (first_idle..oldest).find(|index| sizes[*index] * MAX_SIZE_RATIO >= sizes[oldest])?;
-        let percent = if oldest + 1 == levels.len() { OLDEST_MERGE_THRESHOLD_PERCENT } else { MERGE_THRESHOLD_PERCENT };
-        (100 * sizes[newest..oldest].iter().sum::<u64>() >= percent * sizes[oldest]).then_some(newest..oldest + 1)
+        let newer_bytes: u64 = sizes[newest..oldest].iter().sum();
+        (100 * newer_bytes >= MERGE_THRESHOLD_PERCENT * sizes[oldest]).then_some(newest..oldest + 1)
     })
 }

@@ -1,86 +1,119 @@
-//! Decides which checkpoints keep their files: the recent ones, and those that syncing peers have leased.
+//! Decides which files and how much log of superseded checkpoints stay for syncing peers.
+//!
+//! All leases together pin at most a fixed number of bytes plus a fraction of the state, whatever the peers do. The
+//! budget goes first to what a peer cannot compute itself: the log, the manifests and the flushed tables, newest first.
+//! The rest goes to the outputs of merges.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_types::{CheckpointId, Digest, Height, MemberIndex, MonotonicTime};
+use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, codec};
 
 use crate::checkpoint::Checkpoint;
 
+/// Leases pin up to this fraction of the size of the tables, beside [`super::TreeSettings::lease_bytes`].
+pub(super) const LEASED_TABLE_DIVISOR: u64 = 16;
+
 struct Lease {
-    checkpoint: Arc<Checkpoint>,
+    /// The peer needs the checkpoints from this height on, and the log after it.
+    height: Height,
+    /// False once the peer fetches the log.
+    needs_files: bool,
     expiry: MonotonicTime,
-    /// The number of newer checkpoints that the lease survives, however often it is renewed.
-    remaining_checkpoints: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Blob {
+    length: u64,
+    /// For a manifest or a flushed table, the height of the checkpoint that added it.
+    origin_height: Option<Height>,
+}
+
+/// What a checkpoint needs beyond its successor.
+struct Superseded {
+    height: Height,
+    successor_height: Height,
+    log_bytes: u64,
+    blobs: BTreeMap<Digest, Blob>,
+}
+
+#[derive(Default)]
 pub(super) struct Retention {
     lease_timeout: Duration,
-    min_lease_checkpoints: u64,
-    flush_log_bytes: u64,
-    /// Oldest first: the predecessor of the durable checkpoint, and all later ones.
-    recent: VecDeque<Arc<Checkpoint>>,
-    leases: BTreeMap<(MemberIndex, CheckpointId), Lease>,
+    lease_bytes: u64,
+    newest_height: Height,
+    newest_blobs: BTreeMap<Digest, Blob>,
+    /// Oldest first.
+    superseded: VecDeque<Superseded>,
+    leases: BTreeMap<MemberIndex, Lease>,
+    /// A lease has ended since [`Self::collect_live_blobs`] was called.
+    pub has_ended_lease: bool,
 }
 
 impl Retention {
-    pub fn new(settings: &super::TreeSettings, flush_log_bytes: u64) -> Self {
-        Self {
-            lease_timeout: settings.lease_timeout,
-            min_lease_checkpoints: settings.min_lease_checkpoints,
-            flush_log_bytes: flush_log_bytes.max(1),
-            recent: VecDeque::new(),
-            leases: BTreeMap::new(),
+    pub fn new(settings: &super::TreeSettings) -> Self {
+        Self { lease_timeout: settings.lease_timeout, lease_bytes: settings.lease_bytes, ..Self::default() }
+    }
+
+    /// Adds the newest checkpoint, whose blocks since the previous one have `log_bytes`.
+    pub fn add_checkpoint(&mut self, Checkpoint { id, manifest }: &Checkpoint, log_bytes: u64) {
+        let mut blobs = std::mem::take(&mut self.newest_blobs);
+        let root = (id.root, codec::compute_encoded_size(manifest) as u64, Some(id.height));
+        let flushed =
+            manifest.get_flushed_tables().iter().map(|table| (table.digest, table.get_length(), Some(id.height)));
+        let tables = manifest.iter_tables().map(|table| (table.digest, table.get_length(), None));
+        for (digest, length, origin_height) in flushed.chain(tables).chain([root]) {
+            self.newest_blobs.entry(digest).or_insert(blobs.remove(&digest).unwrap_or(Blob { length, origin_height }));
+        }
+        let height = std::mem::replace(&mut self.newest_height, id.height);
+        // A predecessor leaves at least its manifest.
+        if !blobs.is_empty() {
+            self.superseded.push_back(Superseded { height, successor_height: id.height, log_bytes, blobs });
         }
     }
 
-    pub fn add_checkpoint(&mut self, checkpoint: Arc<Checkpoint>) {
-        self.recent.push_back(checkpoint);
-        self.leases.retain(|_, lease| {
-            lease.remaining_checkpoints.checked_sub(1).map(|count| lease.remaining_checkpoints = count).is_some()
+    /// Forgets what neither a restart at `durable_height` nor a lease within the budget needs, and returns the blobs
+    /// that must stay. The predecessor of the durable checkpoint counts as leased, for a sync that is starting.
+    pub fn collect_live_blobs(&mut self, durable_height: Height) -> BTreeSet<Digest> {
+        self.has_ended_lease = false;
+        let old_count = self.superseded.partition_point(|old| old.height < durable_height);
+        let predecessor_height = old_count.checked_sub(1).map_or(0, |index| self.superseded[index].height);
+        let log_height = self.leases.values().map(|lease| lease.height).fold(predecessor_height, Ord::min);
+        let file_leases = self.leases.values().filter(|lease| lease.needs_files);
+        let file_height = file_leases.map(|lease| lease.height).fold(Height::MAX, Ord::min);
+        let is_essential = |blob: &Blob| blob.origin_height >= Some(file_height.min(predecessor_height));
+
+        let table_bytes: u64 = self.newest_blobs.values().map(|blob| blob.length).sum();
+        let mut budget_bytes = self.lease_bytes + table_bytes / LEASED_TABLE_DIVISOR;
+        let mut try_charge = |bytes| budget_bytes.checked_sub(bytes).map(|rest| budget_bytes = rest).is_some();
+        let kept = self.superseded.range(..old_count).rev().take_while(|old| {
+            let essential_bytes: u64 =
+                old.blobs.values().filter(|blob| is_essential(blob)).map(|blob| blob.length).sum();
+            old.successor_height > log_height && try_charge(old.log_bytes.saturating_add(essential_bytes))
         });
+        let kept_count = kept.count().max(old_count.min(1));
+        self.superseded.drain(..old_count - kept_count);
+        for Superseded { height, blobs, .. } in self.superseded.range_mut(..kept_count) {
+            blobs.retain(|_, blob| is_essential(blob) || (*height >= file_height && try_charge(blob.length)));
+        }
+        self.superseded.iter().flat_map(|old| old.blobs.keys()).chain(self.newest_blobs.keys()).copied().collect()
     }
 
-    /// Forgets the checkpoints that `durable` supersedes, and returns the blobs that must stay.
-    pub fn collect_live_blobs(&mut self, durable: CheckpointId) -> BTreeSet<Digest> {
-        while self.recent.get(1).is_some_and(|successor| successor.id.height < durable.height) {
-            self.recent.pop_front();
-        }
-        let leased = self.leases.values().map(|lease| &lease.checkpoint);
-        self.recent.iter().chain(leased).flat_map(|checkpoint| checkpoint.iter_blobs()).collect()
+    /// Replaces the lease of `peer` by one of the checkpoints from `height` on.
+    pub fn lease_checkpoints(&mut self, now: MonotonicTime, peer: MemberIndex, height: Height) {
+        self.leases.insert(peer, Lease { height, needs_files: true, expiry: now + self.lease_timeout });
     }
 
-    /// Replaces the leases of `peer` by `ids`, unless that names none. Only recent checkpoints get a new lease.
-    pub fn set_leases(&mut self, now: MonotonicTime, peer: MemberIndex, ids: [Option<CheckpointId>; 2]) {
-        if ids == [None; 2] {
-            return;
-        }
-        self.leases.retain(|(holder, id), _| *holder != peer || ids.contains(&Some(*id)));
-        for checkpoint in self.recent.iter().filter(|checkpoint| ids.contains(&Some(checkpoint.id))) {
-            self.leases.entry((peer, checkpoint.id)).or_insert_with(|| {
-                // A larger state takes longer to fetch. The log that this allows is about as large as the state.
-                let extra_checkpoints = checkpoint.manifest.compute_table_bytes() / self.flush_log_bytes;
-                Lease {
-                    checkpoint: checkpoint.clone(),
-                    expiry: now,
-                    remaining_checkpoints: self.min_lease_checkpoints + extra_checkpoints,
-                }
-            });
-        }
-        self.renew_lease(now, peer);
+    /// Replaces the lease of `peer`, if it has one, by one of the log after `height`.
+    pub fn lease_log(&mut self, now: MonotonicTime, peer: MemberIndex, height: Height) {
+        let renewed = Lease { height, needs_files: false, expiry: now + self.lease_timeout };
+        self.leases.entry(peer).and_modify(|lease| *lease = renewed);
     }
 
-    pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex) {
-        for (_, lease) in self.leases.iter_mut().filter(|((holder, _), _)| *holder == peer) {
-            lease.expiry = now + self.lease_timeout;
-        }
-    }
-
-    /// Drops the expired leases, and returns the height of the oldest checkpoint that is or can be leased.
+    /// Drops the expired leases, and returns the height of the oldest retained checkpoint.
     pub fn get_oldest_height(&mut self, now: MonotonicTime) -> Height {
-        self.leases.retain(|_, lease| now < lease.expiry);
-        let leased = self.leases.values().map(|lease| &lease.checkpoint);
-        self.recent.front().into_iter().chain(leased).map(|checkpoint| checkpoint.id.height).min().unwrap_or(0)
+        let expired_count = self.leases.extract_if(.., |_, lease| now >= lease.expiry).count();
+        self.has_ended_lease |= expired_count > 0 && !self.superseded.is_empty();
+        self.superseded.front().map_or(self.newest_height, |old| old.height)
     }
 }

@@ -1,6 +1,14 @@
 //! Decides, from the log alone, at which heights checkpoints are taken and named.
+//!
+//! In a busy group the size of the writes decides. In a quiet one block time does, for as long as there is space to
+//! reclaim. The schedule uses the tables of a manifest only once a header names it, when every replica has them.
 
-use ssc_types::Limits;
+use ssc_types::{Limits, Timestamp};
+
+use super::memtable::Memtable;
+use super::plan::{NEVER, REVIEW_DELAY_MS, STEP_INTERVAL_MS, compute_min_garbage_bytes};
+use crate::checkpoint::{Forecast, Manifest};
+use crate::table::Geometry;
 
 /// A header names a checkpoint no sooner than this many executing blocks after it. Its jobs start only when its
 /// block is committed, so this must exceed the number of uncommitted blocks.
@@ -12,22 +20,66 @@ const WRITTEN_BYTES_DIVISOR: u64 = 8;
 /// A block can be small and still slow to replay. This much fuel counts like one byte of the log.
 const FUEL_PER_LOG_BYTE: u64 = 128;
 
+/// Block time flushes no memtable with fewer entries. The blocks that name a checkpoint write a few counters, which
+/// must not cause the next checkpoint.
+const MIN_REVIEWED_ENTRY_COUNT: usize = 8;
+
 /// The progress since the last checkpoint was taken.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
     /// No header has named that checkpoint yet.
-    pub has_unnamed_checkpoint: bool,
-    pub executing_block_count: u64,
+    has_unnamed_checkpoint: bool,
+    /// The block time from which that checkpoint is named regardless of the writes.
+    naming_time: Timestamp,
+    /// The block time from which the next checkpoint is taken regardless of the writes.
+    checkpoint_time: Timestamp,
+    /// The size of the tables of that checkpoint. It is an estimate until the checkpoint is named.
+    table_bytes: u64,
+    executing_block_count: u64,
+    memtable_bytes: u64,
     pub log_bytes: u64,
     pub replay_fuel: u64,
     pub written_bytes: u64,
-    pub memtable_bytes: u64,
 }
 
 impl Schedule {
+    /// Returns the schedule of the empty state.
+    pub fn at_genesis() -> Self {
+        Self { has_unnamed_checkpoint: false, ..Self::after_checkpoint(Forecast::default()) }
+    }
+
     /// Returns the schedule right after a checkpoint was taken.
-    pub fn after_checkpoint() -> Self {
-        Self { has_unnamed_checkpoint: true, ..Self::default() }
+    pub fn after_checkpoint(forecast: Forecast) -> Self {
+        Self {
+            has_unnamed_checkpoint: true,
+            naming_time: forecast.naming_time,
+            checkpoint_time: NEVER,
+            table_bytes: forecast.table_bytes,
+            executing_block_count: 0,
+            log_bytes: 0,
+            memtable_bytes: 0,
+            replay_fuel: 0,
+            written_bytes: 0,
+        }
+    }
+
+    /// Returns the forecast for a checkpoint that is taken at block time `time`.
+    pub fn compute_forecast(&self, limits: &Limits, time: Timestamp) -> Forecast {
+        let table_bytes = self.get_state_bytes();
+        let flush_ms = REVIEW_DELAY_MS.saturating_mul(self.memtable_bytes) / limits.flush_bytes.max(1);
+        let naming_time = time.add_ms(flush_ms.clamp(STEP_INTERVAL_MS, REVIEW_DELAY_MS));
+        Forecast { naming_time: if can_hold_garbage(limits, table_bytes) { naming_time } else { NEVER }, table_bytes }
+    }
+
+    /// Returns the size of the tables and the memtables.
+    pub fn get_state_bytes(&self) -> u64 {
+        self.table_bytes + self.memtable_bytes
+    }
+
+    /// Returns the block time from which executing blocks are needed to take or name a checkpoint.
+    pub fn get_next_work_time(&self) -> Option<Timestamp> {
+        Some(if self.has_unnamed_checkpoint { self.naming_time } else { self.checkpoint_time })
+            .filter(|time| *time != NEVER)
     }
 
     fn has_reached_fraction(&self, limits: &Limits, divisor: u64) -> bool {
@@ -35,20 +87,37 @@ impl Schedule {
             || self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE) >= limits.flush_log_bytes / divisor
     }
 
-    /// Returns whether the next executing block names the last checkpoint: halfway to the next one.
-    pub fn is_naming_due(&self, limits: &Limits) -> bool {
+    /// Returns whether the executing block after one with `time` names the last checkpoint: halfway to the next one.
+    pub fn is_naming_due(&self, limits: &Limits, time: Timestamp) -> bool {
         self.has_unnamed_checkpoint
             && self.executing_block_count >= MIN_NAMING_DELAY_BLOCKS
-            && self.has_reached_fraction(limits, 2)
+            && (self.has_reached_fraction(limits, 2) || time >= self.naming_time)
     }
 
-    /// Returns whether a checkpoint is taken after the executing block that has just finished.
-    pub fn is_checkpoint_due(&self, limits: &Limits) -> bool {
-        !self.has_unnamed_checkpoint && self.has_reached_fraction(limits, 1)
+    /// Records that the open block names the last checkpoint, which has `manifest`.
+    pub fn name_checkpoint(&mut self, manifest: &Manifest) {
+        self.has_unnamed_checkpoint = false;
+        self.table_bytes = manifest.compute_table_bytes();
+        self.checkpoint_time = self.checkpoint_time.min(manifest.review_time);
     }
 
-    pub fn add_block(&mut self, log_bytes: u64, memtable_bytes: u64) {
-        self.log_bytes = self.log_bytes.saturating_add(log_bytes);
-        self.memtable_bytes = memtable_bytes;
+    /// Returns whether a checkpoint is taken after the executing block that has just finished at `time`.
+    pub fn is_checkpoint_due(&self, limits: &Limits, time: Timestamp) -> bool {
+        !self.has_unnamed_checkpoint && (self.has_reached_fraction(limits, 1) || time >= self.checkpoint_time)
     }
+
+    /// Records that `block` has finished, and has left `memtable`.
+    pub fn add_block(&mut self, limits: &Limits, block: super::BlockInfo, memtable: &Memtable) {
+        self.executing_block_count += u64::from(!block.executes_nothing);
+        self.log_bytes = self.log_bytes.saturating_add(block.log_bytes);
+        self.memtable_bytes = memtable.get_size();
+        if memtable.count_entries() >= MIN_REVIEWED_ENTRY_COUNT && can_hold_garbage(limits, self.table_bytes) {
+            self.checkpoint_time = self.checkpoint_time.min(block.time.add_ms(REVIEW_DELAY_MS));
+        }
+    }
+}
+
+/// Returns whether tables of `table_bytes` can hold enough garbage to start a merge.
+fn can_hold_garbage(limits: &Limits, table_bytes: u64) -> bool {
+    table_bytes >= compute_min_garbage_bytes(Geometry::new(limits))
 }

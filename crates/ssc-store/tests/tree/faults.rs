@@ -113,6 +113,8 @@ fn unreadable_sector_of_a_table_is_repaired_from_a_peer() {
     let history = History::generate(1, 200);
     let mut source = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
     source.finish_history(&history);
+    // The restart deletes the files that the durable checkpoint does not list.
+    let mut source = Replica::open(&source.file_system, &history.limits, 0).unwrap();
     let file_system = MemoryFileSystem::new();
     let open_tree = || Replica::open(&file_system, &history.limits, 0).unwrap().tree;
     let mut repair_count = 0;

@@ -1,8 +1,10 @@
 //! Space, runs and rewriting stay bounded as the state grows or the tree ages.
 
+use std::sync::Arc;
+
 use rand::Rng;
-use ssc_store::{BlockInfo, MemoryFileSystem};
-use ssc_types::{Limits, Timestamp};
+use ssc_store::{BlockInfo, MemoryFileSystem, StateTree, TreeSettings};
+use ssc_types::{Limits, StateRead, Timestamp};
 
 use crate::harness::{Block, Operation, Replica, generate_value};
 
@@ -58,6 +60,38 @@ fn disk_use_is_flat_at_constant_state_size() {
         overwrite_keys(&mut replica, key_count, 300);
         assert!(replica.file_system.get_used_bytes() <= 3 * key_count * VALUE_BYTES as u64);
     }
+}
+
+#[test]
+fn tables_stay_below_one_and_a_half_times_the_live_data_under_overwrites() {
+    let key_count = 20_000;
+    for pattern in ["uniform", "cyclic", "hot tenth"] {
+        let mut replica = open_replica(&MemoryFileSystem::new());
+        put_keys(&mut replica, 0..key_count);
+        let loaded = replica.tree.get_statistics();
+        let mut peak_bytes = 0;
+        for round in 0..1000 {
+            match pattern {
+                "uniform" => overwrite_keys(&mut replica, key_count, 40),
+                "cyclic" => put_keys(&mut replica, (0..40).map(|index| (40 * round + index) % key_count)),
+                _ => overwrite_keys(&mut replica, key_count / 10, 40),
+            };
+            peak_bytes = peak_bytes.max(replica.tree.get_statistics().table_bytes);
+        }
+        assert!(2 * peak_bytes < 3 * loaded.table_bytes, "{pattern}: {peak_bytes} bytes after {loaded:?}");
+    }
+}
+
+#[test]
+fn uncached_row_costs_one_read_with_a_small_block_cache() {
+    let (mut replica, key_count) = (open_replica(&MemoryFileSystem::new()), 10_000);
+    let keys = put_keys(&mut replica, 0..key_count).into_iter().flat_map(|block| block.writes).map(|(key, _)| key);
+    let settings = TreeSettings { cache_bytes: 4096, ..TreeSettings::default() };
+    replica.tree = StateTree::open(Arc::new(replica.file_system.clone()), settings, &replica.limits).unwrap();
+    replica.run_all_jobs().unwrap();
+    keys.take(1000).for_each(|key| assert!(replica.tree.get(&key).unwrap().is_some()));
+    let read_count = replica.tree.get_statistics().block_read_count;
+    assert!(read_count < 1100, "1000 rows took {read_count} reads");
 }
 
 #[test]

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{BlockInfo, BlockSummary, FileSystem, MemoryFileSystem, StateTree, StoreError, TreeJob, TreeSettings};
+use ssc_store::{
+    BlockInfo, BlockSummary, DiskUsage, FileSystem, MemoryFileSystem, StateTree, StoreError, TreeJob, TreeSettings,
+};
 use ssc_types::{Direction, Height, Limits, MemoryState, StateError, StateRead, StateWrite, Timestamp};
 
 pub const MAX_UNCOMMITTED_BLOCKS: u64 = 4;
@@ -29,7 +31,7 @@ pub struct Block {
     pub writes: Vec<(Vec<u8>, Operation)>,
 }
 
-fn apply_write(state: &mut impl StateWrite, key: &[u8], operation: &Operation) {
+pub fn apply_write(state: &mut impl StateWrite, key: &[u8], operation: &Operation) {
     match operation.clone() {
         Operation::Put(value) => state.put(key, value),
         Operation::PutNew(value) => state.put_new(key, value),
@@ -58,7 +60,8 @@ pub fn generate_key(random: &mut ChaCha8Rng, height: Height) -> Vec<u8> {
 
 /// Generates the block at `height`, and applies it to `state`.
 pub fn generate_block(random: &mut ChaCha8Rng, height: Height, state: &mut MemoryState) -> Block {
-    let (time, executes_nothing) = (Timestamp(10 * height), random.random_bool(0.05));
+    // The pauses let block time take and name checkpoints.
+    let (time, executes_nothing) = (Timestamp(10 * height + 100_000 * (height / 70)), random.random_bool(0.05));
     state.set_time(time);
     let mut writes = Vec::new();
     for _ in 0..if executes_nothing { 0 } else { random.random_range(0..24) } {
@@ -113,6 +116,7 @@ pub fn compare_reads(tree: &StateTree, expected: &MemoryState, random: &mut ChaC
 pub struct Replica {
     pub file_system: MemoryFileSystem,
     pub tree: StateTree,
+    pub limits: Limits,
     pub random: ChaCha8Rng,
     pub jobs: Vec<TreeJob>,
 }
@@ -121,10 +125,14 @@ impl Replica {
     pub fn open(file_system: &MemoryFileSystem, limits: &Limits, seed: u64) -> Result<Self, StoreError> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let cache_bytes = [0, 10_000, 1 << 20][random.random_range(0..3)];
-        let settings =
-            TreeSettings { cache_bytes, max_open_files: random.random_range(1..50), ..TreeSettings::default() };
+        let settings = TreeSettings {
+            cache_bytes,
+            metadata_bytes: cache_bytes / 2,
+            max_open_files: random.random_range(1..50),
+            ..TreeSettings::default()
+        };
         let tree = StateTree::open(Arc::new(file_system.clone()), settings, limits)?;
-        Ok(Self { file_system: file_system.clone(), tree, random, jobs: Vec::new() })
+        Ok(Self { file_system: file_system.clone(), tree, limits: limits.clone(), random, jobs: Vec::new() })
     }
 
     /// Runs one job, chosen at random. Returns false if there is none.
@@ -152,6 +160,10 @@ impl Replica {
         Ok(())
     }
 
+    fn get_schedule(&self) -> (DiskUsage, Option<Timestamp>) {
+        (self.tree.get_disk_usage(), self.tree.get_next_work_time())
+    }
+
     pub fn commit_up_to(&mut self, height: Height) {
         for height in self.tree.get_committed_height() + 1..=height {
             self.tree.commit_block(height, height.to_string().into());
@@ -172,6 +184,7 @@ impl Replica {
         for height in self.tree.get_height() + 1..=height {
             self.begin_block(&history.blocks[height as usize - 1])?;
             assert_eq!(self.tree.finish_block(), history.summaries[height as usize - 1], "height {height}");
+            assert_eq!(self.get_schedule(), history.schedules[height as usize - 1], "height {height}");
             let lag = self.random.random_range(0..MAX_UNCOMMITTED_BLOCKS);
             self.commit_up_to(height.saturating_sub(lag));
             while self.random.random_bool(job_probability) && self.run_job()? {}
@@ -209,6 +222,8 @@ pub struct History {
     pub limits: Limits,
     pub blocks: Vec<Block>,
     pub summaries: Vec<BlockSummary>,
+    /// The disk usage and the next work time after each block.
+    pub schedules: Vec<(DiskUsage, Option<Timestamp>)>,
     pub state: MemoryState,
     /// Every state file that ever existed.
     pub files: BTreeMap<String, Vec<u8>>,
@@ -227,6 +242,7 @@ impl History {
             limits,
             blocks: Vec::new(),
             summaries: Vec::new(),
+            schedules: Vec::new(),
             state: MemoryState::default(),
             files: BTreeMap::new(),
         };
@@ -234,6 +250,7 @@ impl History {
             let block = generate_block(&mut random, height, &mut history.state);
             let written_bytes = replica.tree.get_statistics().written_bytes;
             history.summaries.push(replica.apply_block(&block).unwrap());
+            history.schedules.push(replica.get_schedule());
             history.blocks.push(block);
             compare_reads(&replica.tree, &history.state, &mut random);
             if replica.tree.get_statistics().written_bytes != written_bytes || height == block_count {

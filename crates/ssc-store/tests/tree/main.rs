@@ -5,5 +5,6 @@ mod faults;
 mod growth;
 mod harness;
 mod network;
+mod space;
 mod sync;
 mod tombstones;

@@ -5,17 +5,26 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{BlobPart, FileSystem, MemoryFileSystem, StateSync, StoreError, SyncRequest, SyncSettings};
+use ssc_store::{
+    BlobPart, FileSystem, MemoryFileSystem, StateSync, StateTree, StoreError, SyncRequest, SyncSettings, TreeSettings,
+};
 use ssc_types::{CheckpointId, Digest};
 
-use crate::growth::{open_replica, overwrite_keys, put_keys};
+use crate::growth::{VALUE_BYTES, open_replica, overwrite_keys, put_keys};
 use crate::harness::{History, Replica, read_state_files, scan_all};
 use crate::network::{Behavior, Network};
 
 const HONEST_PEERS: [Behavior; 3] = [Behavior::Honest; 3];
+/// The default budget is 6 times `flush_bytes`. Here a manifest is half as large as a flush, and takes its share.
+const LEASE_BYTES: u64 = 8 * (16 << 10);
 
 fn start_sync(file_system: &MemoryFileSystem, source: &Replica) -> StateSync {
-    StateSync::new(Arc::new(file_system.clone()), source.tree.get_durable_checkpoint(), SyncSettings::default())
+    StateSync::new(
+        Arc::new(file_system.clone()),
+        source.tree.get_durable_checkpoint(),
+        SyncSettings::default(),
+        &source.limits,
+    )
 }
 
 fn create_source(history: &History, height: u64) -> Replica {
@@ -29,6 +38,32 @@ fn create_large_source(key_count: u64) -> Replica {
     let mut source = open_replica(&MemoryFileSystem::new());
     put_keys(&mut source, 0..key_count);
     source
+}
+
+/// Returns a source whose lease budget is in proportion to its flushes.
+fn create_bounded_source(key_count: u64) -> Replica {
+    let mut source = open_replica(&MemoryFileSystem::new());
+    let settings = TreeSettings { lease_bytes: LEASE_BYTES, ..TreeSettings::default() };
+    source.tree = StateTree::open(Arc::new(source.file_system.clone()), settings, &source.limits).unwrap();
+    put_keys(&mut source, 0..key_count);
+    source
+}
+
+fn start_limited_sync(file_system: &MemoryFileSystem, source: &Replica, bytes_per_s: u64) -> StateSync {
+    let settings = SyncSettings {
+        max_bytes_per_s: bytes_per_s.try_into().ok(),
+        max_duplicate_bytes: LEASE_BYTES,
+        ..SyncSettings::default()
+    };
+    StateSync::new(Arc::new(file_system.clone()), source.tree.get_durable_checkpoint(), settings, &source.limits)
+}
+
+/// Runs for 100 ms, in which `source` overwrites 4 of its first `key_count` keys. With 5000 keys, its flushed tables and
+/// manifests have about 19 kB/s, and its merges write about 60 kB/s.
+fn run_with_overwrites(network: &mut Network, sync: &mut StateSync, source: &mut Replica, key_count: u64) {
+    overwrite_keys(source, key_count, 4);
+    sync.set_target(source.tree.get_durable_checkpoint());
+    (0..10).for_each(|_| network.run_tick(sync, source).unwrap());
 }
 
 #[test]
@@ -98,6 +133,7 @@ fn restarted_sync_keeps_what_it_has_fetched() {
         if sync.get_fetched_bytes() > 200_000 {
             fetched_bytes += sync.get_fetched_bytes();
             restart_count += 1;
+            open_replica(&file_system);
             sync = start_sync(&file_system, &source);
         }
     }
@@ -130,25 +166,85 @@ fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
 }
 
 #[test]
-fn slow_sync_converges_under_a_lease_and_fast_sync_follows() {
-    for (responses_per_tick, is_following_expected) in [(1, false), (40, true)] {
-        let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
-        let (mut sync, mut network) = (start_sync(&file_system, &source), Network::new(&[Behavior::Honest; 6], 0));
-        let first_target = sync.get_target();
-        network.responses_per_tick = responses_per_tick;
+fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay_bounded() {
+    for bytes_per_s in [25_000, 40_000, 400_000] {
+        let (mut source, file_system) = (create_bounded_source(5000), MemoryFileSystem::new());
+        let max_used_bytes = source.tree.get_statistics().table_bytes * 16 / 10 + 3 * LEASE_BYTES;
+        let (mut sync, mut network) =
+            (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
         while !sync.is_complete() {
-            assert!(network.now < Duration::from_secs(60), "stuck at {:?}", sync.get_progress());
-            overwrite_keys(&mut source, 5000, if is_following_expected { 8 } else { 4 });
-            sync.set_target(source.tree.get_durable_checkpoint());
-            network.run_tick(&mut sync, &mut source).unwrap();
+            // The bandwidth beyond the flushes carries the state less than twice.
+            assert!(
+                network.now.as_secs() < 2_500_000 / (bytes_per_s - 19_000),
+                "{bytes_per_s} B/s: {:?}",
+                sync.get_progress()
+            );
+            run_with_overwrites(&mut network, &mut sync, &mut source, 5000);
+            assert!(source.file_system.get_used_bytes().max(file_system.get_used_bytes()) < max_used_bytes);
         }
-        assert!(!is_following_expected || sync.get_target() > first_target);
-        assert!(is_following_expected || source.tree.get_durable_checkpoint().height > sync.get_target().height + 100);
-        assert!(sync.get_fetched_bytes() < 2 * sync.get_progress().total_bytes);
         assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
+        let replica = open_replica(&file_system);
+        assert_eq!(replica.tree.get_durable_checkpoint(), sync.get_target());
+        assert_eq!(scan_all(&replica.tree).unwrap().len(), 5000);
         assert!(file_system.get_used_bytes() < sync.get_progress().total_bytes * 11 / 10);
-        assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), sync.get_target());
     }
+}
+
+#[test]
+fn sync_that_is_slower_than_the_flushes_keeps_the_tables_that_do_not_change() {
+    let (mut source, file_system) = (create_bounded_source(5000), MemoryFileSystem::new());
+    overwrite_keys(&mut source, 500, 2000);
+    let (mut sync, mut network) = (start_limited_sync(&file_system, &source, 8000), Network::new(&HONEST_PEERS, 0));
+    let first_target = sync.get_target();
+    while network.now < Duration::from_secs(200) {
+        run_with_overwrites(&mut network, &mut sync, &mut source, 500);
+    }
+    assert!(!sync.is_complete() && sync.get_target().height > first_target.height + 1000);
+    let fetched_bytes = sync.get_fetched_bytes();
+    network.complete_sync(&mut sync, &mut source);
+    let reused_bytes = sync.get_progress().total_bytes - (sync.get_fetched_bytes() - fetched_bytes);
+    assert!(reused_bytes > 2500 * VALUE_BYTES as u64, "only {reused_bytes} bytes were kept");
+}
+
+#[test]
+fn stuck_peer_pins_no_more_than_the_budget() {
+    let [mut source, mut reference] = [(); 2].map(|()| create_bounded_source(5000));
+    let leased = source.tree.get_durable_checkpoint();
+    let request = SyncRequest { part: BlobPart::ChunkList(leased.root), leases: [Some(leased), None] };
+    let mut max_pinned_bytes = 0;
+    for _ in 0..200 {
+        (0..3).for_each(|peer| drop(source.tree.serve_sync_request(Duration::ZERO, peer, request)));
+        let [leased_bytes, used_bytes] = [&mut source, &mut reference].map(|replica| {
+            overwrite_keys(replica, 5000, 40);
+            let log_bytes = 1000 * (replica.tree.get_height() - replica.tree.get_log_retention_height(Duration::ZERO));
+            replica.file_system.get_used_bytes() + log_bytes
+        });
+        max_pinned_bytes = max_pinned_bytes.max(leased_bytes - used_bytes);
+        assert!(
+            leased_bytes - used_bytes <= LEASE_BYTES + used_bytes / 16,
+            "{leased_bytes} bytes against {used_bytes}"
+        );
+    }
+    assert!(max_pinned_bytes > LEASE_BYTES / 2);
+
+    // The leases expire while the group is idle.
+    source.tree.get_log_retention_height(Duration::from_secs(30));
+    source.run_all_jobs().unwrap();
+    assert_eq!(source.file_system.get_used_bytes(), reference.file_system.get_used_bytes());
+}
+
+#[test]
+fn outdated_replica_needs_no_room_for_two_states() {
+    let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
+    file_system.restore_snapshot(&source.file_system.take_snapshot());
+    overwrite_keys(&mut source, 5000, 10_000);
+    let max_used_bytes = source.file_system.get_used_bytes().max(file_system.get_used_bytes()) + 3 * LEASE_BYTES;
+    let (mut sync, mut network) = (start_limited_sync(&file_system, &source, 400_000), Network::new(&HONEST_PEERS, 0));
+    while !sync.is_complete() {
+        network.run_tick(&mut sync, &mut source).unwrap();
+        assert!(file_system.get_used_bytes() < max_used_bytes);
+    }
+    assert_eq!(scan_all(&open_replica(&file_system).tree).unwrap().len(), 5000);
 }
 
 #[test]
@@ -171,21 +267,21 @@ fn replica_that_missed_one_percent_fetches_under_a_tenth() {
 }
 
 #[test]
-fn lease_ends_by_timeout_or_after_too_many_checkpoints() {
+fn lease_ends_by_timeout_or_when_its_budget_is_used() {
     for is_renewed in [false, true] {
-        let mut source = create_large_source(500);
+        let mut source = create_bounded_source(500);
         let leased = source.tree.get_durable_checkpoint();
         let request = SyncRequest { part: BlobPart::ChunkList(leased.root), leases: [Some(leased), None] };
         source.tree.serve_sync_request(Duration::ZERO, 1, request);
-        overwrite_keys(&mut source, 500, 1000);
+        overwrite_keys(&mut source, 500, 200);
         assert_eq!(source.tree.get_log_retention_height(Duration::from_secs(29)), leased.height);
         assert!(source.tree.serve_sync_request(Duration::ZERO, 1, request).run().data.is_some());
 
         let now = Duration::from_secs(if is_renewed { 29 } else { 30 });
         source.tree.get_log_retention_height(now);
         for _ in 0..if is_renewed { 50 } else { 2 } {
-            source.tree.serve_sync_request(now, 1, request);
             overwrite_keys(&mut source, 500, 100);
+            source.tree.serve_sync_request(now, 1, request);
         }
         assert!(source.tree.get_log_retention_height(now) > leased.height);
         assert_eq!(source.tree.serve_sync_request(now, 1, request).run().data, None);

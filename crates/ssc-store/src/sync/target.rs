@@ -1,0 +1,182 @@
+//! The checkpoint that a sync completes, and how the sync moves it while the group writes.
+//!
+//! Merges rewrite the state several times faster than the group writes it, and peers keep old files only within a
+//! budget. So a sync *follows* the checkpoints one by one: it fetches the manifest and the flushed tables of each, and
+//! runs every merge step whose inputs it has. The remaining bandwidth fetches the other tables in key order, so all runs
+//! are local up to some key, and stay so. The link thus carries the state once, plus the flushes.
+//!
+//! A sync that cannot keep up with the flushes *holds* its target instead, and fetches the deepest level first, which
+//! changes least. Once the peers have deleted a file of it, it jumps to the newest checkpoint and follows again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ssc_types::{CheckpointId, Digest};
+
+use super::job::Task;
+use super::{Download, StateSync};
+use crate::checkpoint::Checkpoint;
+
+/// The number of successors whose flushed tables are fetched at the same time.
+const MAX_SUCCESSOR_COUNT: usize = 3;
+/// A sync follows while it lags by at most this many checkpoints, plus one per this many tables. That is about what the
+/// lease budget of a peer keeps.
+const MIN_LAG_LIMIT: usize = 4;
+const TABLES_PER_LAG_CHECKPOINT: usize = 48;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// `has_kept_up` is set once the sync has advanced to the newest checkpoint.
+    Following {
+        has_kept_up: bool,
+    },
+    Holding,
+}
+
+/// The files to complete.
+pub(super) struct Target {
+    /// `None` for the repair of one file.
+    checkpoint: Option<Arc<Checkpoint>>,
+    mode: Mode,
+    /// The consecutive checkpoints after it whose manifests are loaded.
+    successors: VecDeque<Arc<Checkpoint>>,
+    pub tables: BTreeMap<Digest, TargetTable>,
+    /// The tables whose download has not started, by rank.
+    pub queue: VecDeque<Digest>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct TargetTable {
+    pub length: u64,
+    /// The index in the order of fetching.
+    pub rank: usize,
+}
+
+impl Target {
+    fn new(checkpoint: Arc<Checkpoint>, mode: Mode, successors: VecDeque<Arc<Checkpoint>>) -> Self {
+        let mut ordered = Vec::from_iter(checkpoint.manifest.iter_tables());
+        if mode != Mode::Holding {
+            ordered.sort_by_key(|table| &table.first_key);
+        }
+        let ranks = ordered.iter().enumerate();
+        let tables =
+            ranks.map(|(rank, table)| (table.digest, TargetTable { length: table.get_length(), rank })).collect();
+        let queue = ordered.iter().map(|table| table.digest).collect();
+        Self { checkpoint: Some(checkpoint), mode, successors, tables, queue }
+    }
+
+    pub fn for_repair(digest: Digest) -> Self {
+        let tables = [(digest, TargetTable::default())].into();
+        Self { checkpoint: None, mode: Mode::Holding, successors: VecDeque::new(), tables, queue: [digest].into() }
+    }
+
+    pub fn get_id(&self) -> Option<CheckpointId> {
+        self.checkpoint.as_ref().map(|checkpoint| checkpoint.id)
+    }
+
+    /// Returns the last of the target and its successors.
+    fn get_last_id(&self) -> Option<CheckpointId> {
+        self.successors.back().map(|successor| successor.id).or(self.get_id())
+    }
+
+    /// Returns the blobs of the target, and those of its successors that no merge writes.
+    pub fn collect_needed_blobs(&self) -> BTreeSet<Digest> {
+        let roots = self.checkpoint.iter().chain(&self.successors).map(|checkpoint| checkpoint.id.root);
+        let flushed = self.successors.iter().flat_map(|successor| iter_flushed_tables(successor));
+        self.tables.keys().copied().chain(roots).chain(flushed).collect()
+    }
+}
+
+fn iter_flushed_tables(checkpoint: &Checkpoint) -> impl Iterator<Item = Digest> {
+    checkpoint.manifest.get_flushed_tables().iter().map(|table| table.digest)
+}
+
+impl StateSync {
+    /// Returns whether the sync follows and has fallen behind, so that it requests only what the successors need.
+    pub(super) fn is_lagging(&self) -> bool {
+        self.newer_checkpoints.len() > 1 && self.target.as_ref().is_some_and(|target| target.mode != Mode::Holding)
+    }
+
+    /// Starts the next step towards a newer target, if one is due. No job may be in flight.
+    pub(super) fn steer_target(&mut self) {
+        let is_chain_broken = self.is_unavailable(|digest| self.get_rank(digest).is_none());
+        let is_jump_in_progress = self.candidate.is_some() && self.is_jumping;
+        let Some(target) = self.target.as_ref().filter(|_| !is_jump_in_progress) else {
+            if self.candidate.is_none_or(|candidate| candidate != self.newest && is_chain_broken) {
+                self.load_candidate(self.newest, true);
+            }
+            return;
+        };
+        let Some(checkpoint) = target.checkpoint.clone().filter(|checkpoint| checkpoint.id != self.newest) else {
+            return;
+        };
+        let lag_limit = MIN_LAG_LIMIT + target.tables.len() / TABLES_PER_LAG_CHECKPOINT;
+        match target.mode {
+            Mode::Following { .. } if !is_chain_broken && self.newer_checkpoints.len() <= lag_limit => {
+                let is_local = |digest| self.complete_blobs.contains(&digest);
+                let successor = target.successors.front().filter(|next| iter_flushed_tables(next).all(is_local));
+                self.tasks.extend(successor.map(|successor| Task::Merge { checkpoint, successor: successor.clone() }));
+                if self.candidate.is_none()
+                    && target.successors.len() < MAX_SUCCESSOR_COUNT
+                    && let Some(&next) = self.newer_checkpoints.iter().find(|id| Some(**id) > target.get_last_id())
+                {
+                    self.load_candidate(next, false);
+                }
+            }
+            Mode::Following { has_kept_up: false } => {
+                self.candidate = None;
+                self.replace_target(Target::new(checkpoint, Mode::Holding, VecDeque::new()));
+            }
+            Mode::Holding if !self.is_unavailable(|digest| target.tables.contains_key(digest)) => {}
+            Mode::Holding | Mode::Following { has_kept_up: true } => self.load_candidate(self.newest, true),
+        }
+    }
+
+    fn load_candidate(&mut self, id: CheckpointId, is_jumping: bool) {
+        (self.candidate, self.is_jumping) = (Some(id), is_jumping);
+        if is_jumping {
+            self.target.iter_mut().for_each(|target| target.successors.clear());
+            self.abandon_unneeded_blobs();
+        }
+        self.tasks.push(Task::ReadManifest(id));
+    }
+
+    /// Handles the manifest of the candidate.
+    pub(super) fn handle_candidate(&mut self, checkpoint: Arc<Checkpoint>) {
+        self.candidate = None;
+        let predecessor = checkpoint.manifest.chain.named_checkpoint;
+        match self.target.as_mut().filter(|_| !self.is_jumping) {
+            Some(target) if Some(predecessor) == target.get_last_id() => {
+                target.successors.push_back(checkpoint.clone());
+                iter_flushed_tables(&checkpoint).for_each(|digest| self.start_download(digest));
+            }
+            Some(target) if Some(predecessor) > target.get_last_id() => {
+                self.newer_checkpoints.insert(predecessor);
+            }
+            _ => self.replace_target(Target::new(checkpoint, Mode::Following { has_kept_up: false }, VecDeque::new())),
+        }
+    }
+
+    /// Makes the first successor the target, after its merge steps have run.
+    pub(super) fn advance_target(&mut self) {
+        let Target { mode, mut successors, .. } = self.target.take().expect("merge steps belong to a target");
+        let next = successors.pop_front().expect("merge steps lead to a successor");
+        let mode = if next.id == self.newest { Mode::Following { has_kept_up: true } } else { mode };
+        self.replace_target(Target::new(next, mode, successors));
+    }
+
+    fn replace_target(&mut self, target: Target) {
+        self.newer_checkpoints.retain(|id| Some(*id) > target.get_id());
+        self.target = Some(target);
+        self.collect_garbage();
+    }
+
+    /// Returns whether a blob that `is_needed` accepts is missing on most peers, or none of them sends it.
+    fn is_unavailable(&self, is_needed: impl Fn(&Digest) -> bool) -> bool {
+        let is_stalled = |download: &Download| {
+            download.waiting_since.is_some_and(|time| self.now >= time + 2 * self.settings.request_timeout)
+        };
+        let mut needed = self.downloads.iter().filter(|download| is_needed(&download.digest));
+        needed.any(|download| is_stalled(download) || 2 * download.lacking_peers.len() > self.peers.len())
+    }
+}
