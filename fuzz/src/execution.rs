@@ -238,6 +238,7 @@ impl Fixture {
             view: 0,
             height: self.executor.get_header().height + 1,
             time,
+            time_quality: ssc_execution::TimeQuality::Plausible,
             block_digest: Digest::default(),
             log_bytes: 0,
             executes_nothing: false,

@@ -66,7 +66,7 @@ pub struct BlockContent {
     pub parent_view: View,
     /// The digest of the parent.
     pub parent_digest: Digest,
-    /// The block time, which is at least that of the parent.
+    /// The wall clock reading of the leader. Execution derives the time of the header from it.
     pub time: Timestamp,
     /// Set exactly if the parent is from an earlier view. The replica must not execute its payload.
     pub executes_nothing: bool,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ssc_types::{Digest, Epoch, Header, Height, Timestamp, View};
+use ssc_types::{Digest, Epoch, Header, Height, View};
 
 use crate::{Block, BlockId, MAX_UNCERTIFIED_BLOCKS};
 
@@ -35,13 +35,12 @@ pub(crate) enum ChainError {
 
 pub(crate) struct BlockTree {
     root: BlockId,
-    root_time: Timestamp,
     entries: BTreeMap<Digest, Entry>,
 }
 
 impl BlockTree {
     pub fn new(root: &Header) -> Self {
-        Self { root: root.into(), root_time: root.time, entries: BTreeMap::new() }
+        Self { root: root.into(), entries: BTreeMap::new() }
     }
 
     pub fn get_root(&self) -> BlockId {
@@ -58,11 +57,6 @@ impl BlockTree {
 
     pub fn get_header(&self, digest: &Digest) -> Option<&Header> {
         self.entries.get(digest)?.header.as_ref()
-    }
-
-    /// Returns the time of `block` if it is the root or in the tree.
-    pub fn get_time(&self, block: &BlockId) -> Option<Timestamp> {
-        if *block == self.root { Some(self.root_time) } else { Some(self.entries.get(&block.digest)?.block.time) }
     }
 
     pub fn get_block_count(&self) -> usize {
@@ -110,8 +104,8 @@ impl BlockTree {
     }
 
     /// Moves the root to a certified block, and drops the blocks that cannot descend from it.
-    pub fn set_root(&mut self, root: BlockId, time: Timestamp) {
-        (self.root, self.root_time) = (root, time);
+    pub fn set_root(&mut self, root: BlockId) {
+        self.root = root;
         self.entries.retain(|_, entry| can_descend(&entry.block.get_id(), &self.root));
     }
 

@@ -93,6 +93,13 @@ impl ViewTimer {
         self.run = None;
     }
 
+    /// Makes the timer expire within the minimum timeout. The backoff of later views stays.
+    pub fn shorten_run(&mut self, now: MonotonicTime) {
+        let deadline = now + self.min_timeout;
+        let run = self.run.get_or_insert(Run { start: now, deadline, may_extend: true });
+        run.deadline = run.deadline.min(deadline);
+    }
+
     pub fn handle_view_change(&mut self, backs_off: bool) {
         self.failed_view_count = (self.failed_view_count + u32::from(backs_off)).min(16);
         self.run = None;

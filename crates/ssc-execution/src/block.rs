@@ -19,6 +19,17 @@ pub struct Payload {
     pub key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
 }
 
+/// What is known about the wall clock reading of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeQuality {
+    /// A quorum has similar clocks. A long interval since the parent is an outage or an undetected step.
+    Plausible,
+    /// The leader has seen its wall clock step forward, so block time does not follow it until it is confirmed.
+    SteppedForward,
+    /// The whole interval since the parent counts as served. It is for in-process groups, which have no heartbeats.
+    Exact,
+}
+
 /// A block to execute.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockInput<'a> {
@@ -28,8 +39,10 @@ pub struct BlockInput<'a> {
     pub view: View,
     /// The height of the parent plus one.
     pub height: Height,
-    /// The block time, which is not before that of the parent.
+    /// The wall clock reading of the leader, from which execution derives the block time.
     pub time: Timestamp,
+    /// What is known about `time`.
+    pub time_quality: TimeQuality,
     /// The digest of the block.
     pub block_digest: Digest,
     /// The size of the block and its batches in the log, which must be the same on all replicas.

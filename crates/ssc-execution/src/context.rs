@@ -16,6 +16,7 @@ pub struct BlockContext<'a> {
     pub registry: &'a Registry,
     pub limits: &'a Limits,
     pub group: GroupId,
+    /// The block time, which can decrease. Timers and retention use the other times in `state.clock`.
     pub time: Timestamp,
     pub tree: &'a mut StateTree,
     pub state: &'a mut GroupState,
@@ -41,7 +42,7 @@ impl BlockContext<'_> {
         for slice in payloads.iter().flat_map(|payload| &payload.slices) {
             self.induct_slice(slice)?;
         }
-        self.state.update_unavailable_groups(self.registry, self.time);
+        self.state.update_unavailable_groups(self.registry, self.state.clock.timer_time);
         self.reclaim_deleted_services()?;
         self.reclaim_unused()?;
         self.grant_all_credits()?;

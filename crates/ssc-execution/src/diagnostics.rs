@@ -12,6 +12,7 @@ use ssc_types::{
     MethodName, PublicKey, Request, RequestOutcome, ServiceName, StateError, Timestamp, UnacknowledgedCall, codec,
 };
 
+use crate::clock::GroupClock;
 use crate::context::BlockContext;
 use crate::invocation::{Invocation, Slot, SlotState};
 use crate::invocation_table::read_invocation;
@@ -253,7 +254,10 @@ impl BlockContext<'_> {
             start_time: start.time,
             await_count: frame.await_count,
             wait_count: awaited_slots.clone().count() as u32,
-            waits: awaited_slots.filter_map(describe_wait).take(MAX_REPORTED_WAIT_COUNT).collect(),
+            waits: awaited_slots
+                .filter_map(|slot| describe_wait(slot, &self.state.clock))
+                .take(MAX_REPORTED_WAIT_COUNT)
+                .collect(),
         };
         let method = self.find_method_name(frame.module_id, start.method_index, search)?;
         let (origin, caller) = (frame.origin.into(), frame.caller);
@@ -297,6 +301,7 @@ impl BlockContext<'_> {
                     if let Incoming::Call { callee: service, call } = incoming
                         && let Some(target) = calls.remove(&(call.origin.invocation.invocation_id, call.origin.handle))
                     {
+                        let send_time = self.state.clock.convert_to_block_time(send_time);
                         *target = Some(UnacknowledgedCall { service, method: call.payload.method, send_time });
                     }
                 }
@@ -307,15 +312,18 @@ impl BlockContext<'_> {
     }
 }
 
-fn describe_wait(slot: &Slot) -> Option<InvocationWait> {
+fn describe_wait(slot: &Slot, clock: &GroupClock) -> Option<InvocationWait> {
     match slot.state {
         SlotState::Call { callee, .. } => {
             Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })
         }
-        SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: timer.due_time }),
-        SlotState::CreditWait(wait) => {
-            Some(InvocationWait::Credit { group: wait.callee.group, deadline: wait.deadline })
+        SlotState::Sleep(timer) => {
+            Some(InvocationWait::Sleep { due_time: clock.convert_to_block_time(timer.due_time) })
         }
+        SlotState::CreditWait(wait) => Some(InvocationWait::Credit {
+            group: wait.callee.group,
+            deadline: clock.convert_to_block_time(wait.deadline),
+        }),
         _ => None,
     }
 }

@@ -133,7 +133,7 @@ impl BlockContext<'_> {
     /// Returns what the events of `service` count once `effects` have committed.
     pub fn compute_event_usage(&self, service: &Service, effects: &EventEffects) -> RingUsage {
         let EventHead { next_index, mut usage, last_expiry, .. } = service.events;
-        if !effects.values.is_empty() && last_expiry < self.time {
+        if !effects.values.is_empty() && last_expiry < self.state.clock.served_time {
             usage = RingUsage::default();
         }
         for (index, value) in (next_index..).zip(&effects.values) {
@@ -185,7 +185,7 @@ impl BlockContext<'_> {
     }
 
     fn compute_event_expiry(&self) -> Timestamp {
-        self.time.add_ms(self.limits.event_retention_ms)
+        self.state.clock.served_time.add_ms(self.limits.event_retention_ms)
     }
 
     /// Returns the outcome of a subscription request whose authorization method has the outcome `authorization`.

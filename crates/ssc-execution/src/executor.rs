@@ -7,8 +7,9 @@ use std::sync::Arc;
 use ssc_crypto::{MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
-use ssc_types::{Digest, Domain, GroupId, Header, Registry, ServiceName, Timestamp, codec};
+use ssc_types::{Digest, Domain, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec};
 
+use crate::clock::GroupClock;
 use crate::context::{BlockContext, BlockOutput};
 use crate::group_state::GroupState;
 use crate::keys::decode_record;
@@ -48,6 +49,8 @@ pub struct Executor {
     /// `None` after a rollback that could not read the state. The next block tries again.
     state: Option<GroupState>,
     streams: Arc<StreamSnapshot>,
+    clock: GroupClock,
+    /// In timer time.
     next_work_time: Option<Timestamp>,
     load_table: LoadTable,
 }
@@ -66,6 +69,7 @@ impl Executor {
         let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
         Ok(Self {
             history: state.history.clone(),
+            clock: state.clock,
             registry,
             group,
             tree,
@@ -124,9 +128,14 @@ impl Executor {
         &mut self.tree
     }
 
-    /// Returns the block time from which a block without batches has work. A time in the past means now.
+    /// Returns the wall time from which a block without batches has work. A time in the past means now.
     pub fn get_next_work_time(&self) -> Option<Timestamp> {
-        self.next_work_time
+        self.next_work_time.map(|time| self.clock.estimate_wall_time(time))
+    }
+
+    /// Returns how the block time relates to the wall clocks after the newest executed block.
+    pub fn get_clock_status(&self) -> ssc_types::ClockStatus {
+        self.clock.get_status()
     }
 
     /// Returns whether a credit is in use or an invocation is suspended.
@@ -165,28 +174,30 @@ impl Executor {
     fn run_block(&mut self, input: &BlockInput, reply_root: Option<Digest>) -> Result<ExecutedBlock, ExecutionError> {
         let parent = &self.header;
         assert_eq!(input.height, parent.height + 1, "blocks execute in order");
-        assert!(input.time >= parent.time, "block time {:?} is before the parent's {:?}", input.time, parent.time);
         if self.state.is_none() {
             self.load_state()?;
         }
         // The descendants of a handover block in its epoch only prove it (M1).
         let mut handover = self.header.handover.clone().filter(|_| self.header.epoch == input.epoch);
-        let BlockInput { height, time, log_bytes, .. } = *input;
+        let BlockInput { height, log_bytes, .. } = *input;
         let executes_nothing = input.executes_nothing || handover.is_some();
-        self.tree.begin_block(BlockInfo { height, time, log_bytes, executes_nothing });
+        let clock = self.compute_next_clock(input);
+        let served_time = if executes_nothing { self.clock.served_time } else { clock.served_time };
+        self.tree.begin_block(BlockInfo { height, time: served_time, log_bytes, executes_nothing });
         let mut output = BlockOutput::default();
-        if !executes_nothing && let Err(error) = self.apply_block(input, reply_root.is_none(), &mut output) {
+        if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
             let _ = self.roll_back(&self.header.clone());
             return Err(error);
         }
         if let Some(state) = self.state.as_mut().filter(|_| !executes_nothing) {
+            let input = &BlockInput { time: clock.timer_time, ..*input };
             handover =
                 state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
         }
         let summary = self.tree.finish_block();
         let BlockOutput { replies, mut events, statistics, logs, load_sample } = output;
-        self.load_table.add_sample(time, load_sample);
+        self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
         let event_leaves = if reply_root.is_none() { events.append_leaves(&mut leaves) } else { Vec::new() };
         let reply_tree = MerkleTree::new(leaves);
@@ -194,7 +205,7 @@ impl Executor {
             epoch: input.epoch,
             view: input.view,
             height,
-            time,
+            time: clock.block_time,
             block_digest: input.block_digest,
             parent_header_digest: self.header.compute_digest(),
             state_digest: summary.state_digest,
@@ -215,6 +226,13 @@ impl Executor {
             statistics,
             logs,
         })
+    }
+
+    /// A parent that executed nothing has left its reading only in its header.
+    fn compute_next_clock(&self, input: &BlockInput) -> GroupClock {
+        let is_parent_ahead = self.header.time > self.clock.block_time
+            && (1..MIN_CLOCK_STEP_MS).contains(&self.header.time.get_ms_since(input.time));
+        self.clock.compute_next(if is_parent_ahead { self.header.time } else { input.time }, input.time_quality)
     }
 
     /// Makes an executed block final. Blocks are committed in order, once a certificate covers them.
@@ -261,6 +279,7 @@ impl Executor {
     fn load_state(&mut self) -> Result<(), ExecutionError> {
         let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
         self.streams = state.streams.get_snapshot();
+        self.clock = state.clock;
         self.history = state.history.clone();
         self.next_work_time = state.compute_next_work_time(self.history.get_registry(), self.group);
         Ok(())
@@ -269,18 +288,21 @@ impl Executor {
     fn apply_block(
         &mut self,
         input: &BlockInput,
+        clock: GroupClock,
         needs_replies: bool,
         output: &mut BlockOutput,
     ) -> Result<(), ExecutionError> {
         let Self { group, tree, modules, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
-        let (group, time) = (*group, input.time);
+        let (group, time) = (*group, clock.block_time);
+        state.clock = clock;
         state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;
         let registry = &state.history.get_registry().clone();
         BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }
             .execute_payloads(input.payloads, needs_replies)?;
-        self.streams = state.streams.finish_block(tree, time)?;
+        self.streams = state.streams.finish_block(tree, clock.timer_time)?;
+        self.clock = clock;
         self.history = state.history.clone();
         self.next_work_time = state.compute_next_work_time(registry, group);
         Ok(())

@@ -11,6 +11,7 @@ use ssc_types::{
     GroupId, Limits, Registry, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp, codec,
 };
 
+use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
 use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
@@ -44,9 +45,9 @@ pub struct Counters {
     pub deleted_service_count: u64,
     /// Not after the first entry of [`Table::Retention`]. `None` if it has none.
     pub first_retention_time: Option<Timestamp>,
-    /// The time of the last block that executed.
+    /// The timer time of the last block that executed.
     pub block_time: Timestamp,
-    /// The time of the last block that followed a gap in the blocks of this group.
+    /// The timer time of the last block that followed a gap in the blocks of this group.
     pub gap_end_time: Timestamp,
     /// The groups to which calls are refused.
     pub unavailable_groups: BTreeSet<GroupId>,
@@ -77,6 +78,7 @@ pub struct GroupState {
     pub history: ssc_crypto::RegistryHistory,
     pub key_generations: crate::key_generation::KeyGenerations,
     pub counters: Counters,
+    pub clock: GroupClock,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
     pub invocations: InvocationTable,
@@ -121,6 +123,7 @@ impl GroupState {
         Ok(Self {
             history: self::registry::load_history(registry, tree)?,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
+            clock: GroupClock::load(tree, counters.block_time)?,
             counters,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,
@@ -143,6 +146,7 @@ impl GroupState {
         self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
         self.invocations.finish_block(tree);
         self.services.finish_block(tree);
+        self.clock.write_record(tree);
         // It is the activated version, so that installing a newer build changes no write.
         let version = self.history.get_registry().get_protocol_version();
         tree.put(&Table::Counters.build_key(&[]), codec::encode(&(version, &self.counters)));
@@ -167,7 +171,7 @@ impl GroupState {
         }
     }
 
-    /// Returns the block time at which a block without batches has work.
+    /// Returns the timer time at which a block without batches has work.
     pub fn compute_next_work_time(&self, registry: &Registry, own_group: GroupId) -> Option<Timestamp> {
         let (counters, limits) = (&self.counters, &registry.limits);
         let is_blocked = |group| is_group_blocked(&self.streams, limits, own_group, group);

@@ -132,7 +132,10 @@ impl TransactionHost<'_, '_> {
         if delay_ms > max_delay_ms || timer_count >= self.registry.limits.max_service_timer_count {
             return Err(Refusal::LimitExceeded);
         }
-        Ok(TimerKey { due_time: self.time.add_ms(delay_ms), sequence: self.state.counters.allocate_sequence() })
+        Ok(TimerKey {
+            due_time: self.state.clock.timer_time.add_ms(delay_ms),
+            sequence: self.state.counters.allocate_sequence(),
+        })
     }
 
     fn count_credits(&self, callee: Callee) -> Result<u64, Refusal> {
@@ -199,7 +202,7 @@ impl TransactionHost<'_, '_> {
             callee,
             bytes: compute_task_bytes(argument_bytes),
             sequence: self.state.counters.allocate_sequence(),
-            deadline: self.time.add_ms(timeout_ms.min(limits.max_wait_ms)),
+            deadline: self.state.clock.timer_time.add_ms(timeout_ms.min(limits.max_wait_ms)),
         };
         Ok(self.transaction.slots.push_slot(SlotState::CreditWait(wait), false))
     }

@@ -274,6 +274,6 @@ impl BlockContext<'_> {
 
     /// Returns the time by which the records of keys expire.
     fn get_retention_time(&self) -> Timestamp {
-        self.time
+        self.state.clock.served_time
     }
 }

@@ -15,7 +15,7 @@ impl BlockContext<'_> {
     /// Inducts the new messages of `slice`. A stale, forged or misaddressed slice changes nothing.
     pub fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
-        let messages = match self.state.streams.induct_slice(self.registry, slice, self.time) {
+        let messages = match self.state.streams.induct_slice(self.registry, slice, self.state.clock.timer_time) {
             Ok(messages) => messages,
             Err(SliceError::Broken(_)) => {
                 self.state.counters.unavailable_groups.insert(source);

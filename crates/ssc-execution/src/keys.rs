@@ -37,6 +37,8 @@ pub enum Table {
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one.
     KeyGeneration = 0x70,
+    /// The times of the group.
+    Clock = 0x71,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

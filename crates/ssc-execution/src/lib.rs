@@ -20,6 +20,7 @@
 mod abort;
 mod block;
 mod capacity;
+mod clock;
 mod commit;
 mod context;
 mod cost;

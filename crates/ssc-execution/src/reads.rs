@@ -148,7 +148,11 @@ impl BlockContext<'_> {
             }
             Action::Lookup(reference) => {
                 let id = reference.compute_id(self.registry.cluster, self.group, request.get_sender());
-                let outcome = self.look_up_request(reference.expiry, &id)?;
+                // A request without a sender is never accepted, and a replay skips its lookup.
+                let outcome = match request.get_sender() {
+                    Some(_) => self.look_up_request(reference.expiry, &id)?,
+                    None => self.explain_absence(reference.expiry),
+                };
                 self.output.replies.push_reply(origin, outcome);
             }
             _ => {
@@ -166,7 +170,7 @@ impl BlockContext<'_> {
     /// Makes [`Self::check_freshness`] refuse a replay of the signed read `origin`.
     pub fn record_answered_read(&mut self, origin: &RequestOrigin) {
         let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
-        self.tree.put_expiring(&key, Bytes::new(), origin.expiry);
+        self.tree.put_expiring(&key, Bytes::new(), self.state.clock.compute_served_expiry(origin.expiry));
     }
 
     /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the

@@ -3,6 +3,9 @@
 //! A request that changes state has a record from the block that accepts it until the retention period has passed
 //! after both its expiry and its completion. A request is accepted only up to its expiry and only without a record,
 //! so it runs at most once, and the absence of a record within the retention period proves that it never ran.
+//!
+//! Block time can return to the confirmed time. So retention counts from the confirmation of the expiry, and a request
+//! that is answered as expired before then gets a record too.
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -90,6 +93,8 @@ enum RequestRecord {
     Completed(CallOutcome),
     /// The outcome is in [`Table::LargeOutcome`].
     CompletedLarge,
+    /// It was answered as expired while its expiry was not confirmed.
+    Expired,
 }
 
 /// The leaves of the current block.
@@ -176,7 +181,10 @@ impl BlockContext<'_> {
             self.output.replies.push_reply(&origin, outcome);
             return Ok(());
         }
-        if origin.expiry.get_ms_since(self.time) > self.limits.max_request_lifetime_ms {
+        // Clients may or may not share a step of the replicas' clocks. A request from such a step keeps its outcome.
+        if origin.expiry.get_ms_since(self.time.max(self.state.clock.wall_time)) > self.limits.max_request_lifetime_ms
+            && self.read_request_record(origin.expiry, &origin.id)?.is_none()
+        {
             self.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
             return Ok(());
         }
@@ -188,11 +196,12 @@ impl BlockContext<'_> {
             admission.reads.push((origin, request));
             return Ok(());
         };
-        match read_record(self.tree, &Table::Request.build_request_key(origin.expiry, &origin.id))? {
+        match self.read_request_record(origin.expiry, &origin.id)? {
             Some(RequestRecord::Pending) => {}
             Some(_) => admission.reads.push((origin, request)),
             None if self.time > origin.expiry => {
-                self.output.replies.push_reply(&origin, self.explain_absence(origin.expiry))
+                let outcome = self.record_absence(origin.expiry, &origin.id);
+                self.output.replies.push_reply(&origin, outcome);
             }
             None => {
                 if self.accept_request(origin, sender, request)? {
@@ -283,7 +292,7 @@ impl BlockContext<'_> {
 
     /// Records the outcome of a request and adds its leaf.
     pub fn complete_request(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
-        let retention_end = origin.expiry.max(self.time).add_ms(self.limits.outcome_retention_ms);
+        let retention_end = self.compute_retention_end(origin.expiry);
         let record = if measure_outcome(&outcome) > MAX_INLINE_OUTCOME_BYTES {
             let key = Table::LargeOutcome.build_request_key(origin.expiry, &origin.id);
             self.tree.put_expiring(&key, codec::encode(&outcome), retention_end);
@@ -306,9 +315,10 @@ impl BlockContext<'_> {
     }
 
     /// Returns what the state proves about the request `id` that expires at `expiry`.
-    pub fn look_up_request(&self, expiry: Timestamp, id: &RequestId) -> Result<RequestOutcome, StateError> {
-        Ok(match read_record(self.tree, &Table::Request.build_request_key(expiry, id))? {
-            None => self.explain_absence(expiry),
+    pub fn look_up_request(&mut self, expiry: Timestamp, id: &RequestId) -> Result<RequestOutcome, StateError> {
+        Ok(match self.read_request_record(expiry, id)? {
+            None => self.record_absence(expiry, id),
+            Some(RequestRecord::Expired) => RequestOutcome::Expired,
             Some(RequestRecord::Pending) => RequestOutcome::Pending,
             Some(RequestRecord::Completed(outcome)) => RequestOutcome::Completed(outcome),
             Some(RequestRecord::CompletedLarge) => {
@@ -318,9 +328,26 @@ impl BlockContext<'_> {
         })
     }
 
-    fn explain_absence(&self, expiry: Timestamp) -> RequestOutcome {
-        match self.time.get_ms_since(expiry) {
-            0 => RequestOutcome::Unknown(UnknownReason::NotReceived),
+    fn read_request_record(&self, expiry: Timestamp, id: &RequestId) -> Result<Option<RequestRecord>, StateError> {
+        read_record(self.tree, &Table::Request.build_request_key(expiry, id))
+    }
+
+    fn compute_retention_end(&self, expiry: Timestamp) -> Timestamp {
+        self.state.clock.compute_served_expiry(expiry).add_ms(self.limits.outcome_retention_ms)
+    }
+
+    /// Returns the outcome of a request without a record, and makes `Expired` final.
+    fn record_absence(&mut self, expiry: Timestamp, id: &RequestId) -> RequestOutcome {
+        if (self.state.clock.confirmed_time..self.time).contains(&expiry) {
+            let key = Table::Request.build_request_key(expiry, id);
+            self.tree.put_expiring(&key, codec::encode(&RequestRecord::Expired), self.compute_retention_end(expiry));
+        }
+        self.explain_absence(expiry)
+    }
+
+    pub fn explain_absence(&self, expiry: Timestamp) -> RequestOutcome {
+        match self.state.clock.confirmed_time.get_ms_since(expiry) {
+            _ if self.time <= expiry => RequestOutcome::Unknown(UnknownReason::NotReceived),
             age_ms if age_ms <= self.limits.outcome_retention_ms => RequestOutcome::Expired,
             _ => RequestOutcome::Unknown(UnknownReason::RetentionPassed),
         }

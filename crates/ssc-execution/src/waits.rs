@@ -55,7 +55,8 @@ impl BlockContext<'_> {
 
     /// Turns due timers into tasks. A timer never fires in the block that sets it.
     pub fn fire_timers(&mut self) -> Result<(), StateError> {
-        let Some(first) = self.state.counters.first_timer.take_if(|first| first.due_time <= self.time) else {
+        let timer_time = self.state.clock.timer_time;
+        let Some(first) = self.state.counters.first_timer.take_if(|first| first.due_time <= timer_time) else {
             return Ok(());
         };
         let mut timers = Vec::new();
@@ -63,7 +64,7 @@ impl BlockContext<'_> {
         scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
             let timer_key =
                 TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
-            if timer_key.due_time > self.time || timers.len() == max_count {
+            if timer_key.due_time > timer_time || timers.len() == max_count {
                 self.state.counters.first_timer = Some(timer_key);
                 return Ok(false);
             }
@@ -113,7 +114,7 @@ impl BlockContext<'_> {
     }
 
     pub fn expire_credit_waits(&mut self) -> Result<(), StateError> {
-        while let Some(waiter) = self.state.waiters.pop_expired(self.time) {
+        while let Some(waiter) = self.state.waiters.pop_expired(self.state.clock.timer_time) {
             let is_unavailable = self.state.counters.unavailable_groups.contains(&waiter.wait.callee.group);
             let refusal = if is_unavailable { Refusal::GroupUnavailable } else { Refusal::NoCredit };
             self.output.statistics.refused_call_count += 1;

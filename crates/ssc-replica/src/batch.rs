@@ -162,12 +162,23 @@ pub struct BatchReference {
 pub struct BatchList {
     /// The batches, in execution order.
     pub batches: Vec<BatchReference>,
+    /// Whether the leader has seen its wall clock step forward. It is encoded as a trailing byte, and only if set.
+    #[serde(skip)]
+    pub is_clock_stepped: bool,
 }
 
 impl BatchList {
+    /// Returns the payload of a block.
+    pub fn encode(&self) -> Bytes {
+        if self.is_clock_stepped { codec::encode(&(self, true)) } else { codec::encode(self) }
+    }
+
     /// Decodes the payload of a block and checks it against `limits`.
     pub fn decode(payload: &[u8], limits: &Limits) -> Result<Self, BatchError> {
-        let list: Self = codec::decode(payload)?;
+        let list: Self = codec::decode(payload).or_else(|error| match codec::decode(payload) {
+            Ok((batches, true)) => Ok(Self { batches, is_clock_stepped: true }),
+            _ => Err(error),
+        })?;
         let (size, count) = (list.compute_size(), list.batches.len());
         let max_size = if count == 1 { MAX_BATCH_BYTES as u64 } else { limits.max_block_bytes };
         if count > MAX_BLOCK_BATCH_COUNT || size > max_size {

@@ -30,6 +30,7 @@ mod replay;
 mod replica;
 mod request_queue;
 mod serve_budget;
+mod step_detector;
 mod subscribers;
 mod waiters;
 

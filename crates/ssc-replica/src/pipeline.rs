@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, Payload};
+use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, Payload, TimeQuality};
 use ssc_store::{LogPosition, StateTree};
 use ssc_types::{Digest, GroupId, Header, Height, Registry};
 
@@ -60,6 +60,11 @@ impl Pipeline {
             view: block.view,
             height: block.height,
             time: block.time,
+            time_quality: if entry.list.is_clock_stepped {
+                TimeQuality::SteppedForward
+            } else {
+                TimeQuality::Plausible
+            },
             block_digest: block.get_digest(),
             log_bytes: entry.list.compute_log_bytes(),
             executes_nothing: block.executes_nothing,

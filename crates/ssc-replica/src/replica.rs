@@ -72,6 +72,7 @@ pub struct Replica {
     fatal_error: Option<ReplicaError>,
     next_deadline: Option<MonotonicTime>,
     next_tick_time: MonotonicTime,
+    step_detector: crate::step_detector::StepDetector,
     /// Whether the previous slow step was a verification.
     has_just_verified: bool,
     /// Whether the previous [`Self::advance`] left its slow step for later.
@@ -178,6 +179,7 @@ impl Replica {
             outbox: Outbox::new(*id),
             fatal_error: None,
             next_deadline: Some(now.monotonic),
+            step_detector: Default::default(),
             next_tick_time: now.monotonic,
             has_just_verified: false,
             has_deferred_step: false,

@@ -42,6 +42,13 @@ impl Subscribers {
     /// the block, so the subscribers must get its events with a new grant.
     pub fn send_events(&mut self, outbox: &mut Outbox, block: &mut ExecutedBlock, signature: Option<Signature>) {
         let time = block.header.time;
+        if self.next_sweep_time > time.add_ms(SWEEP_INTERVAL_MS + ssc_types::MIN_CLOCK_STEP_MS) {
+            // The block time was corrected, so the leases would last too long.
+            let mut services = Vec::from_iter(self.leases.keys().cloned());
+            services.sort_unstable();
+            services.into_iter().for_each(|service| self.end_leases(outbox, service));
+            self.next_sweep_time = time;
+        }
         if time >= self.next_sweep_time {
             self.next_sweep_time = time.add_ms(SWEEP_INTERVAL_MS);
             self.leases.retain(|_, clients| {

@@ -209,7 +209,7 @@ impl Adversary {
                     (.., 1) => content.time.0 -= 1000,
                     (.., 2) => {
                         let oversized = BatchReference { digest: block.get_digest(), size: u32::MAX };
-                        content.payload = codec::encode(&BatchList { batches: vec![oversized] });
+                        content.payload = BatchList { batches: vec![oversized], is_clock_stepped: false }.encode();
                     }
                     _ => {}
                 }

@@ -151,6 +151,7 @@ impl Groups {
             view: 0,
             height: executor.get_header().height + 1,
             time: self.time,
+            time_quality: ssc_execution::TimeQuality::Exact,
             block_digest: Digest::default(),
             log_bytes: BLOCK_LOG_BYTES,
             executes_nothing: false,

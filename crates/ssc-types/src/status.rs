@@ -230,6 +230,8 @@ pub struct ReplicaStatus {
     pub block_time: Timestamp,
     /// Its own clock.
     pub time: Timestamp,
+    /// The steps of the clocks of its group.
+    pub clock: crate::ClockStatus,
     /// The height of its newest durable, certified checkpoint.
     pub checkpoint_height: Height,
     /// The other members of its group to which it is connected, in order.

@@ -67,7 +67,7 @@ impl Consensus {
     ///
     /// Unfinished [`Action::StorePayload`] and [`Action::Execute`] requests are issued again.
     pub fn reset_root(&mut self, now: Now, root: &Header) {
-        self.tree.set_root(root.into(), root.time);
+        self.tree.set_root(root.into());
         self.tree.cancel_requests();
         self.applied_height = root.height;
         self.evicted_height = 0;
@@ -282,7 +282,7 @@ impl Consensus {
 
     pub(super) fn commit_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
         let tip = blocks.last().expect("a commit extends the root");
-        self.tree.set_root(tip.get_id(), tip.time);
+        self.tree.set_root(tip.get_id());
         let has_rejoins = |block: &&Arc<Block>| !block.rejoins.is_empty() && block.epoch == self.verifier.scope.epoch;
         let rejoin_blocks: Vec<_> = blocks.iter().filter(has_rejoins).cloned().collect();
         self.actions.push_back(Action::Commit { blocks, certificate });

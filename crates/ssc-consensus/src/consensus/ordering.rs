@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ssc_crypto::{NonceCommitment, find_invalid_signatures};
-use ssc_types::{Bytes, Digest, MemberIndex, Now, Signature, Timestamp};
+use ssc_types::{Bytes, Digest, MIN_CLOCK_STEP_MS, MemberIndex, Now, Signature, Timestamp};
 
 use super::{Consensus, ProposalSlot};
 use crate::block_tree::{PayloadState, count_executing_blocks, limit_to_window};
@@ -64,7 +64,7 @@ impl Consensus {
             height: parent.rank.height + 1,
             parent_view: parent.rank.view,
             parent_digest: parent.digest,
-            time: now.wall.max(self.tree.get_time(&parent).expect("a slot has a parent")),
+            time: now.wall,
             executes_nothing: slot.must_execute_nothing,
             rejoins: self.collect_rejoins(parent, &chain),
             payload,
@@ -199,6 +199,10 @@ impl Consensus {
     }
 
     fn accept_proposal(&mut self, block: Arc<Block>, justification: Option<Box<Justification>>) {
+        // A longer timeout does not help while clocks disagree, and would delay the recovery after their correction.
+        if block.time.0.abs_diff(self.now.wall.0) >= MIN_CLOCK_STEP_MS {
+            self.view_timer.shorten_run(self.now.monotonic);
+        }
         self.tree.insert(block.clone(), PayloadState::Absent);
         self.view_state.proposal_rank = Some(block.get_rank());
         self.view_state.votes.clear();
@@ -241,13 +245,12 @@ impl Consensus {
         }
     }
 
-    /// C6. A block may always repeat the time of its parent, which a quorum has accepted, so a clock that was ahead
-    /// does not stall later leaders. The allowance for lateness backs off with the view timeout.
+    /// C6. The allowance for lateness backs off with the view timeout. Its limit keeps all acceptable times within
+    /// [`MIN_CLOCK_STEP_MS`], so that a leader alone cannot report a backward step.
     fn is_time_acceptable(&self, block: &Block, arrival_time: Timestamp) -> bool {
-        let Some(parent_time) = self.tree.get_time(&block.get_parent_id()) else { return false };
-        let max_time = parent_time.max(self.now.wall.add_ms(self.settings.max_clock_skew.as_millis() as u64));
+        let max_time = self.now.wall.add_ms(self.settings.max_clock_skew.as_millis() as u64);
         let max_age_ms = (self.settings.max_clock_skew + self.view_timer.get_timeout()).as_millis() as u64;
-        (parent_time..=max_time).contains(&block.time) && arrival_time.get_ms_since(block.time) <= max_age_ms
+        block.time <= max_time && arrival_time.get_ms_since(block.time) <= max_age_ms.min(MIN_CLOCK_STEP_MS / 2)
     }
 
     /// Requests the payloads of `chain` within the window, and returns the length of its stored prefix there.

@@ -116,7 +116,7 @@ pub fn compute_header(parent: &Header, block: &Block) -> Header {
         epoch: block.epoch,
         view: block.view,
         height: block.height,
-        time: block.time,
+        time: block.time.max(parent.time),
         block_digest: block.get_digest(),
         parent_header_digest: parent.compute_digest(),
         ..Header::default()

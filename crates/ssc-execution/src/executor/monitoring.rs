@@ -35,6 +35,7 @@ impl Executor {
     /// Returns the streams from and to each group with which a message was ever exchanged.
     pub fn list_streams(&self, now: Timestamp) -> Vec<StreamStatus> {
         let Some(GroupState { counters, streams, .. }) = &self.state else { return Vec::new() };
+        let now = self.clock.estimate_timer_time(now);
         let statuses = self.registry.iter_groups().map(|(peer, _)| StreamStatus {
             peer,
             generation: streams.get_generation(peer),
@@ -59,6 +60,7 @@ impl Executor {
     /// Returns those of the visible services that used the most fuel in the 5 to 10 s before `now`.
     pub fn list_hot_services(&self, now: Timestamp, is_visible: impl Fn(&ServiceName) -> bool) -> Vec<ServiceLoad> {
         let Some(GroupState { scheduler, .. }) = &self.state else { return Vec::new() };
+        let now = self.clock.estimate_timer_time(now);
         let loads = self.load_table.list_services(now).into_iter().filter(|load| is_visible(&load.service));
         loads
             .take(MAX_HOT_SERVICE_COUNT)

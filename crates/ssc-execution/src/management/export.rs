@@ -67,7 +67,7 @@ impl BlockContext<'_> {
         let mutable_bytes = service.storage_bytes + service.events.usage.get_bytes();
         let lifetime_ms =
             MIN_LIFETIME_MS + (mutable_bytes + self.measure_service_keys(service.id)?) / BYTES_PER_LIFETIME_MS;
-        let expiry = self.time.add_ms(lifetime_ms);
+        let expiry = self.state.clock.served_time.add_ms(lifetime_ms);
         let snapshot = Snapshot { expiry, free_bytes: 2 * mutable_bytes + MIN_PREIMAGE_BYTES };
         self.tree.put_expiring(&Table::Snapshot.build_key(&[service.snapshot_id]), codec::encode(&snapshot), expiry);
         let head = ServiceHead {
@@ -175,7 +175,11 @@ impl BlockContext<'_> {
                 } else if read_key_number(&key, 2) < id {
                     // The snapshot ID and the sequence numbers of timers come from one counter.
                     let MethodTimer { method, argument } = decode_record(&key, &value)?;
-                    entries.push(StateEntry::Timer { due_time: Timestamp(read_key_number(&key, 1)), method, argument });
+                    entries.push(StateEntry::Timer {
+                        due_time: self.state.clock.convert_to_block_time(Timestamp(read_key_number(&key, 1))),
+                        method,
+                        argument,
+                    });
                 }
             }
         }

@@ -83,8 +83,8 @@ impl BlockContext<'_> {
         self.add_group_bytes(record_bytes);
         self.acquire_module(module_id)?;
         let service = self.allocate_service(module_id);
-        self.schedule_reclaim(self.time, &Retained::Import(name.clone(), service.id));
-        let (checksum, changed_time) = (plan.initial_checksum, self.time);
+        self.schedule_reclaim(self.state.clock.served_time, &Retained::Import(name.clone(), service.id));
+        let (checksum, changed_time) = (plan.initial_checksum, self.state.clock.served_time);
         let import =
             Import { plan, service, page_count: 0, checksum, last_key: None, timers: Vec::new(), changed_time };
         self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
@@ -154,6 +154,7 @@ impl BlockContext<'_> {
                         return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
                     }
                     let due_time = due_time.min(self.time.add_ms(self.limits.max_timer_delay_ms));
+                    let due_time = self.state.clock.convert_to_timer_time(due_time);
                     let key = TimerKey { due_time, sequence: self.state.counters.allocate_sequence() };
                     import.timers.push(key);
                     growth_bytes += u64::from(compute_task_bytes(argument.len()));
@@ -186,7 +187,7 @@ impl BlockContext<'_> {
         self.state.counters.storage_bytes += growth_bytes;
         import.service.storage_bytes += growth_bytes;
         import.checksum = extend_export_checksum(&import.checksum, page);
-        (import.page_count, import.changed_time) = (index + 1, self.time);
+        (import.page_count, import.changed_time) = (index + 1, self.state.clock.served_time);
         self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
         Ok(SUCCESS)
     }

@@ -128,9 +128,9 @@ impl BlockContext<'_> {
     }
 
     fn write_changed_module(&mut self, id: u64, mut record: ModuleRecord) {
-        (record.changed_time, record.cursor) = (self.time, None);
+        (record.changed_time, record.cursor) = (self.state.clock.served_time, None);
         if record.is_unused() && !std::mem::replace(&mut record.is_scheduled, true) {
-            self.schedule_reclaim(self.time, &Retained::Module(id));
+            self.schedule_reclaim(self.state.clock.served_time, &Retained::Module(id));
         }
         self.tree.put(&Table::Module.build_key(&[id]), codec::encode(&record));
     }
@@ -147,7 +147,7 @@ impl BlockContext<'_> {
             let start = record.cursor.take().unwrap_or_else(|| Table::Invocation.build_key(&[]));
             let page = self.read_page(&start, &Table::Invocation.get_end_key(), budget_bytes)?;
             if self.is_any_suspended_on(&page.entries, id)? {
-                Retention::Since(self.time)
+                Retention::Since(self.state.clock.served_time)
             } else if page.next_key.is_some() {
                 record.cursor = page.next_key;
                 Retention::Unfinished

@@ -30,7 +30,7 @@ pub enum Retention {
 
 impl BlockContext<'_> {
     pub(super) fn is_reclaim_due(&self, changed_time: Timestamp) -> bool {
-        self.time.get_ms_since(changed_time) >= self.limits.reclaim_delay_ms
+        self.state.clock.served_time.get_ms_since(changed_time) >= self.limits.reclaim_delay_ms
     }
 
     pub(super) fn schedule_reclaim(&mut self, changed_time: Timestamp, retained: &Retained) {

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ssc_execution::{BlockInput, BlockStatistics, ExecutedBlock, ExecutionError, Executor, Payload};
+use ssc_execution::{BlockInput, BlockStatistics, ExecutedBlock, ExecutionError, Executor, Payload, TimeQuality};
 use ssc_messaging::{CertifiedStreams, Slice};
 use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
 use ssc_types::*;
@@ -56,12 +56,18 @@ pub fn expect_rejection(outcome: &RequestOutcome) -> RejectionReason {
 pub struct Replica {
     pub executor: Executor,
     pub file_system: MemoryFileSystem,
+    /// The quality of the time of the next blocks.
+    pub time_quality: TimeQuality,
 }
 
 impl Replica {
     pub fn open(registry: &Arc<Registry>, group: GroupId, file_system: MemoryFileSystem) -> Self {
         let tree = StateTree::open(Arc::new(file_system.clone()), TreeSettings::default(), &registry.limits).unwrap();
-        Self { executor: Executor::open(registry.clone(), group, tree).unwrap(), file_system }
+        Self {
+            executor: Executor::open(registry.clone(), group, tree).unwrap(),
+            file_system,
+            time_quality: TimeQuality::Exact,
+        }
     }
 
     /// Executes `payload`, or a block that executes nothing.
@@ -89,6 +95,7 @@ impl Replica {
             view: 0,
             height: self.executor.get_header().height + 1,
             time,
+            time_quality: self.time_quality,
             block_digest: Digest::hash_value(Domain::Block, &time),
             log_bytes: 100,
             executes_nothing: payload.is_none(),
@@ -110,6 +117,8 @@ impl Replica {
 
 struct RecordedBlock {
     payload: Option<Payload>,
+    wall_time: Timestamp,
+    time_quality: TimeQuality,
     header: Header,
     statistics: BlockStatistics,
     next_work_time: Option<Timestamp>,
@@ -362,7 +371,8 @@ impl Cluster {
         }
         if self.is_recording {
             let next_work_time = group.replica.executor.get_next_work_time();
-            group.blocks.push(RecordedBlock { payload, header, statistics, next_work_time });
+            let (wall_time, time_quality) = (self.time, group.replica.time_quality);
+            group.blocks.push(RecordedBlock { payload, wall_time, time_quality, header, statistics, next_work_time });
         }
     }
 
@@ -423,12 +433,13 @@ impl Cluster {
                     for _ in 0..random.random_range(0..3) {
                         let fork = &blocks[(parent.height as usize + random.random_range(0..4)).min(blocks.len() - 1)];
                         if replica.executor.is_ready_for_block() {
-                            replica.execute_block(expected.header.time.add_ms(100), fork.payload.as_ref());
+                            replica.execute_block(expected.wall_time.add_ms(100), fork.payload.as_ref());
                         }
                     }
                     replica.executor.roll_back(&parent).unwrap();
                 }
-                let Header { time, reply_root, .. } = expected.header;
+                let (time, reply_root) = (expected.wall_time, expected.header.reply_root);
+                replica.time_quality = expected.time_quality;
                 if replica.executor.is_ready_for_block() {
                     let replayed = replica.run_block(time, expected.payload.as_ref(), Some(reply_root)).unwrap();
                     assert_eq!(replayed.header, expected.header, "seed {seed}, group {group}");

@@ -98,6 +98,7 @@ impl Replica {
             height: applied.map_or(0, |header| header.height),
             block_time: applied.map(|header| header.time).unwrap_or_default(),
             time: now.wall,
+            clock: self.get_clock_status(),
             checkpoint_height: tree.map_or(0, |tree| tree.get_durable_checkpoint().height),
             connected_peers: self.outbox.get_connected_peers().to_vec(),
             broken_streams: pipeline.map(|pipeline| pipeline.executor.list_broken_streams()).unwrap_or_default(),

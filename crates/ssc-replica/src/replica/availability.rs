@@ -19,7 +19,7 @@ impl Replica {
         // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
         self.consensus.get_highest_certificate().is_some_and(|certificate| {
             certificate.header.height > applied.height + block_count
-                && certificate.header.time.get_ms_since(applied.time) > duration_ms
+                && certificate.header.time.0.abs_diff(applied.time.0) > duration_ms
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use ssc_consensus::{Action, Block, Message, Recipient};
-use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now, codec};
+use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now};
 
 use super::{HeldMessage, Replica};
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
@@ -209,8 +209,11 @@ impl Replica {
     }
 
     pub(super) fn propose_block(&mut self, now: Now) {
+        let clock = self.get_clock_status();
+        let block_time = clock.wall_time.add_offset_ms(clock.block_time_offset_ms);
+        let is_clock_stepped = self.step_detector.observe_clocks(now, block_time);
         let Some(slot) = self.consensus.can_propose() else { return };
-        let mut list = BatchList::default();
+        let mut list = BatchList { batches: Vec::new(), is_clock_stepped };
         if !slot.must_execute_nothing {
             let proposed = self.collect_proposed_digests();
             let has_batches = self.pool.iter_waiting_senders(&proposed).next().is_some();
@@ -227,7 +230,7 @@ impl Replica {
             }
             list.batches = self.pool.select_batches(&proposed, self.config.registry.limits.max_block_bytes);
         }
-        self.consensus.propose(now, codec::encode(&list));
+        self.consensus.propose(now, list.encode());
     }
 
     pub(super) fn monitor_leader(&mut self, now: Now) {

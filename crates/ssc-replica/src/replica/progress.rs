@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ssc_execution::ExecutedBlock;
-use ssc_types::{Certificate, DeclineReason, Digest, Height, Now, ServerMessage};
+use ssc_types::{Certificate, ClockStatus, DeclineReason, Digest, Height, MIN_CLOCK_STEP_MS, Now, ServerMessage};
 
 use super::Replica;
 use crate::block_log::{BlockKey, BlockLog};
@@ -22,11 +22,19 @@ impl Replica {
         self.state.get_pipeline().map(|pipeline| pipeline.get_applied_header().height)
     }
 
+    pub(super) fn get_clock_status(&self) -> ClockStatus {
+        self.state.get_pipeline().map(|pipeline| pipeline.executor.get_clock_status()).unwrap_or_default()
+    }
+
     /// Returns whether a block without batches would have work now, and otherwise schedules a wake-up for then.
     pub(super) fn has_runnable_work(&mut self, now: Now) -> bool {
         let Some(time) = self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_next_block_time()) else {
             return false;
         };
+        // After a backward step, only a block makes `time` follow the clock.
+        if self.get_clock_status().wall_time.get_ms_since(now.wall) >= MIN_CLOCK_STEP_MS {
+            return true;
+        }
         // The wall clock may jump, so a distant deadline is checked again in between.
         let delay = Duration::from_millis(time.get_ms_since(now.wall).min(1000));
         self.check_due(now, now.monotonic + delay)

@@ -234,6 +234,11 @@ impl StateTree {
         self.chain.height
     }
 
+    /// Returns the time against which entries expire.
+    pub fn get_time(&self) -> ssc_types::Timestamp {
+        self.chain.time
+    }
+
     /// Returns the height of the newest committed block.
     pub fn get_committed_height(&self) -> Height {
         self.chain.height - self.uncommitted_blocks.len() as u64

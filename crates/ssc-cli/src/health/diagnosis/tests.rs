@@ -15,6 +15,7 @@ fn build_replica(group: u16, member: u8) -> ReplicaDetails {
         leader: 0,
         height: 7,
         block_time: Timestamp(1000),
+        clock: Default::default(),
         time: Timestamp(1000),
         checkpoint_height: 0,
         connected_peers: (0..4).filter(|peer| *peer != member).collect(),

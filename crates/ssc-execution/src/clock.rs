@@ -1,0 +1,136 @@
+//! The times of a group, derived from the wall clock readings in its blocks.
+//!
+//! A group that restarts cannot tell an outage from clocks that are wrong. So it serves clients at the new time at once,
+//! but forgets nothing because of a gap until that gap has lasted for [`CLOCK_CONFIRMATION_MS`] of served time. Until
+//! then, block time follows the clocks back. `docs/time.md` has the resulting behaviour.
+//!
+//! # Invariants
+//!
+//! - `served_time <= confirmed_time <= block_time <= timer_time`. All are equal until the first gap.
+//! - Only `block_time` can decrease, and `confirmed_time` advances at least as fast as `served_time`.
+
+use serde::{Deserialize, Serialize};
+use ssc_store::StateTree;
+use ssc_types::{CLOCK_CONFIRMATION_MS, ClockStatus, MIN_CLOCK_STEP_MS, StateError, StateWrite, Timestamp, codec};
+
+use crate::TimeQuality;
+use crate::keys::{Table, read_record};
+
+/// A longer interval between two blocks is a gap. It covers the heartbeat of an idle group and the clock skew.
+const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GroupClock {
+    /// The newest wall clock reading. A decrease below [`MIN_CLOCK_STEP_MS`] is ignored, so that a leader cannot
+    /// accelerate the other times by alternating its readings.
+    pub wall_time: Timestamp,
+    /// The time of headers and services, at which requests expire.
+    pub block_time: Timestamp,
+    /// The time of timers and timeouts. It includes gaps, and continues when `block_time` is corrected.
+    pub timer_time: Timestamp,
+    /// The time of all retention, and of the state tree. It excludes gaps.
+    pub served_time: Timestamp,
+    /// The lower bound of all later block times.
+    pub confirmed_time: Timestamp,
+    /// The minimum of `wall_time - confirmed_time` since the served time `confirmation_start`.
+    unconfirmed_ms: u64,
+    confirmation_start: Timestamp,
+    /// The served time and the size of the newest step of the wall clocks.
+    last_step: (Timestamp, i64),
+}
+
+impl GroupClock {
+    fn starting_at(time: Timestamp) -> Self {
+        let [wall_time, block_time, timer_time, served_time, confirmed_time] = [time; 5];
+        Self { wall_time, block_time, timer_time, served_time, confirmed_time, ..Self::default() }
+    }
+
+    /// A state without the record has had a single time, which was `last_block_time` in its last executing block.
+    pub fn load(tree: &StateTree, last_block_time: Timestamp) -> Result<Self, StateError> {
+        let clock = read_record(tree, &Table::Clock.build_key(&[]))?;
+        Ok(clock.unwrap_or_else(|| Self::starting_at(tree.get_time().max(last_block_time))))
+    }
+
+    pub fn write_record(&self, tree: &mut StateTree) {
+        tree.put(&Table::Clock.build_key(&[]), codec::encode(self));
+    }
+
+    /// Returns the times of the next block, which has the wall clock `reading`.
+    pub fn compute_next(mut self, reading: Timestamp, quality: TimeQuality) -> Self {
+        if self.block_time == Timestamp(0) {
+            return Self::starting_at(reading);
+        }
+        let previous = self;
+        let is_backward_step = previous.wall_time.get_ms_since(reading) >= MIN_CLOCK_STEP_MS;
+        let is_gap = reading.get_ms_since(previous.wall_time) > MAX_BLOCK_INTERVAL_MS && quality != TimeQuality::Exact;
+        self.wall_time = if is_backward_step { reading } else { reading.max(previous.wall_time) };
+        let served_ms = if is_gap { 0 } else { previous.compute_served_ms(self.wall_time) };
+        self.served_time = previous.served_time.add_ms(served_ms);
+        self.confirmed_time = previous.confirmed_time.add_ms(served_ms);
+        self.confirm_gaps();
+        self.block_time = self.confirmed_time.max(match quality {
+            TimeQuality::SteppedForward => self.wall_time.min(previous.block_time.add_ms(served_ms)),
+            TimeQuality::Plausible | TimeQuality::Exact => self.wall_time,
+        });
+        self.timer_time = previous.timer_time.add_ms(served_ms.max(self.block_time.get_ms_since(previous.block_time)));
+        let step_ms = reading.get_offset_ms(previous.wall_time);
+        if is_backward_step || (quality == TimeQuality::SteppedForward && step_ms >= MIN_CLOCK_STEP_MS as i64) {
+            self.last_step = (self.served_time, step_ms);
+        }
+        self
+    }
+
+    /// While the wall clocks are behind `confirmed_time`, it advances at half of their rate, so that they reach it.
+    fn compute_served_ms(&self, next_wall_time: Timestamp) -> u64 {
+        let half_interval_ms = (next_wall_time.0 / 2).saturating_sub(self.wall_time.0 / 2);
+        next_wall_time.get_ms_since(self.wall_time.max(self.confirmed_time)).max(half_interval_ms)
+    }
+
+    fn confirm_gaps(&mut self) {
+        self.unconfirmed_ms = self.unconfirmed_ms.min(self.wall_time.get_ms_since(self.confirmed_time));
+        if self.served_time.get_ms_since(self.confirmation_start) >= CLOCK_CONFIRMATION_MS {
+            self.confirmed_time = self.confirmed_time.add_ms(std::mem::take(&mut self.unconfirmed_ms));
+        }
+        if self.unconfirmed_ms == 0 {
+            self.unconfirmed_ms = self.wall_time.get_ms_since(self.confirmed_time);
+            self.confirmation_start = self.served_time;
+        }
+    }
+
+    /// Returns a served time after which every block time exceeds `expiry`. It is not in the past.
+    pub fn compute_served_expiry(&self, expiry: Timestamp) -> Timestamp {
+        self.served_time.add_ms(expiry.get_ms_since(self.confirmed_time))
+    }
+
+    /// Returns the block time at which `timer_time` is reached.
+    pub fn convert_to_block_time(&self, timer_time: Timestamp) -> Timestamp {
+        Timestamp(timer_time.0.saturating_sub(self.timer_time.get_ms_since(self.block_time)))
+    }
+
+    /// The inverse of [`Self::convert_to_block_time`].
+    pub fn convert_to_timer_time(&self, block_time: Timestamp) -> Timestamp {
+        block_time.add_ms(self.timer_time.get_ms_since(self.block_time))
+    }
+
+    /// Returns the earliest wall time at which `timer_time` can be reached.
+    pub fn estimate_wall_time(&self, timer_time: Timestamp) -> Timestamp {
+        match timer_time.get_ms_since(self.timer_time) {
+            0 => Timestamp(0),
+            delay_ms => self.wall_time.add_ms(delay_ms),
+        }
+    }
+
+    /// Returns the timer time of a next block with the plausible reading `wall_time`.
+    pub fn estimate_timer_time(&self, wall_time: Timestamp) -> Timestamp {
+        self.timer_time.add_ms(wall_time.get_ms_since(self.wall_time))
+    }
+
+    pub fn get_status(&self) -> ClockStatus {
+        let (step_time, step_ms) = self.last_step;
+        ClockStatus {
+            wall_time: self.wall_time,
+            block_time_offset_ms: self.block_time.get_offset_ms(self.wall_time),
+            recent_step_ms: if self.served_time.get_ms_since(step_time) < CLOCK_CONFIRMATION_MS { step_ms } else { 0 },
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Detects a forward step of the wall clock by comparing it with the monotonic clock.
+//!
+//! A leader marks its blocks while its clock is stepped, and block time then does not follow the step. A process that
+//! starts after a step cannot detect it.
+
+use ssc_types::{MIN_CLOCK_STEP_MS, Now, Timestamp};
+
+#[derive(Default)]
+pub struct StepDetector {
+    /// The newest reading whose wall time was plausible.
+    reference: Option<Now>,
+}
+
+impl StepDetector {
+    /// Observes `now`, and returns whether its wall time has stepped ahead of both the reference and `block_time`.
+    pub fn observe_clocks(&mut self, now: Now, block_time: Timestamp) -> bool {
+        let is_far_ahead = |time: Timestamp, other: Timestamp| time.get_ms_since(other) >= MIN_CLOCK_STEP_MS;
+        let extrapolate = |reference: Now| {
+            reference.wall.add_ms(now.monotonic.saturating_sub(reference.monotonic).as_millis() as u64)
+        };
+        // The group has adopted the step, or the reference was taken from a clock that was behind.
+        self.reference.take_if(|reference| is_far_ahead(block_time, extrapolate(*reference)));
+        let is_stepped = self.reference.is_some_and(|reference| is_far_ahead(now.wall, extrapolate(reference)));
+        if !is_stepped && !is_far_ahead(block_time, now.wall) {
+            self.reference = Some(now);
+        }
+        is_stepped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Each observation is the error of the wall clock and of the block time in hours, and the expected result.
+    fn assert_detections(observations: &[(i64, i64, bool)]) {
+        let mut detector = StepDetector::default();
+        for (index, &(wall_error_h, block_error_h, expected)) in (0..).zip(observations) {
+            let build_time = |error_h| Timestamp((1_000_000_000 + index * 60_000 + error_h * 3_600_000_i64) as u64);
+            let now = Now { monotonic: Duration::from_secs(index as u64 * 60), wall: build_time(wall_error_h) };
+            assert_eq!(detector.observe_clocks(now, build_time(block_error_h)), expected, "observation {index}");
+        }
+    }
+
+    #[test]
+    fn forward_step_is_reported_until_it_is_corrected_or_adopted() {
+        assert_detections(&[
+            (0, 0, false),
+            (48, 0, true),
+            (48, 0, true),
+            (0, 0, false),
+            (48, 0, true),
+            (48, 48, false),
+        ]);
+    }
+
+    #[test]
+    fn outage_and_correction_of_a_backward_step_are_no_forward_steps() {
+        assert_detections(&[(0, -48, false), (0, -48, false), (0, 0, false), (-48, 0, false), (0, 0, false)]);
+        assert_detections(&[(-1, -48, false), (-1, 0, false), (0, 0, false), (1, 0, true)]);
+    }
+}
