@@ -78,6 +78,41 @@ tests:
               summary: Group 0 has certified no block for 2m 0s
               runbook: docs/runbooks.md#ssccommitstalled
 
+  - name: the clocks of a group step between two scrapes, and one clock stays wrong
+    interval: 15s
+    input_series:
+      - { series: 'ssc_clock_step_seconds{group="0",member="0"}', values: '0x4 -172800x4 0x8' }
+      - { series: 'ssc_block_time_offset_seconds{group="0",member="0"}', values: '0x12 600x4' }
+      - { series: 'ssc_clock_step_seconds{group="1",member="0"}', values: '60x16' }
+      - { series: 'ssc_clock_step_seconds{group="1",member="1"}', values: '0x16' }
+      - { series: 'ssc_clock_step_seconds{group="1",member="2"}', values: '0x16' }
+      - { series: 'ssc_clock_timestamp_seconds{group="0",member="1"}', values: '120+15x16' }
+      - { series: 'ssc_clock_timestamp_seconds{group="1",member="1"}', values: '1+15x16' }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: SscClockStepped }
+      - eval_time: 90s
+        alertname: SscClockStepped
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "0" }
+            exp_annotations:
+              summary: The clocks of group 0 stepped by 2d 0h 0m 0s
+              runbook: docs/runbooks.md#sscclockstepped
+      - { eval_time: 3m, alertname: SscClockStepped }
+      - eval_time: 4m
+        alertname: SscClockStepped
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "0" }
+            exp_annotations:
+              summary: The clocks of group 0 stepped by 10m 0s
+              runbook: docs/runbooks.md#sscclockstepped
+      - eval_time: 1m
+        alertname: SscClockWrong
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "0", member: "1" }
+            exp_annotations:
+              summary: The clock of replica 0.1 is 2m 0s off
+              runbook: docs/runbooks.md#sscclockwrong
+
   - name: a stream lags at most replicas of its source, not at one or at those that catch up
     interval: 15s
     input_series:

@@ -54,6 +54,24 @@ groups:
           summary: Group {{ $labels.group }} has certified no block for {{ $value | humanizeDuration }}
           runbook: docs/runbooks.md#ssccommitstalled
 
+      # The median, so that one replica that lags or lies raises no alert.
+      - alert: SscClockStepped
+        expr: >
+          quantile by (cluster_id, group) (0.5, abs(ssc_clock_step_seconds)) > 0
+          or quantile by (cluster_id, group) (0.5, abs(ssc_block_time_offset_seconds)) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: The clocks of group {{ $labels.group }} stepped by {{ $value | humanizeDuration }}
+          runbook: docs/runbooks.md#sscclockstepped
+
+      - alert: SscClockWrong
+        expr: abs(ssc_clock_timestamp_seconds - timestamp(ssc_clock_timestamp_seconds)) > 5
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The clock of replica {{ $labels.group }}.{{ $labels.member }} is {{ $value | humanizeDuration }} off
+          runbook: docs/runbooks.md#sscclockwrong
+
       # Only serving replicas count, and their median, so that one that lags or lies raises no alert. A replica
       # without a backlog has no series, hence the count.
       - alert: SscStreamLagging

@@ -2,6 +2,7 @@
 
 import { encodeHex, joinBytes } from "./bytes.js";
 import { type CborValue, decodeCbor, encodeCbor } from "./cbor.js";
+import { ClientClock } from "./clock.js";
 import type { Codec } from "./codec.js";
 import type { Delegation } from "./delegation.js";
 import {
@@ -107,6 +108,9 @@ function leavesKeyFree(outcome: CertifiedOutcome): boolean {
 }
 
 /** An action with all that its requests need. */
+/** A nonce, an expiry of one byte and a digest. */
+const MIN_REFERENCE_BYTES = 16 + 1 + 32;
+
 interface Operation {
   group: number;
   action: Uint8Array;
@@ -116,8 +120,7 @@ interface Operation {
 
 export class Client {
   private readonly gateways: Gateways;
-  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
-  private clockOffsetMs = 0;
+  private readonly clock = new ClientClock();
   private readonly options: ClientOptions;
 
   constructor(options: ClientOptions) {
@@ -135,7 +138,7 @@ export class Client {
 
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs(): number {
-    return Date.now() + this.clockOffsetMs;
+    return this.clock.readCorrectedTimeMs();
   }
 
   /** Runs an update method at most once, and returns its certified reply. */
@@ -206,18 +209,20 @@ export class Client {
   private signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
     const { clusterKeys, signer, delegation, requestLifetimeMs = 30_000 } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
-    if (isSigned && delegation && delegation.expiry_ms < this.getTimeMs()) {
+    const timeMs = this.clock.readCorrectedTimeMs(group);
+    if (isSigned && delegation && delegation.expiry_ms < timeMs) {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
-    const expiryMs = Math.floor(
-      this.getTimeMs() + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2),
-    );
+    const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : undefined;
     return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
   }
 
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
   private async runOperation(operation: Operation, { signal, onPrepared }: UpdateOptions): Promise<VerifiedResponse> {
+    if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
+      await this.refreshCorrection(operation.group, signal);
+    }
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const sendRequest = async () => {
       const request = await signRequest();
@@ -239,14 +244,24 @@ export class Client {
     return retry;
   }
 
+  /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
+  private async refreshCorrection(group: number, signal: AbortSignal | undefined): Promise<void> {
+    const { clusterKeys, signer } = this.options;
+    if (!signer) return;
+    const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
+    const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
+    const response = await this.gateways.sendRequest(request, { signal }).catch(() => undefined);
+    if (response) this.clock.setCorrection(group, response.outcome.timeMs);
+  }
+
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
   private correctClock({ request, outcome }: VerifiedResponse, isLookup = false): ClockSkewError | undefined {
     const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
     const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
     // Another operation may have corrected the clock since this request was signed.
-    const isBehind = isPast && Math.min(this.getTimeMs(), Date.now()) <= request.expiryMs;
+    const isBehind = isPast && Math.min(this.clock.readCorrectedTimeMs(request.group), Date.now()) <= request.expiryMs;
     if (!isBehind && reason !== "ExpiryTooLate") return undefined;
-    this.clockOffsetMs = outcome.timeMs - Date.now();
+    this.clock.setCorrection(request.group, outcome.timeMs);
     return new ClockSkewError(request, outcome.timeMs, Date.now());
   }
 }

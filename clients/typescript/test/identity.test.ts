@@ -88,3 +88,14 @@ test("a client with a wrong clock recovers or reports the time of the group", as
   await assert.rejects(createClient().update(bank.append("skew"), { idempotencyKey: "late" }), ssc.ClockSkewError);
   assert.equal(await countLines("skew"), 5);
 });
+
+test("a correction does not outlast the error of the clock", async (context) => {
+  const readClock = Date.now.bind(Date);
+  let offsetMs = -48 * HOUR_MS;
+  context.mock.method(Date, "now", () => readClock() + offsetMs);
+  const client = createClient();
+  await client.update(bank.append("step"), { idempotencyKey: "step" });
+  offsetMs = 0;
+  await client.update(bank.append("step"));
+  assert.equal(await countLines("step"), 2);
+});

@@ -1,10 +1,10 @@
 //! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
 
+mod clock;
 pub(crate) mod signing;
 pub(crate) mod subscription;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 
 use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
@@ -35,7 +35,7 @@ struct Shared {
     workers: Vec<WorkerHandle>,
     capacity: Semaphore,
     permit_count: usize,
-    clock_offset_ms: AtomicI64,
+    clock: clock::ClientClock,
 }
 
 impl Client {
@@ -49,11 +49,8 @@ impl Client {
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
         let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
         let capacity = Semaphore::new(permit_count);
-        let clock_offset_ms = settings.clock_offset_ms.into();
-        Ok(Self(
-            Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock_offset_ms }),
-            None,
-        ))
+        let clock = clock::ClientClock::new(settings.clock_offset_ms);
+        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock }), None))
     }
 
     /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
@@ -90,7 +87,7 @@ impl Client {
         group: GroupId,
         wasm: Bytes,
     ) -> Result<CertifiedOutcome, ClientError> {
-        self.submit(self.prepare_request(Some(key), group, Action::UploadModule(wasm))).await
+        self.run_action(key, group, Action::UploadModule(wasm)).await
     }
 
     /// Returns the digest that names the module `wasm`.
@@ -120,13 +117,13 @@ impl Client {
         argument: Bytes,
     ) -> Result<CertifiedOutcome, ClientError> {
         let group = self.0.registry.route_service(&service);
-        self.submit(self.prepare_request(Some(key), group, Action::Deploy { service, module, argument })).await
+        self.run_action(key, group, Action::Deploy { service, module, argument }).await
     }
 
     /// Deletes `service` and its state.
     pub async fn delete(&self, key: &SigningKey, service: ServiceName) -> Result<CertifiedOutcome, ClientError> {
         let group = self.0.registry.route_service(&service);
-        self.submit(self.prepare_request(Some(key), group, Action::Delete(service))).await
+        self.run_action(key, group, Action::Delete(service)).await
     }
 
     /// Returns the certified status of the request that `key` sent to `group`, without running it.
@@ -147,7 +144,7 @@ impl Client {
         ) {
             return Ok(status);
         }
-        self.correct_clock(status.time);
+        self.0.clock.set_correction(group, status.time);
         run_lookup().await
     }
 

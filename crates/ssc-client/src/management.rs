@@ -43,7 +43,7 @@ impl Client {
         command: Command,
     ) -> Result<CertifiedOutcome, ClientError> {
         let group = self.get_registry().route_service(&service);
-        self.submit(self.prepare_request(Some(key), group, Action::Manage { service, command })).await
+        self.run_action(key, group, Action::Manage { service, command }).await
     }
 
     /// Like [`Self::manage_service`], but any outcome other than a reply is an error.
@@ -65,13 +65,13 @@ impl Client {
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
         let group = self.get_registry().route_service(service);
-        let outcome = self.submit(self.prepare_request(Some(key), group, action.clone())).await?;
+        let outcome = self.run_action(key, group, action.clone()).await?;
         if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
             return Ok(outcome);
         }
         let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm)).await?;
         match upload.outcome {
-            CallOutcome::Replied(_) => self.submit(self.prepare_request(Some(key), group, action)).await,
+            CallOutcome::Replied(_) => self.run_action(key, group, action).await,
             _ => Ok(upload),
         }
     }
@@ -141,7 +141,7 @@ impl Client {
         let pin_in_group = async |group| {
             self.upload_module(key, group, wasm.clone()).await?.get_reply()?;
             let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: true };
-            self.submit(self.prepare_request(Some(key), group, action)).await?.get_reply()?;
+            self.run_action(key, group, action).await?.get_reply()?;
             Ok::<_, ManagementError>(())
         };
         try_join_all(self.list_groups().into_iter().map(pin_in_group)).await.map(|_| module)
@@ -150,7 +150,7 @@ impl Client {
     /// Removes the pin of `namespace` in every group. It is an error if no group has `module`.
     pub async fn unpin_module(&self, key: &SigningKey, namespace: &str, module: Digest) -> Result<(), ManagementError> {
         let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: false };
-        let unpin_in_group = |group| self.submit(self.prepare_request(Some(key), group, action.clone()));
+        let unpin_in_group = |group| self.run_action(key, group, action.clone());
         let outcomes = try_join_all(self.list_groups().into_iter().map(unpin_in_group)).await?;
         let is_missing = |outcome: &CertifiedOutcome| outcome.is_rejected_for(RejectionReason::NoSuchModule);
         let is_missing_everywhere = outcomes.iter().all(is_missing);

@@ -32,7 +32,8 @@ fn convert_name(name: Vec<u8>) -> ServiceName {
     ServiceName::new(unsafe { String::from_utf8_unchecked(name) })
 }
 
-/// Returns the block time in milliseconds since the Unix epoch. It is constant in a transaction and never decreases.
+/// Returns the block time in milliseconds since the Unix epoch. It is constant in a transaction and decreases only
+/// if replicas started with clocks that were ahead, and those are corrected.
 pub fn get_time_ms() -> u64 {
     host::get_time_ms()
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use ssc_client::{PreparedRequest, verify_replies};
 use ssc_replica::ClientId;
 use ssc_types::{
-    Action, Bytes, CallOutcome, CertifiedReplies, ClientMessage, DeclineReason, GroupId, Nonce, RequestOutcome,
-    RequestTag, ServerMessage, UnknownReason, codec,
+    Action, Bytes, CallOutcome, CertifiedReplies, ClientMessage, DeclineReason, GroupId, IdempotencyKey, Nonce,
+    RequestOptions, RequestOutcome, RequestTag, ServerMessage, UnknownReason, codec,
 };
 
 use crate::checker::{Property, Violation, require};
@@ -45,12 +45,15 @@ struct Attempts {
     request: Option<usize>,
     count: u32,
     timeout_count: u32,
+    idempotency_key: Option<IdempotencyKey>,
 }
 
 #[derive(Default)]
 pub struct Clients {
     /// Whether clients send only to running replicas, as a client does that sees its connections close.
     pub avoids_stopped_replicas: bool,
+    /// The error of the clock from which expiries are derived.
+    pub clock_offset_ms: i64,
     /// By operation.
     pub records: Vec<Record>,
     attempts: Vec<Attempts>,
@@ -61,6 +64,10 @@ pub struct Clients {
 }
 
 impl Clients {
+    pub fn set_idempotency_key(&mut self, operation: usize, key: IdempotencyKey) {
+        self.attempts[operation].idempotency_key = Some(key);
+    }
+
     pub fn iter_unanswered(&self) -> impl Iterator<Item = &Record> {
         self.records.iter().filter(|record| record.completion.is_none())
     }
@@ -80,6 +87,14 @@ impl Simulation {
         self.clients.attempts.push(Attempts::default());
     }
 
+    /// Discards the outcome of `operation`, and sends its request again, or a new one if `signs_again`.
+    pub fn repeat_operation(&mut self, operation: usize, signs_again: bool) {
+        self.clients.records[operation].completion = None;
+        let attempts = &mut self.clients.attempts[operation];
+        attempts.request.take_if(|_| signs_again);
+        self.queue.schedule_after(Duration::ZERO, Event::SubmitOperation { operation, attempt: attempts.count });
+    }
+
     fn prepare_request(&mut self, operation: usize) -> usize {
         let (scenario, record) = (&self.scenario, &mut self.clients.records[operation]);
         let action = record.operation.build_action(scenario);
@@ -87,10 +102,13 @@ impl Simulation {
         let max_lifetime_ms = scenario.registry.limits.max_request_lifetime_ms * 3 / 4;
         let may_expire = self.is_fault_phase && self.random.draw_bool(0.1);
         let lifetime_ms = if may_expire { self.random.draw_scaled(5, 2000) } else { max_lifetime_ms };
-        let (nonce, expiry) = (Nonce(self.random.draw_bytes()), self.queue.get_wall_time().add_ms(lifetime_ms));
-        let key = is_signed.then_some(&scenario.user_key);
+        let client_time = self.queue.get_wall_time().add_offset_ms(self.clients.clock_offset_ms);
+        let (nonce, expiry) = (Nonce(self.random.draw_bytes()), client_time.add_ms(lifetime_ms));
+        let idempotency_key = self.clients.attempts[operation].idempotency_key.clone();
+        let key = is_signed.then_some((&scenario.user_key, RequestOptions { delegation: None, idempotency_key }));
         record.start_time = self.queue.get_time();
-        let request = PreparedRequest::new(scenario.registry.cluster, record.group, key, action, nonce, expiry);
+        let request =
+            PreparedRequest::with_options(scenario.registry.cluster, record.group, key, action, nonce, expiry);
         self.clients.requests.push((operation, request));
         self.clients.requests.len() - 1
     }
@@ -175,6 +193,9 @@ impl Simulation {
         let operation = self.clients.requests[request_index].0;
         let (record, attempts) = (&mut self.clients.records[operation], &mut self.clients.attempts[operation]);
         let is_update = matches!(record.operation, Operation::Update { .. });
+        let expiry = self.clients.requests[request_index].1.get_request().expiry;
+        let is_from_clock_step =
+            expiry.get_ms_since(self.queue.get_wall_time()) > self.scenario.registry.limits.max_request_lifetime_ms;
         match (&outcome, &record.completion) {
             _ if attempts.request != Some(request_index) => {}
             (RequestOutcome::Completed(_) | RequestOutcome::Expired, Some((first, _))) if is_update => {
@@ -186,7 +207,8 @@ impl Simulation {
                 );
             }
             (_, Some(_)) | (RequestOutcome::Pending, _) => {}
-            (RequestOutcome::Unknown(UnknownReason::Overloaded | UnknownReason::ExpiryTooLate), _) => {
+            (RequestOutcome::Unknown(UnknownReason::Overloaded), _) => self.retry_attempt(tag),
+            (RequestOutcome::Unknown(UnknownReason::ExpiryTooLate), _) if !is_from_clock_step => {
                 self.retry_attempt(tag)
             }
             (RequestOutcome::Expired | RequestOutcome::Unknown(_), _) if !record.operation.may_expire() => {

@@ -62,6 +62,7 @@ pub enum Event {
 #[derive(Default)]
 pub struct EventQueue {
     now: Duration,
+    skipped_wall_ms: u64,
     scheduled_count: u64,
     events: BTreeMap<(Duration, u64), Event>,
 }
@@ -74,7 +75,12 @@ impl EventQueue {
 
     /// Returns the reading of a correct wall clock.
     pub fn get_wall_time(&self) -> Timestamp {
-        START_TIME.add_ms(self.now.as_millis() as u64)
+        START_TIME.add_ms(self.now.as_millis() as u64 + self.skipped_wall_ms)
+    }
+
+    /// Advances all wall clocks, for an outage of `duration_ms` in which no process runs.
+    pub fn skip_wall_time(&mut self, duration_ms: u64) {
+        self.skipped_wall_ms += duration_ms;
     }
 
     pub fn schedule_at(&mut self, time: Duration, event: Event) {

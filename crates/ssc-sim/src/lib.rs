@@ -6,6 +6,7 @@
 mod byzantine;
 mod checker;
 mod client;
+mod clock_fault;
 mod command;
 mod event;
 mod fault;

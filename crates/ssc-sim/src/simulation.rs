@@ -101,6 +101,7 @@ impl Simulation {
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_stream_delay()?;
         self.check_handover_pause()?;
+        self.run_clock_phase()?;
         check_history(&self.collect_history()?)
     }
 

@@ -250,6 +250,13 @@ pub struct ReplicaStatus {
     pub supported_protocol_versions: RangeInclusive<u32>,
 }
 
+impl ReplicaStatus {
+    /// Returns what the wall clocks of the group read at `block_time`.
+    pub fn get_block_wall_time(&self) -> Timestamp {
+        self.block_time.add_offset_ms(self.clock.block_time_offset_ms.saturating_neg())
+    }
+}
+
 /// The load of one replica, which needs an admin key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaDetails {

@@ -249,6 +249,32 @@ function decodeFloat16(bits) {
   return sign * (exponent === 0 ? fraction * 2 ** -24 : (1024 + fraction) * 2 ** (exponent - 25));
 }
 
+// src/clock.ts
+var MAX_CORRECTION_AGE_MS = 1e4;
+var MIN_CORRECTION_MS = 1e3;
+var ClientClock = class {
+  corrections = /* @__PURE__ */ new Map();
+  /** The offset of the groups that have certified none. */
+  newestOffsetMs = 0;
+  /** Returns the local time with the correction of `group`, or else with the newest one. */
+  readCorrectedTimeMs(group) {
+    return Date.now() + this.getCorrection(group).offsetMs;
+  }
+  isCorrectionStale(group) {
+    const { offsetMs, localTimeMs } = this.getCorrection(group);
+    return offsetMs !== 0 && Math.abs(Date.now() - localTimeMs) > MAX_CORRECTION_AGE_MS;
+  }
+  setCorrection(group, certifiedTimeMs) {
+    const localTimeMs = Date.now();
+    const offsetMs = certifiedTimeMs - localTimeMs;
+    this.newestOffsetMs = Math.abs(offsetMs) < MIN_CORRECTION_MS ? 0 : offsetMs;
+    this.corrections.set(group, { offsetMs: this.newestOffsetMs, localTimeMs });
+  }
+  getCorrection(group) {
+    return this.corrections.get(group) ?? { offsetMs: this.newestOffsetMs, localTimeMs: 0 };
+  }
+};
+
 // src/errors.ts
 var RejectedError = class extends Error {
   constructor(reason, message) {
@@ -969,10 +995,10 @@ function leavesKeyFree(outcome) {
   if (outcome.kind === "failed") return outcome.reason === "StorageFull" && !outcome.hasCommitted;
   return outcome.kind === "rejected" || outcome.kind === "expired";
 }
+var MIN_REFERENCE_BYTES = 16 + 1 + 32;
 var Client = class {
   gateways;
-  /** Only certified block times change it. An uncertified one could make the client sign a request for next year. */
-  clockOffsetMs = 0;
+  clock = new ClientClock();
   options;
   constructor(options) {
     const { clusterKeys, signer, delegation } = options;
@@ -987,7 +1013,7 @@ var Client = class {
   }
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs() {
-    return Date.now() + this.clockOffsetMs;
+    return this.clock.readCorrectedTimeMs();
   }
   /** Runs an update method at most once, and returns its certified reply. */
   async update(call, options = {}) {
@@ -1048,17 +1074,19 @@ var Client = class {
   signOperation({ group, action, isSigned, idempotencyKey }) {
     const { clusterKeys, signer, delegation, requestLifetimeMs = 3e4 } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
-    if (isSigned && delegation && delegation.expiry_ms < this.getTimeMs()) {
+    const timeMs = this.clock.readCorrectedTimeMs(group);
+    if (isSigned && delegation && delegation.expiry_ms < timeMs) {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
-    const expiryMs = Math.floor(
-      this.getTimeMs() + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2)
-    );
+    const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : void 0;
     return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
   }
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
   async runOperation(operation, { signal, onPrepared }) {
+    if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
+      await this.refreshCorrection(operation.group, signal);
+    }
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const sendRequest = async () => {
       const request = await signRequest();
@@ -1078,13 +1106,22 @@ var Client = class {
     if (leavesKeyFree(retry.outcome)) throw skew;
     return retry;
   }
+  /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
+  async refreshCorrection(group, signal) {
+    const { clusterKeys, signer } = this.options;
+    if (!signer) return;
+    const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
+    const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
+    const response = await this.gateways.sendRequest(request, { signal }).catch(() => void 0);
+    if (response) this.clock.setCorrection(group, response.outcome.timeMs);
+  }
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
   correctClock({ request, outcome }, isLookup = false) {
     const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
     const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
-    const isBehind = isPast && Math.min(this.getTimeMs(), Date.now()) <= request.expiryMs;
+    const isBehind = isPast && Math.min(this.clock.readCorrectedTimeMs(request.group), Date.now()) <= request.expiryMs;
     if (!isBehind && reason !== "ExpiryTooLate") return void 0;
-    this.clockOffsetMs = outcome.timeMs - Date.now();
+    this.clock.setCorrection(request.group, outcome.timeMs);
     return new ClockSkewError(request, outcome.timeMs, Date.now());
   }
 };

@@ -73,7 +73,7 @@ fn iter_statuses(group: &GroupReport) -> impl Iterator<Item = &ReplicaStatus> {
 }
 
 fn get_block_age_ms(status: &ReplicaStatus) -> u64 {
-    if status.height == 0 { 0 } else { status.time.get_ms_since(status.block_time) }
+    if status.height == 0 { 0 } else { status.time.get_ms_since(status.get_block_wall_time()) }
 }
 
 /// Returns the other members that answer this client, and to which the replica of `status` has no connection.
@@ -116,6 +116,17 @@ fn explain_lost_quorum(report: &GroupReport) -> String {
     }
 }
 
+fn describe_clock_step(status: &ReplicaStatus) -> Option<String> {
+    let (group, step_s) = (status.replica.group, status.clock.recent_step_ms / 1000);
+    let consequence = match status.clock.block_time_offset_ms / 1000 {
+        0 if step_s == 0 => return None,
+        0 => "its block time agrees with them again. Check their time source".into(),
+        offset_s => format!("its block time differs from them by {offset_s:+} s. Correct them if they are wrong"),
+    };
+    let size = if step_s == 0 { String::new() } else { format!(" by {step_s:+} s") };
+    Some(format!("the clocks of group {group} stepped{size}, and {consequence}"))
+}
+
 fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, String)> {
     let GroupReport { group, serving_count, quorum_size, replicas, .. } = report;
     let mut findings = Vec::new();
@@ -141,6 +152,8 @@ fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, Strin
             format!("group {group} is changing its members, and its key generation awaits {names}"),
         ));
     }
+    let newest_status = iter_statuses(report).max_by_key(|status| status.height);
+    findings.extend(newest_status.and_then(describe_clock_step).map(|message| (Severity::Warning, message)));
     let percents = replicas.iter().filter_map(|replica| Some(replica.details.as_ref()?.admission_percent));
     if let Some(percent @ ..100) = percents.max() {
         let message =

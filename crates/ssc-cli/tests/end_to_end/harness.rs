@@ -104,13 +104,20 @@ pub struct Cluster {
     dev_process: Option<Process>,
     /// The process of each replica that is not replaced, in the order of the registry.
     pub replica_pids: Vec<Pid>,
+    /// The environment variables of `ssc dev` and its replicas.
+    pub dev_environment: Vec<(&'static str, PathBuf)>,
     directory: TempDir,
 }
 
 impl Cluster {
     /// Returns a cluster that is not yet created.
     pub fn prepare() -> Self {
-        Self { dev_process: None, replica_pids: Vec::new(), directory: TempDir::new().unwrap() }
+        Self {
+            dev_process: None,
+            replica_pids: Vec::new(),
+            dev_environment: Vec::new(),
+            directory: TempDir::new().unwrap(),
+        }
     }
 
     pub fn start(group_count: usize, group_size: usize) -> Self {
@@ -128,7 +135,13 @@ impl Cluster {
 
     pub fn start_dev(&mut self, options: &[&str]) {
         let log_file = std::fs::File::create(self.get_path("dev.log")).unwrap();
-        let mut process = Process::spawn(self.build_command().args(["dev", "--json"]).args(options).stderr(log_file));
+        let mut process = Process::spawn(
+            self.build_command()
+                .envs(self.dev_environment.clone())
+                .args(["dev", "--json"])
+                .args(options)
+                .stderr(log_file),
+        );
         let event: Value = serde_json::from_str(&process.take_stdout().lines().next().unwrap().unwrap()).unwrap();
         assert_eq!(event["event"], "ready", "{event}");
         let replicas = event["replicas"].as_array().unwrap().iter();

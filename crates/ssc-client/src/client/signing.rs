@@ -1,11 +1,6 @@
 //! Signing with delegations and idempotency keys, and the recovery from a wrong clock.
-//!
-//! The client corrects its clock only by certified block times, which never lie ahead of the group. An uncertified time
-//! could make it sign a request that stays valid for a year.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
@@ -22,10 +17,6 @@ use crate::{CertifiedOutcome, ClientError, EventLease, PreparedRequest};
 /// Signs `terms` for `cluster` with the key of their account.
 pub fn sign_delegation(cluster: ClusterId, account_key: &SigningKey, terms: DelegationTerms) -> Delegation {
     Delegation { signature: account_key.sign(&terms.build_statement(cluster)), terms }
-}
-
-fn read_clock(offset_ms: i64) -> Timestamp {
-    Timestamp(Timestamp::from(SystemTime::now()).0.saturating_add_signed(offset_ms))
 }
 
 /// Returns whether another request with the same idempotency key may still run after `outcome`.
@@ -82,19 +73,39 @@ impl Client {
     ) -> PreparedRequest {
         let registry = self.get_registry();
         let lifetime_ms = self.0.settings.request_lifetime.as_millis() as u64;
-        let expiry = self.get_time().add_ms(lifetime_ms.min(registry.limits.max_request_lifetime_ms / 2));
+        let expiry = self.get_group_time(group).add_ms(lifetime_ms.min(registry.limits.max_request_lifetime_ms / 2));
         let options = RequestOptions { delegation: self.1.as_deref().cloned(), idempotency_key };
         let signer = key.map(|key| (key, options));
         PreparedRequest::with_options(registry.cluster, group, signer, action, generate_nonce(), expiry)
     }
 
-    /// Returns the time of the system clock with the client's correction.
+    /// Returns the time of the system clock with the client's newest correction.
     pub fn get_time(&self) -> Timestamp {
-        read_clock(self.0.clock_offset_ms.load(Relaxed))
+        self.0.clock.read_corrected_time(None)
     }
 
-    pub(super) fn correct_clock(&self, certified_time: Timestamp) {
-        self.0.clock_offset_ms.store(certified_time.0.wrapping_sub(read_clock(0).0) as i64, Relaxed);
+    fn get_group_time(&self, group: GroupId) -> Timestamp {
+        self.0.clock.read_corrected_time(Some(group))
+    }
+
+    /// Certifies the time of `group` with a lookup, whose outcome does not matter. After an error, the correction stays.
+    async fn refresh_correction(&self, key: &SigningKey, group: GroupId) {
+        let reference =
+            RequestReference { nonce: generate_nonce(), expiry: Timestamp(0), action_digest: Default::default() };
+        let request = self.prepare_request(Some(key), group, Action::Lookup(reference));
+        if let Ok(certified) = self.run_operation(request, Some(key), Responders::default()).await {
+            self.0.clock.set_correction(group, certified.time);
+        }
+    }
+
+    /// [`Self::run_signed`] for an action without options.
+    pub(crate) async fn run_action(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        action: Action,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        Ok(self.run_signed(Some(key), group, action, None, |_| {}).await?.0)
     }
 
     /// Signs and sends `action`, and does so once more if the first request has only shown that the clock was wrong.
@@ -106,11 +117,14 @@ impl Client {
         idempotency_key: Option<IdempotencyKey>,
         mut on_prepared: impl FnMut(&PreparedRequest),
     ) -> Result<(CertifiedOutcome, Option<EventLease>), ClientError> {
+        if let Some(key) = key.filter(|_| self.0.clock.is_correction_stale(group)) {
+            Box::pin(self.refresh_correction(key, group)).await;
+        }
         // The error of the first request, and whether that request can still run.
         let mut first_failure: Option<(ClientError, bool)> = None;
         loop {
             let result = async {
-                self.check_delegation_expiry(key)?;
+                self.check_delegation_expiry(key, group)?;
                 let request = self.prepare_keyed_request(key, group, action.clone(), idempotency_key.clone());
                 on_prepared(&request);
                 let (responder, lease) = matches!(action, Action::Subscribe(_)).then(oneshot::channel).unzip();
@@ -149,8 +163,8 @@ impl Client {
         }
     }
 
-    fn check_delegation_expiry(&self, key: Option<&SigningKey>) -> Result<(), ClientError> {
-        let time = self.get_time();
+    fn check_delegation_expiry(&self, key: Option<&SigningKey>, group: GroupId) -> Result<(), ClientError> {
+        let time = self.get_group_time(group);
         match self.1.as_ref().filter(|delegation| key.is_some() && delegation.terms.expiry < time) {
             Some(delegation) => Err(ClientError::Invalid(format!(
                 "the delegation expired at {} ms, and the time is {} ms; the account must sign a new one",
@@ -167,19 +181,19 @@ impl Client {
         certified: &CertifiedOutcome<RequestOutcome>,
     ) -> Result<(), ClientError> {
         let CertifiedOutcome { ref outcome, group, time: group_time, .. } = *certified;
-        let local_time = read_clock(self.0.settings.clock_offset_ms);
+        let local_time = self.0.clock.read_local_time();
         let is_skewed = match outcome {
             RequestOutcome::Unknown(UnknownReason::ExpiryTooLate) => true,
             RequestOutcome::Expired | RequestOutcome::Unknown(UnknownReason::RetentionPassed) => {
                 // Another operation may have corrected the clock since this request was signed.
-                (self.get_time().min(local_time)..group_time).contains(&reference.expiry)
+                (self.get_group_time(group).min(local_time)..group_time).contains(&reference.expiry)
             }
             _ => false,
         };
         if !is_skewed {
             return Ok(());
         }
-        self.correct_clock(group_time);
+        self.0.clock.set_correction(group, group_time);
         let has_expired = *outcome == RequestOutcome::Expired;
         Err(ClientError::ClockSkew { group, reference, group_time, local_time, has_expired })
     }

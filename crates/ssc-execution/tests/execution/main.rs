@@ -2,6 +2,7 @@
 
 mod calls;
 mod capacity;
+mod clock;
 mod credits;
 mod diagnostics;
 mod events;

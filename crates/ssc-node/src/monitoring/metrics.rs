@@ -78,10 +78,15 @@ impl DetailsCollector {
         ] {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
-        let help = "The time of the highest certified block that is executed";
-        encoder
-            .encode_descriptor("block_timestamp_seconds", help, None, MetricType::Gauge)?
-            .encode_gauge(&convert_to_seconds(status.block_time.0))
+        for (name, help, value_ms) in [
+            ("block_timestamp_seconds", "The wall time of the applied block", status.get_block_wall_time().0 as i64),
+            ("clock_timestamp_seconds", "The wall clock of the replica", status.time.0 as i64),
+            ("clock_step_seconds", "The newest step of the group's clocks in an hour", status.clock.recent_step_ms),
+            ("block_time_offset_seconds", "The block time minus those clocks", status.clock.block_time_offset_ms),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value_ms as f64 / 1e3))?;
+        }
+        Ok(())
     }
 
     fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

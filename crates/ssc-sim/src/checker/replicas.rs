@@ -27,17 +27,22 @@ struct SignedHistory {
     highest_share: Rank,
 }
 
+#[derive(Default)]
 pub struct ReplicaChecker {
     /// The applied headers, by group.
     headers: Vec<BTreeMap<Height, Header>>,
     signed: BTreeMap<(ReplicaId, Epoch), SignedHistory>,
     /// The rank of the parent of each proposed first block of a view, by the digest of that block.
     parent_ranks: BTreeMap<Digest, Rank>,
+    /// Whether a clock step may have moved block time ahead.
+    pub allows_time_lead: bool,
+    /// Whether the correction of a clock step may move block time back.
+    pub allows_time_decrease: bool,
 }
 
 impl ReplicaChecker {
     pub fn new(group_count: usize) -> Self {
-        Self { headers: vec![BTreeMap::new(); group_count], signed: BTreeMap::new(), parent_ranks: BTreeMap::new() }
+        Self { headers: vec![BTreeMap::new(); group_count], ..Self::default() }
     }
 
     /// Returns the highest height that a replica of `group` has applied.
@@ -110,10 +115,18 @@ impl ReplicaChecker {
                 "in group {}, {child:?} does not extend {parent:?}",
                 replica.group
             );
-            require!(child.time >= parent.time, Property::BlockTime, "{child:?} is earlier than {parent:?}");
+            require!(
+                child.time >= parent.time || self.allows_time_decrease,
+                Property::BlockTime,
+                "{child:?} is earlier than {parent:?}"
+            );
         }
         let lead_ms = header.time.get_ms_since(true_time);
-        require!(lead_ms <= MAX_BLOCK_TIME_LEAD_MS, Property::BlockTime, "{header:?} is {lead_ms} ms ahead");
+        require!(
+            lead_ms <= MAX_BLOCK_TIME_LEAD_MS || self.allows_time_lead,
+            Property::BlockTime,
+            "{header:?} is {lead_ms} ms ahead"
+        );
         tracing::debug!(view = header.view, height = header.height, "a new block is certified");
         headers.insert(header.height, header.clone());
         Ok(())

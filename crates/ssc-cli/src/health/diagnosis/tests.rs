@@ -91,6 +91,12 @@ fn faults_of_a_serving_group_are_named() {
     assert_first_problem("replica 0.0 has a clock that differs by +2.0 s", |_, details| {
         details.status.time = Timestamp(3000)
     });
+    assert_first_problem("clocks of group 0 stepped by -60 s", |_, details| {
+        details.status.clock.recent_step_ms = -60_000
+    });
+    assert_first_problem("block time differs from them by -60 s", |_, details| {
+        (details.status.time, details.status.clock.block_time_offset_ms) = (Timestamp(61_000), -60_000)
+    });
     assert_first_problem("disk that is 95% full", |_, details| details.process.disk_available_bytes = 5);
     assert_first_problem("awaits next member 0.2", |_, details| details.status.awaited_members = vec![2]);
     assert_first_problem("at most 40% of its request limit", |_, details| details.admission_percent = 40);

@@ -1,0 +1,106 @@
+//! Steps of the wall clocks of all replicas, and a long outage.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use ssc_client::build_call;
+
+use crate::harness::{COUNTER_MODULE, Cluster, TEST_MODULE, build_command, wait_until};
+
+const TWO_DAYS_S: i64 = 48 * 3600;
+
+fn start_cluster(offset_s: i64) -> Cluster {
+    let mut cluster = Cluster::prepare();
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/clock_offset.c");
+    let arguments = ["-shared", "-fPIC", "-o", "clock_offset.so", source_path];
+    assert!(build_command("cc", &cluster.get_path("")).args(arguments).status().unwrap().success());
+    cluster.dev_environment =
+        vec![("LD_PRELOAD", cluster.get_path("clock_offset.so")), ("CLOCK_OFFSET_LINK", cluster.get_path("offset"))];
+    set_clock_offset(&cluster, offset_s);
+    cluster.start_dev(&["--groups", "1", "--replicas", "4"]);
+    cluster.deploy("counter", 0, COUNTER_MODULE);
+    cluster.deploy("timers", 0, TEST_MODULE);
+    cluster
+}
+
+fn set_clock_offset(cluster: &Cluster, offset_s: i64) {
+    std::os::unix::fs::symlink(offset_s.to_string(), cluster.get_path("next_offset")).unwrap();
+    std::fs::rename(cluster.get_path("next_offset"), cluster.get_path("offset")).unwrap();
+}
+
+/// Adds 1 under the same idempotency key, and returns the report.
+#[track_caller]
+fn assert_single_execution_of_key(cluster: &Cluster) -> Value {
+    let name = cluster.find_name("counter", 0);
+    let report = cluster.run(&["call", &name, "add", "[1]", "--idempotency-key=once", "--json"]).parse_json(0);
+    assert_eq!(report["reply"], 1);
+    report
+}
+
+fn count_fired_timers(cluster: &Cluster) -> usize {
+    cluster.open_service("timers", 0).list_lines().iter().filter(|line| *line == "timer").count()
+}
+
+fn set_timer(cluster: &Cluster, delay_ms: u64) {
+    cluster.open_service("timers", 0).call("set_timers", json!([delay_ms, false]));
+}
+
+#[test]
+fn step_while_running_repeats_nothing_and_fires_no_timer_early() {
+    let cluster = start_cluster(0);
+    assert_single_execution_of_key(&cluster);
+    set_timer(&cluster, 3_600_000);
+    for (fired_count, offset_s) in (1..).zip([TWO_DAYS_S, 0, -TWO_DAYS_S, 0]) {
+        set_clock_offset(&cluster, offset_s);
+        assert_single_execution_of_key(&cluster);
+        set_timer(&cluster, 100);
+        wait_until("the timer fires", || count_fired_timers(&cluster) >= fired_count);
+        assert_eq!(count_fired_timers(&cluster), fired_count);
+        cluster.deploy("counter", 0, COUNTER_MODULE);
+        wait_until("the status names the step", || {
+            cluster.run(&["status"]).stdout.contains("clocks of group 0 stepped")
+        });
+    }
+}
+
+#[tokio::test]
+async fn step_across_a_restart_is_reversible() {
+    let mut cluster = start_cluster(0);
+    assert_single_execution_of_key(&cluster);
+    cluster.stop_dev(Signal::TERM);
+    set_clock_offset(&cluster, TWO_DAYS_S);
+    cluster.start_dev(&[]);
+    assert_single_execution_of_key(&cluster);
+    cluster.deploy("counter", 0, COUNTER_MODULE);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    let call = build_call(&cluster.find_name("counter", 0), "add", &(1,)).unwrap();
+    assert_eq!(client.update(&key, call.clone()).await.unwrap().decode_reply(), Ok(2));
+    // The timer outlasts the correction that the client has learned.
+    set_timer(&cluster, 10_500);
+
+    set_clock_offset(&cluster, 0);
+    assert_single_execution_of_key(&cluster);
+    cluster.deploy("counter", 0, COUNTER_MODULE);
+    wait_until("the status names the step", || cluster.run(&["status"]).stdout.contains("clocks of group 0 stepped"));
+    wait_until("the timer fires", || count_fired_timers(&cluster) == 1);
+    assert_eq!(client.update(&key, call).await.unwrap().decode_reply(), Ok(3));
+}
+
+#[test]
+fn outage_of_two_days_ends_without_an_operator_and_keeps_outcomes() {
+    let mut cluster = start_cluster(0);
+    let report = assert_single_execution_of_key(&cluster);
+    set_timer(&cluster, 3_600_000);
+    cluster.stop_dev(Signal::TERM);
+    set_clock_offset(&cluster, TWO_DAYS_S);
+    cluster.start_dev(&[]);
+    let run_after_outage = |arguments: &[&str]| {
+        let output =
+            cluster.build_command().envs(cluster.dev_environment.clone()).args(arguments).arg("--json").output();
+        crate::harness::Output::from(output.unwrap()).parse_json(0)
+    };
+    assert_eq!(run_after_outage(&["call", &cluster.find_name("counter", 0), "add", "[1]"])["reply"], 2);
+    assert_eq!(run_after_outage(&["lookup", report["reference"].as_str().unwrap()])["reply"], 1);
+    assert!(!run_after_outage(&["status"])["problems"].to_string().contains("clock"));
+    assert_single_execution_of_key(&cluster);
+    assert_eq!(count_fired_timers(&cluster), 1);
+}
