@@ -69,7 +69,11 @@ impl Host for TestHost {
     fn start_sleep(&mut self, _: u64) -> Accepted<Handle> {
         self.open_handle()
     }
-    fn set_timer(&mut self, _: MethodName, _: &[u8], _: u64) -> Accepted<()> {
+    fn cancel_timer(&mut self, _: &[u8]) -> Result<bool, HostError> {
+        Ok(false)
+    }
+
+    fn set_timer(&mut self, _: &[u8], _: MethodName, _: &[u8], _: u64) -> Accepted<()> {
         Ok(Ok(()))
     }
     fn take_result(&mut self, _: Handle) -> Result<Option<HandleResult>, HostError> {

@@ -120,7 +120,7 @@ impl Client {
         self.run_action(key, group, Action::Deploy { service, module, argument }).await
     }
 
-    /// Deletes `service` and its state.
+    /// Deletes `service` and its state, unless it has queued calls, timers or suspended invocations.
     pub async fn delete(&self, key: &SigningKey, service: ServiceName) -> Result<CertifiedOutcome, ClientError> {
         let group = self.0.registry.route_service(&service);
         self.run_action(key, group, Action::Delete(service)).await

@@ -7,12 +7,13 @@ use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, RejectionReason, 
 
 use crate::context::BlockContext;
 use crate::cost::{SLOT_FUEL, SUSPENSION_FUEL};
+use crate::error_reports::ErrorKind;
 use crate::invocation::CONTINUATION_HANDLE;
 use crate::invocation_table::build_blob_key;
 use crate::management::{SUCCESS, reject_unauthorized};
 use crate::requests::build_rejection;
 use crate::service_log::LogBuffer;
-use crate::task::{InvocationKey, RequestOrigin};
+use crate::task::{InvocationKey, Origin, RequestOrigin};
 use crate::transaction::{build_failure, reject_missing_service};
 
 impl BlockContext<'_> {
@@ -82,7 +83,11 @@ impl BlockContext<'_> {
             service.timer_count = service.timer_count.strict_add_signed(sleep_change);
             self.state.services.set_service(name, Some(service));
         }
-        let failure = build_failure(FailureReason::Aborted, true, build_message(name));
+        let message = build_message(name);
+        if suspension.frame.origin == Origin::Timer {
+            self.report_errors(name, key.service_id, ErrorKind::FailedTimer, message.clone(), 1);
+        }
+        let failure = build_failure(FailureReason::Aborted, true, message);
         self.state.invocations.put_entry(self.tree, key, entry);
         self.send_outcome(suspension.frame.origin, failure).map(|()| true)
     }

@@ -62,6 +62,12 @@ pub struct BlockStatistics {
     pub refused_call_count: u64,
     /// One-way calls whose response was a rejection or a failure.
     pub failed_one_way_call_count: u64,
+    /// Refused calls that their service dropped unread.
+    pub discarded_refusal_count: u64,
+    /// Rejections, failures and error replies of one-way and dropped calls.
+    pub discarded_error_count: u64,
+    /// Timers that could not start, failed or returned an error.
+    pub failed_timer_count: u64,
     /// Requests that were answered as overloaded.
     pub overloaded_request_count: u64,
     /// Transactions, queries included.

@@ -2,7 +2,7 @@
 
 use ssc_messaging::CreditWaiter;
 use ssc_runtime::Handle;
-use ssc_types::{StateWrite, codec};
+use ssc_types::StateWrite;
 
 use crate::context::BlockContext;
 use crate::cost::CALL_FUEL;
@@ -20,7 +20,7 @@ impl BlockContext<'_> {
         let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
-        service.timer_count += effects.timers.len() as u64;
+        service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
         if effects.storage.has_writes() {
             self.state.queries.invalidate_service(service.id);
         }
@@ -33,10 +33,8 @@ impl BlockContext<'_> {
             self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
         }
         self.commit_events(name, &mut service, effects.events);
-        for (timer_key, timer) in effects.timers {
-            self.tree.put_new(&timer_key.build_method_key(service.id), codec::encode(&timer));
-            self.insert_timer(timer_key, &Timer::Method(name.clone(), service.id));
-        }
+        self.commit_timers(name, service.id, effects.timers);
+        self.report_refusals(name, service.id, &effects.refusals);
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
             let invocation = if is_one_way { one_way_key } else { key };

@@ -31,6 +31,7 @@ pub struct BlockOutput {
     pub events: crate::events::BlockEvents,
     pub statistics: BlockStatistics,
     pub logs: Vec<LogLine>,
+    pub errors: crate::error_reports::ErrorReports,
     pub load_sample: LoadSample,
 }
 
@@ -51,6 +52,7 @@ impl BlockContext<'_> {
         let admission = self.admit_requests(payloads)?;
         self.prefetch_state(admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
         self.run_tasks()?;
+        self.write_error_reports()?;
         self.record_pending_requests(&admission.accepted);
         let must_replay_reads = self.prepare_reads(&admission.reads)? || !admission.diagnostic_queries.is_empty();
         if must_replay_reads || needs_replies {

@@ -15,6 +15,7 @@ use ssc_types::{
 };
 
 use crate::context::BlockOutput;
+use crate::error_reports::Refusals;
 use crate::events::EventEffects;
 use crate::group_state::GroupState;
 use crate::invocation::{Slot, SlotState, Slots};
@@ -24,7 +25,8 @@ use crate::row_cache::{KeyRange, KeySpace};
 use crate::service_log::LogBuffer;
 use crate::services::Service;
 use crate::storage::{SpareWrites, StorageBuffer};
-use crate::task::{CallPayload, InvocationKey, MethodTimer, compute_task_bytes};
+use crate::task::{CallPayload, InvocationKey, compute_task_bytes};
+use crate::timers::{MethodTimer, TimerEffects};
 use crate::waits::TimerKey;
 
 const MAX_HANDLE: Handle = (1 << 31) - 1;
@@ -51,8 +53,8 @@ pub struct Effects {
     pub calls: Vec<NewCall>,
     /// One-way calls get a record of their own, so that they neither enlarge nor outlast that of the invocation.
     pub one_way_slots: Slots,
-    pub timers: Vec<(TimerKey, MethodTimer)>,
-    pub timer_bytes: u64,
+    pub timers: TimerEffects,
+    pub refusals: Refusals,
     pub events: EventEffects,
     /// The callees of its waits for credit, with the number of waits for each.
     pub wait_counts: BTreeMap<Callee, usize>,
@@ -69,8 +71,8 @@ impl Effects {
             log: LogBuffer::default(),
             calls: Vec::new(),
             one_way_slots: Slots::default(),
-            timers: Vec::new(),
-            timer_bytes: 0,
+            timers: TimerEffects::default(),
+            refusals: Refusals::default(),
             events: EventEffects::default(),
             wait_counts: BTreeMap::new(),
             wait_count: 0,
@@ -85,7 +87,7 @@ impl Effects {
     }
 
     pub fn get_growth_bytes(&self) -> i64 {
-        self.storage.get_growth_bytes() + self.timer_bytes as i64
+        self.storage.get_growth_bytes() + self.timers.growth_bytes
     }
 }
 
@@ -126,10 +128,16 @@ impl TransactionHost<'_, '_> {
         if has_room { Ok(()) } else { Err(Refusal::LimitExceeded) }
     }
 
-    fn allocate_timer_key(&mut self, delay_ms: u64, max_delay_ms: u64) -> Result<TimerKey, Refusal> {
+    fn allocate_timer_key(
+        &mut self,
+        delay_ms: u64,
+        max_delay_ms: u64,
+        is_replacement: bool,
+    ) -> Result<TimerKey, Refusal> {
         let TransactionState { service, effects, .. } = &self.transaction;
-        let timer_count = service.timer_count + effects.sleep_count + effects.timers.len() as u64;
-        if delay_ms > max_delay_ms || timer_count >= self.registry.limits.max_service_timer_count {
+        let timer_count =
+            (service.timer_count + effects.sleep_count).strict_add_signed(effects.timers.get_count_change());
+        if delay_ms > max_delay_ms || (timer_count >= self.registry.limits.max_service_timer_count && !is_replacement) {
             return Err(Refusal::LimitExceeded);
         }
         Ok(TimerKey {
@@ -209,7 +217,7 @@ impl TransactionHost<'_, '_> {
 
     fn accept_sleep(&mut self, duration_ms: u64) -> Result<Handle, Refusal> {
         self.check_handle_limit(self.transaction.slots)?;
-        let timer_key = self.allocate_timer_key(duration_ms, self.registry.limits.max_wait_ms)?;
+        let timer_key = self.allocate_timer_key(duration_ms, self.registry.limits.max_wait_ms, false)?;
         self.transaction.effects.sleep_count += 1;
         Ok(self.transaction.slots.push_slot(SlotState::Sleep(timer_key), false))
     }
@@ -310,16 +318,32 @@ impl Host for TransactionHost<'_, '_> {
 
     fn set_timer(
         &mut self,
+        name: &[u8],
         method: MethodName,
         argument: &[u8],
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError> {
-        Ok(self.allocate_timer_key(delay_ms, self.registry.limits.max_timer_delay_ms).map(|timer_key| {
-            let effects = &mut self.transaction.effects;
-            effects.timer_bytes += u64::from(compute_task_bytes(argument.len()));
-            let timer = MethodTimer { method, argument: Bytes::copy_from_slice(argument) };
-            effects.timers.push((timer_key, timer));
+        let max_delay_ms = self.registry.limits.max_timer_delay_ms;
+        // A refused timer must not cancel its predecessor.
+        let is_replacement = !name.is_empty() && delay_ms <= max_delay_ms && self.cancel_timer(name)?;
+        Ok(self.allocate_timer_key(delay_ms, max_delay_ms, is_replacement).map(|timer_key| {
+            let [argument, name] = [argument, name].map(Bytes::copy_from_slice);
+            self.transaction.effects.timers.add_timer(timer_key, MethodTimer { method, argument, name });
         }))
+    }
+
+    fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError> {
+        Ok(self.transaction.effects.timers.cancel_timer(self.tree, self.transaction.service.id, name)?)
+    }
+
+    fn observe_refusal(&mut self, subject: std::fmt::Arguments, refusal: Refusal) {
+        let refusals = &mut self.transaction.effects.refusals;
+        refusals.count += 1;
+        refusals.first_cause.get_or_insert_with(|| format!("{subject}: {refusal}"));
+    }
+
+    fn observe_discarded_refusal(&mut self) {
+        self.transaction.effects.refusals.discarded_count += 1;
     }
 
     fn take_result(&mut self, handle: Handle) -> Result<Option<HandleResult>, HostError> {
@@ -330,9 +354,9 @@ impl Host for TransactionHost<'_, '_> {
         slot.is_dropped = true;
         let result = match std::mem::replace(&mut slot.state, SlotState::Released) {
             SlotState::Outcome(outcome) => HandleResult::Outcome(outcome),
-            state @ SlotState::StoredOutcome { .. } => {
-                // The state remains, so that the end of the transaction deletes the blob.
-                slot.state = state;
+            SlotState::StoredOutcome { .. } => {
+                // The end of the transaction deletes the blob. The size 0 marks it as read.
+                slot.state = SlotState::StoredOutcome { bytes: 0 };
                 let key = build_blob_key(self.transaction.key, handle);
                 HandleResult::Outcome(decode_record(&key, &read_required(self.tree, &key)?)?)
             }

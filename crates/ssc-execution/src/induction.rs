@@ -2,10 +2,11 @@
 
 use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
-use ssc_types::{Bytes, CallOutcome, GroupId, RejectionReason, StateError};
+use ssc_types::{CallOutcome, GroupId, RejectionReason, StateError};
 
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
+use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::invocation::SlotState;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, Task};
@@ -72,11 +73,7 @@ impl BlockContext<'_> {
         #[cfg(feature = "injection")]
         self.state.injections.iter().for_each(|injections| injections.replace_response(origin, &mut outcome));
         if origin.is_one_way {
-            match &mut outcome {
-                CallOutcome::Replied(value) => *value = Bytes::new(),
-                CallOutcome::Rejected(rejection) => rejection.message.clear(),
-                CallOutcome::Failed(failure) => failure.message.clear(),
-            }
+            truncate_outcome(&mut outcome);
         }
         if origin.group != self.group {
             // A repair has ended the calls of earlier generations, and a new call may have the ID of one.
@@ -103,12 +100,17 @@ impl BlockContext<'_> {
         if callee.group != source {
             return Ok(None);
         }
-        if slot.is_dropped && !matches!(outcome, CallOutcome::Replied(_)) {
-            self.output.statistics.failed_one_way_call_count += 1;
-            let (services, name) = (&mut self.state.services, &invocation.service);
-            if let Some(mut service) = services.find_same_service(self.tree, name, key.service_id)? {
-                service.one_way_failure_count += 1;
-                services.set_service(name, Some(service));
+        if slot.is_dropped
+            && let Some(cause) = describe_error(&outcome)
+        {
+            let name = invocation.service.clone();
+            self.report_errors(&name, key.service_id, ErrorKind::DiscardedError, cause, 1);
+            if !matches!(outcome, CallOutcome::Replied(_)) {
+                self.output.statistics.failed_one_way_call_count += 1;
+                if let Some(mut service) = self.state.services.find_same_service(self.tree, &name, key.service_id)? {
+                    service.one_way_failure_count += 1;
+                    self.state.services.set_service(&name, Some(service));
+                }
             }
         }
         self.state.credits.release_credit(callee, key.service_id, bytes);

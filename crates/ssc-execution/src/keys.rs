@@ -61,6 +61,10 @@ pub enum Table {
     MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
+    /// Service ID, name → the key and the size of a named timer that has not started.
+    TimerName = 0x69,
+    /// Service ID → its error counts, if any is not 0.
+    ErrorCounts = 0x6a,
     /// Service ID or 0 for the group, section, suffix → the idempotency keys and their accounting.
     Idempotency = 0x5c,
     /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.

@@ -303,6 +303,7 @@ impl BlockContext<'_> {
             self.release_module(module_id)?;
         }
         self.tree.delete(&Table::Metadata.build_key(&[service.id]));
+        self.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
         self.state.services.set_service(name, None);
         self.state.scheduler.set_paused(name, false);
         self.output.events.end_subscriptions(name, service);

@@ -206,7 +206,11 @@ impl Host for ProbeHost<'_> {
         Ok(Ok(PROBE_HANDLE))
     }
 
-    fn set_timer(&mut self, _: MethodName, _: &[u8], _: u64) -> Result<Result<(), Refusal>, HostError> {
+    fn cancel_timer(&mut self, _: &[u8]) -> Result<bool, HostError> {
+        Ok(false)
+    }
+
+    fn set_timer(&mut self, _: &[u8], _: MethodName, _: &[u8], _: u64) -> Result<Result<(), Refusal>, HostError> {
         Ok(Ok(()))
     }
 

@@ -21,7 +21,7 @@ pub struct CallOrigin {
     pub group: GroupId,
     pub invocation: InvocationKey,
     pub handle: Handle,
-    /// Whether the response leaves out the reply value and the message.
+    /// Whether the response has only the start of an error, and no other reply value.
     pub is_one_way: bool,
     /// The generation of the stream that delivered the call. It is 0 before the induction, and within a group.
     pub generation: ssc_types::StreamGeneration,
@@ -57,7 +57,7 @@ pub struct RequestOrigin {
 pub enum Origin {
     Request(RequestOrigin),
     Call(CallOrigin),
-    /// A timer's outcome is discarded.
+    /// A timer's outcome is only reported, if it is an error.
     Timer,
 }
 
@@ -107,19 +107,12 @@ pub struct QueuedRequest {
     pub argument: Bytes,
 }
 
-/// A timer that runs a method of the service that set it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MethodTimer {
-    pub method: MethodName,
-    pub argument: Bytes,
-}
-
 /// Work for one service that needs at most one transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
     Resume(InvocationKey),
     Request(QueuedRequest),
-    /// The ID of the service, and the key of its [`MethodTimer`].
+    /// The ID of the service, and the key of its timer, which may have been cancelled since.
     Timer(u64, TimerKey),
     Call(QueuedCall),
 }

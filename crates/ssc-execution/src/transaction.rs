@@ -19,6 +19,7 @@ use ssc_types::{
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
+use crate::error_reports::ErrorKind;
 use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
@@ -26,10 +27,7 @@ use crate::keys::{decode_record, read_required};
 use crate::management::Instruction;
 use crate::requests::build_rejection;
 use crate::services::Service;
-use crate::task::{
-    InvocationKey, MethodTimer, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task, compute_task_bytes,
-};
-use crate::waits::TimerKey;
+use crate::task::{InvocationKey, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
 
 /// What a transaction runs.
 pub struct Step<'a> {
@@ -114,28 +112,7 @@ impl BlockContext<'_> {
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }
 
-    fn start_timer(&mut self, name: &ServiceName, service_id: u64, key: TimerKey) -> Result<(), ExecutionError> {
-        let key = key.build_method_key(service_id);
-        let timer: MethodTimer = decode_record(&key, &read_required(self.tree, &key)?)?;
-        let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
-        if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
-            self.save_preimages(service, std::iter::once(key.clone()))?;
-        }
-        self.tree.delete(&key);
-        let bytes = u64::from(compute_task_bytes(timer.argument.len()));
-        self.state.counters.storage_bytes -= bytes;
-        self.state.counters.timer_count -= 1;
-        let Some(mut service) = service else {
-            self.charge_fuel(bytes * DATA_BYTE_FUEL);
-            return Ok(());
-        };
-        service.timer_count -= 1;
-        service.storage_bytes -= bytes;
-        self.state.services.set_service(name, Some(service));
-        self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)
-    }
-
-    fn start_method(
+    pub fn start_method(
         &mut self,
         name: &ServiceName,
         origin: Origin,
@@ -151,6 +128,9 @@ impl BlockContext<'_> {
         let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
         let Some(method) = module.find_method(method.as_str()) else {
             let message = format!("service {name} has no method {method}");
+            if origin == Origin::Timer {
+                self.report_errors(name, service.id, ErrorKind::FailedTimer, message.clone(), 1);
+            }
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
         };
         let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
@@ -256,15 +236,20 @@ impl BlockContext<'_> {
                 transaction.key = *key;
             }
             if service.snapshot_id != 0 {
+                let timer_keys = transaction.effects.timers.iter_deleted_keys(service.id);
                 let event_keys = self.list_replaced_event_keys(&service, &transaction.effects.events);
                 self.save_preimages(
                     &mut transaction.service,
-                    transaction.effects.storage.iter_keys().chain(event_keys),
+                    transaction.effects.storage.iter_keys().chain(event_keys).chain(timer_keys),
                 )?;
             }
             new_service = self.commit_effects(transaction);
         } else {
             self.discard_effects(transaction, last_old_handle);
+        }
+        if frame.await_count > 0 {
+            new_service.one_way_failure_count +=
+                self.report_unread_responses(name, *key, &invocation.slots, is_ended)?;
         }
         let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
         new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
@@ -272,7 +257,12 @@ impl BlockContext<'_> {
             self.state.services.set_service(name, Some(new_service));
         }
         match verdict {
-            Verdict::Commit(outcome) | Verdict::Discard(outcome) => Ok(Some(outcome)),
+            Verdict::Commit(outcome) | Verdict::Discard(outcome) => {
+                if frame.origin == Origin::Timer {
+                    self.report_timer_outcome(name, service.id, (frame.module_id, start.method_index), &outcome)?;
+                }
+                Ok(Some(outcome))
+            }
             Verdict::Suspend { continuation, missing_count, bytes } => {
                 self.charge_fuel(SUSPENSION_FUEL);
                 frame.await_count += 1;

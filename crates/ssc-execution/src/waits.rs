@@ -7,6 +7,7 @@ use ssc_types::{Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use crate::context::BlockContext;
 use crate::cost::WAITER_FUEL;
+use crate::error_reports::ErrorKind;
 use crate::invocation::SlotState;
 use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
 use crate::task::{InvocationKey, Task};
@@ -118,14 +119,20 @@ impl BlockContext<'_> {
             let is_unavailable = self.state.counters.unavailable_groups.contains(&waiter.wait.callee.group);
             let refusal = if is_unavailable { Refusal::GroupUnavailable } else { Refusal::NoCredit };
             self.output.statistics.refused_call_count += 1;
-            self.complete_credit_wait(&waiter, SlotState::Refused(refusal))?;
+            let name = self.complete_credit_wait(&waiter, SlotState::Refused(refusal))?;
+            let cause = format!("wait_for_credit in group {} timed out: {refusal}", waiter.wait.callee.group);
+            self.report_errors(&name, waiter.caller, ErrorKind::Refusal, cause, 1);
         }
         Ok(())
     }
 
-    fn complete_credit_wait(&mut self, waiter: &CreditWaiter, slot_state: SlotState) -> Result<(), StateError> {
+    fn complete_credit_wait(
+        &mut self,
+        waiter: &CreditWaiter,
+        slot_state: SlotState,
+    ) -> Result<ServiceName, StateError> {
         let key = InvocationKey { service_id: waiter.caller, invocation_id: waiter.invocation };
-        self.complete_wait(key, waiter.handle, slot_state).map(drop)
+        self.complete_wait(key, waiter.handle, slot_state)
     }
 
     /// Completes a sleep or a wait for credit, and returns the name of its service.

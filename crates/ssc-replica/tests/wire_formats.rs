@@ -14,6 +14,10 @@ fn message_layouts_are_unchanged() {
     let call = MethodCall { service: "a/b".parse().unwrap(), method: "a".parse().unwrap(), argument: Bytes::new() };
     let mut samples = Samples::new();
     tracer.trace_value(&mut samples, &call).unwrap();
+    let (method, argument, name) = (call.method.clone(), Bytes::new(), Bytes::new());
+    tracer
+        .trace_value(&mut samples, &StateEntry::NamedTimer { due_time: Timestamp(0), method, argument, name })
+        .unwrap();
     let timer = StateEntry::Timer { due_time: Timestamp(0), method: call.method, argument: Bytes::new() };
     tracer.trace_value(&mut samples, &[timer, StateEntry::Value { key: Bytes::new(), value: Bytes::new() }]).unwrap();
     macro_rules! trace_types {

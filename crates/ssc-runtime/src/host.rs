@@ -107,12 +107,24 @@ pub trait Host {
     fn start_sleep(&mut self, duration_ms: u64) -> Result<Result<Handle, Refusal>, HostError>;
 
     /// Schedules a call of the service to its own `method` after `delay_ms` in block time.
+    ///
+    /// If it is accepted and `name` is not empty, it replaces the pending timer with that name.
     fn set_timer(
         &mut self,
+        name: &[u8],
         method: MethodName,
         argument: &[u8],
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError>;
+
+    /// Cancels the timer `name` if the transaction commits. Returns whether it was pending.
+    fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError>;
+
+    /// Is called for each refusal that an import returns. `subject` describes the call, timer or wait.
+    fn observe_refusal(&mut self, _subject: std::fmt::Arguments, _refusal: Refusal) {}
+
+    /// Is called when the guest reports that it has dropped a refused call without reading the refusal.
+    fn observe_discarded_refusal(&mut self) {}
 
     /// Emits an event of at most [`ssc_types::MAX_EVENT_BYTES`] if the transaction commits, and returns its index.
     fn emit_event(&mut self, value: &[u8]) -> u64;

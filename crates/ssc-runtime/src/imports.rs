@@ -13,8 +13,8 @@ use crate::guest::{
     Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
 };
 use crate::{
-    Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_SCAN_BYTES, MAX_VALUE_BYTES,
-    MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
+    Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_SCAN_BYTES, MAX_TIMER_NAME_BYTES,
+    MAX_VALUE_BYTES, MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
 };
 
 type ImportResult<T> = Result<T, Interruption>;
@@ -58,6 +58,9 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         wait_for_credit([service, service_length]; argument_bytes: u32, timeout_ms: u64);
         sleep(; duration_ms: u64);
         set_timer([method, method_length], [argument, argument_length]; delay_ms: u64);
+        set_named_timer([name, name_length], [method, method_length], [argument, argument_length]; delay_ms: u64);
+        cancel_timer([name, name_length];);
+        discard_refusal(;);
         emit_event([value, value_length];);
         has_been_subscribed(;);
         revoke_subscriptions(;);
@@ -201,11 +204,26 @@ fn parse_name<Name: FromStr>(guest: &Guest, span: Span) -> ImportResult<Option<N
     Ok(bytes.and_then(|bytes| str::from_utf8(bytes).ok()?.parse().ok()))
 }
 
-fn encode_handle(result: Result<Handle, Refusal>) -> i32 {
+/// Returns the value of an import that can be refused, and reports a refusal with the `names` that the import got.
+fn encode_handle(guest: &mut Guest, import_name: &str, names: &[Span], result: Result<Handle, Refusal>) -> i32 {
     match result {
         Ok(handle) => i32::try_from(handle).unwrap_or_else(|_| panic!("the host returned handle {handle}")),
-        Err(refusal) => -(refusal as i32),
+        Err(refusal) => {
+            report_refusal(guest, import_name, names, refusal);
+            -(refusal as i32)
+        }
     }
+}
+
+#[cold]
+fn report_refusal(guest: &mut Guest, import_name: &str, names: &[Span], refusal: Refusal) {
+    let names = std::fmt::from_fn(|formatter| {
+        let mut names = names.iter().filter_map(|name| name.read_from(&guest.instance.memory).ok());
+        names.try_for_each(|name| {
+            write!(formatter, " {}", name[..name.len().min(MAX_SERVICE_NAME_BYTES)].escape_ascii())
+        })
+    });
+    guest.host.observe_refusal(format_args!("{import_name}{names}"), refusal);
 }
 
 /// Charges for a message, and returns whether its argument is within the size limit.
@@ -224,20 +242,21 @@ fn call(
     flags: u32,
     deadline_ms: u64,
 ) -> ImportResult<i32> {
+    let encode_result = |guest: &mut Guest, result| encode_handle(guest, "call", &[service, method], result);
     if !charge_message(guest, "call", argument.length)? {
-        return Ok(encode_handle(Err(Refusal::ArgumentTooLarge)));
+        return Ok(encode_result(guest, Err(Refusal::ArgumentTooLarge)));
     }
     if flags & !ONE_WAY_FLAG != 0 {
         return Err(create_trap(format!("call got the unknown flags {flags:#x}")));
     }
     let (Some(service), Some(method)) = (parse_name(guest, service)?, parse_name(guest, method)?) else {
-        return Ok(encode_handle(Err(Refusal::InvalidName)));
+        return Ok(encode_result(guest, Err(Refusal::InvalidName)));
     };
     let is_one_way = flags == ONE_WAY_FLAG;
     let start_deadline = (deadline_ms != 0).then_some(Timestamp(deadline_ms));
     let argument = argument.read_from(&guest.instance.memory)?;
     let result = guest.host.start_call(OutgoingCall { service, method, argument, is_one_way, start_deadline })?;
-    Ok(encode_handle(result.map(|handle| if is_one_way { 0 } else { handle })))
+    Ok(encode_result(guest, result.map(|handle| if is_one_way { 0 } else { handle })))
 }
 
 fn get_one_way_failure_count(guest: &mut Guest) -> ImportResult<u64> {
@@ -252,28 +271,65 @@ fn get_credit(guest: &mut Guest, service: Span) -> ImportResult<u32> {
 
 fn wait_for_credit(guest: &mut Guest, service: Span, argument_bytes: u32, timeout_ms: u64) -> ImportResult<i32> {
     charge_message(guest, "wait_for_credit", 0)?;
-    Ok(encode_handle(match parse_name(guest, service)? {
+    let result = match parse_name(guest, service)? {
         _ if argument_bytes as usize > MAX_PAYLOAD_BYTES => Err(Refusal::ArgumentTooLarge),
         Some(service) => guest.host.wait_for_credit(service, argument_bytes, timeout_ms)?,
         None => Err(Refusal::InvalidName),
-    }))
+    };
+    Ok(encode_handle(guest, "wait_for_credit", &[service], result))
 }
 
 fn sleep(guest: &mut Guest, duration_ms: u64) -> ImportResult<i32> {
     charge_message(guest, "sleep", 0)?;
-    Ok(encode_handle(guest.host.start_sleep(duration_ms)?))
+    let result = guest.host.start_sleep(duration_ms)?;
+    Ok(encode_handle(guest, "sleep", &[], result))
 }
 
 fn set_timer(guest: &mut Guest, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {
-    if !charge_message(guest, "set_timer", argument.length)? {
-        return Ok(encode_handle(Err(Refusal::ArgumentTooLarge)));
-    }
-    Ok(encode_handle(match parse_name(guest, method)? {
-        Some(method) => {
-            guest.host.set_timer(method, argument.read_from(&guest.instance.memory)?, delay_ms)?.map(|()| 0)
-        }
-        None => Err(Refusal::InvalidName),
-    }))
+    start_timer(guest, None, method, argument, delay_ms)
+}
+
+fn set_named_timer(guest: &mut Guest, name: Span, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {
+    charge_timer_name(guest, "set_named_timer", name)?;
+    start_timer(guest, Some(name), method, argument, delay_ms)
+}
+
+fn start_timer(
+    guest: &mut Guest,
+    name: Option<Span>,
+    method: Span,
+    argument: Span,
+    delay_ms: u64,
+) -> ImportResult<i32> {
+    let has_valid_name = name.is_none_or(|name| (1..=MAX_TIMER_NAME_BYTES).contains(&(name.length as usize)));
+    let result = if !charge_message(guest, "set_timer", argument.length)? {
+        Err(Refusal::ArgumentTooLarge)
+    } else if let Some(method) = parse_name(guest, method)?.filter(|_| has_valid_name) {
+        let memory = &guest.instance.memory;
+        let name = name.map_or(Ok(&[][..]), |name| name.read_from(memory))?;
+        guest.host.set_timer(name, method, argument.read_from(memory)?, delay_ms)?.map(|()| 0)
+    } else {
+        Err(Refusal::InvalidName)
+    };
+    Ok(encode_handle(guest, "set_timer", &[method], result))
+}
+
+fn cancel_timer(guest: &mut Guest, name: Span) -> ImportResult<u32> {
+    charge_timer_name(guest, "cancel_timer", name)?;
+    let name = name.read_from(&guest.instance.memory)?;
+    Ok((name.len() <= MAX_TIMER_NAME_BYTES && guest.host.cancel_timer(name)?).into())
+}
+
+/// Charges for finding the timer `name` and for deleting its three records.
+fn charge_timer_name(guest: &mut Guest, import_name: &str, name: Span) -> ImportResult<()> {
+    guest.require_update(import_name)?;
+    let name_cost = fuel::compute_store_cost(MAX_TIMER_NAME_BYTES.min(name.length as usize));
+    guest.fuel.charge_cost(2 * fuel::STORAGE_READ + 3 * fuel::STORAGE_WRITE + name_cost)
+}
+
+fn discard_refusal(guest: &mut Guest) -> ImportResult<()> {
+    guest.host.observe_discarded_refusal();
+    Ok(())
 }
 
 fn emit_event(guest: &mut Guest, value: Span) -> ImportResult<u64> {

@@ -14,6 +14,8 @@ pub const MAX_STACK_BYTES: usize = 512 << 10;
 pub const MAX_CONTINUATION_BYTES: usize = 4 << 20;
 /// The maximum size of a storage key.
 pub const MAX_KEY_BYTES: usize = 512;
+/// The maximum size of the name of a timer.
+pub const MAX_TIMER_NAME_BYTES: usize = 256;
 /// The maximum size of a storage value.
 pub const MAX_VALUE_BYTES: usize = MAX_PAYLOAD_BYTES + 4096;
 /// A scan stops after the entry with which its result reaches this size.

@@ -96,6 +96,11 @@ impl Module {
         self.methods.get(name).copied()
     }
 
+    /// Returns the name of the method with this [`Method::index`].
+    pub fn find_method_name(&self, index: u32) -> Option<&str> {
+        self.methods.iter().find(|(_, method)| method.index == index).map(|(name, _)| &**name)
+    }
+
     /// Returns whether the module exports `ssc_init`.
     pub fn has_init(&self) -> bool {
         self.init_index.is_some()

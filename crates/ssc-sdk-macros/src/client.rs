@@ -6,13 +6,15 @@ use syn::{Error, Ident, Result, Visibility};
 
 use crate::method::{Kind, Method};
 
-const RESERVED_NAMES: [&str; 4] = ["new", "with_start_deadline_ms", "into_one_way", "schedule_after_ms"];
+const RESERVED_NAMES: [&str; 6] =
+    ["new", "with_start_deadline_ms", "into_one_way", "schedule_after_ms", "with_credit_timeout_ms", "with_timer_name"];
 
 pub fn generate_client(visibility: &Visibility, name: &Ident, methods: &[Method]) -> Result<TokenStream> {
     let client = format_ident!("{name}Client");
     let summary = format!("The typed client of `{name}`. A method sends its call at once.");
     let methods = methods.iter().filter(|method| method.kind.is_callable()).map(generate_method);
     let methods = methods.collect::<Result<Vec<_>>>()?;
+    let call_deliveries = [quote!(::ssc_sdk::Awaited), quote!(::ssc_sdk::OneWay)];
     Ok(quote! {
         #[doc = #summary]
         #[derive(Clone, Debug)]
@@ -39,6 +41,24 @@ pub fn generate_client(visibility: &Visibility, name: &Ident, methods: &[Method]
             /// Returns a client whose methods set a durable timer that runs them on the current service.
             pub fn schedule_after_ms(delay_ms: u64) -> #client<::ssc_sdk::Delayed> {
                 #client(::ssc_sdk::Delayed { delay_ms })
+            }
+        }
+
+        #(
+            #[allow(dead_code)]
+            impl #client<#call_deliveries> {
+                /// Returns a client whose calls wait up to `timeout_ms` for credit. They are sent only while awaited.
+                pub fn with_credit_timeout_ms(self, timeout_ms: u64) -> #client<::ssc_sdk::AfterCredit<#call_deliveries>> {
+                    #client(::ssc_sdk::AfterCredit { delivery: self.0, timeout_ms })
+                }
+            }
+        )*
+
+        #[allow(dead_code)]
+        impl #client<::ssc_sdk::Delayed> {
+            /// Names the timer, so that `cancel_timer` can cancel it. It replaces a pending timer of that name.
+            pub fn with_timer_name(self, name: impl ::core::convert::Into<::std::string::String>) -> #client<::ssc_sdk::NamedTimer> {
+                #client(::ssc_sdk::NamedTimer(self.0, name.into()))
             }
         }
 

@@ -17,7 +17,7 @@ use crate::{CallError, Refusal, Wait, cbor, host};
 ///
 /// The call is sent when it is created, not when it is awaited, and leaves the group when the transaction commits.
 /// Calls to one service run in the order of their creation. Dropping the future discards the response; the call still
-/// runs. Awaiting a refused call does not suspend.
+/// runs, unless it was refused, which the group then counts and logs. Awaiting a refused call does not suspend.
 #[derive(Debug)]
 #[must_use = "the call may have been refused; await it, or use a one-way call"]
 pub struct Call<T> {
@@ -27,7 +27,10 @@ pub struct Call<T> {
 
 impl<T> Call<T> {
     pub(crate) fn start(service: &str, method: &str, argument: &[u8], start_deadline_ms: u64) -> Self {
-        let status = host::call(service, method, argument, false, start_deadline_ms);
+        Self::from_status(host::call(service, method, argument, false, start_deadline_ms))
+    }
+
+    pub(crate) fn from_status(status: i32) -> Self {
         Self { handle: Handle::from_status(status), reply_type: PhantomData }
     }
 

@@ -30,9 +30,9 @@ pub trait Delivery {
 /// Calls whose responses can be awaited.
 #[derive(Clone, Debug)]
 pub struct Awaited {
-    service: ServiceName,
+    pub(crate) service: ServiceName,
     /// 0 if there is none.
-    start_deadline_ms: u64,
+    pub(crate) start_deadline_ms: u64,
 }
 
 impl Awaited {
@@ -80,5 +80,17 @@ impl Delivery for Delayed {
 
     fn deliver<T>(&self, method: &str, argument: &[u8]) -> Result<(), Refusal> {
         Refusal::check_status(host::set_timer(method, argument, self.delay_ms)).map(drop)
+    }
+}
+
+/// Timers with the given name, as with [`set_named_timer`](crate::set_named_timer).
+#[derive(Clone, Debug)]
+pub struct NamedTimer(pub Delayed, pub String);
+
+impl Delivery for NamedTimer {
+    type Output<T> = Result<(), Refusal>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Result<(), Refusal> {
+        Refusal::check_status(host::set_named_timer(&self.1, method, argument, self.0.delay_ms)).map(drop)
     }
 }

@@ -1,8 +1,30 @@
 //! Ownership of a host handle: an open call, sleep or wait for credit.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 
 use crate::{Refusal, executor, host};
+
+/// Reports a discarded refusal to the host if it is dropped before [`Self::disarm`].
+#[derive(Debug, Default)]
+pub(crate) struct RefusalGuard {
+    /// Atomic only to keep the futures `Sync`.
+    is_disarmed: AtomicBool,
+}
+
+impl RefusalGuard {
+    pub fn disarm(&self) {
+        self.is_disarmed.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for RefusalGuard {
+    fn drop(&mut self) {
+        if !*self.is_disarmed.get_mut() {
+            host::discard_refusal();
+        }
+    }
+}
 
 /// It is small, because a join keeps one per call in the continuation.
 #[derive(Debug)]
@@ -12,7 +34,7 @@ pub(crate) enum Handle {
         /// The transaction that opened the handle, in which the result cannot be ready.
         transaction_index: u16,
     },
-    Refused(Refusal),
+    Refused(Refusal, RefusalGuard),
     Closed,
 }
 
@@ -26,7 +48,7 @@ impl Handle {
     pub fn from_status(status: i32) -> Self {
         match Refusal::check_status(status) {
             Ok(id) => Self::Open { id, transaction_index: get_transaction_index() },
-            Err(refusal) => Self::Refused(refusal),
+            Err(refusal) => Self::Refused(refusal, RefusalGuard::default()),
         }
     }
 
@@ -35,7 +57,9 @@ impl Handle {
     }
 
     pub fn get_refusal(&self) -> Option<Refusal> {
-        if let Self::Refused(refusal) = self { Some(*refusal) } else { None }
+        let Self::Refused(refusal, guard) = self else { return None };
+        guard.disarm();
+        Some(*refusal)
     }
 
     /// Returns the encoded result. If it is pending, waits for it together with `other_handles`.
@@ -56,7 +80,10 @@ impl Handle {
                 executor::register_waiter(id, other_handles, waker);
                 Poll::Pending
             }
-            Self::Refused(refusal) => Poll::Ready(Err(refusal)),
+            Self::Refused(refusal, ref guard) => {
+                guard.disarm();
+                Poll::Ready(Err(refusal))
+            }
             Self::Closed => panic!("a call or wait was polled after it completed"),
         }
     }

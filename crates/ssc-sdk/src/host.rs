@@ -53,6 +53,12 @@ declare_imports! {
     fn wait_for_credit(service: Source, service_length: usize, argument_bytes: usize, timeout_ms: i64) -> i32;
     fn sleep(duration_ms: i64) -> i32;
     fn set_timer(method: Source, method_length: usize, argument: Source, argument_length: usize, delay_ms: i64) -> i32;
+    fn set_named_timer(
+        name: Source, name_length: usize, method: Source, method_length: usize, argument: Source,
+        argument_length: usize, delay_ms: i64
+    ) -> i32;
+    fn cancel_timer(name: Source, name_length: usize) -> u32;
+    fn discard_refusal();
     fn emit_event(value: Source, length: usize) -> i64;
     fn has_been_subscribed() -> u32;
     fn revoke_subscriptions();
@@ -214,6 +220,31 @@ pub fn set_timer(method: &str, argument: &[u8], delay_ms: u64) -> i32 {
     unsafe {
         import::set_timer(method.as_ptr(), method.len(), argument.as_ptr(), argument.len(), saturate_ms(delay_ms))
     }
+}
+
+pub fn set_named_timer(name: &str, method: &str, argument: &[u8], delay_ms: u64) -> i32 {
+    // SAFETY: the import only reads the three slices.
+    unsafe {
+        import::set_named_timer(
+            name.as_ptr(),
+            name.len(),
+            method.as_ptr(),
+            method.len(),
+            argument.as_ptr(),
+            argument.len(),
+            saturate_ms(delay_ms),
+        )
+    }
+}
+
+pub fn cancel_timer(name: &str) -> bool {
+    // SAFETY: the import only reads `name`.
+    unsafe { import::cancel_timer(name.as_ptr(), name.len()) != 0 }
+}
+
+pub fn discard_refusal() {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::discard_refusal() }
 }
 
 /// Returns the encoded result of `handle` and closes it, or `None` if it is not ready.

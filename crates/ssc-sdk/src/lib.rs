@@ -47,6 +47,7 @@ mod argument;
 mod call;
 mod client;
 mod context;
+mod credit;
 mod error;
 mod event;
 mod executor;
@@ -58,8 +59,9 @@ mod timer;
 mod types;
 
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
-pub use client::{Argument, Awaited, Delayed, Delivery, OneWay};
+pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
 pub use context::{get_caller, get_device, get_service_name, get_time_ms, write_log};
+pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
 pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
 pub use lifecycle::{
@@ -68,7 +70,7 @@ pub use lifecycle::{
 pub use ssc_sdk_macros::{Key, describe, interface, service};
 pub use ssc_value::cbor;
 pub use storage::{Cell, Key, Log, Map};
-pub use timer::{Wait, set_timer, sleep};
+pub use timer::{Wait, cancel_timer, set_named_timer, set_timer, sleep};
 pub use types::{Bytes, Caller, PublicKey, ServiceName};
 
 /// Items that the macros use. They are not a stable interface.

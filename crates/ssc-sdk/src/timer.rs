@@ -43,3 +43,20 @@ pub fn sleep(duration_ms: u64) -> Wait {
 pub fn set_timer(method: &str, arguments: impl Serialize, delay_ms: u64) -> Result<(), Refusal> {
     Refusal::check_status(host::set_timer(method, &cbor::encode(&arguments), delay_ms)).map(drop)
 }
+
+/// Like [`set_timer`], for a timer that [`cancel_timer`] can cancel. It replaces a pending timer of the same `name`.
+///
+/// The name has 1 to 256 bytes, such as `expire/17`. It is free again once the timer has started.
+pub fn set_named_timer(
+    name: impl AsRef<str>,
+    method: &str,
+    arguments: impl Serialize,
+    delay_ms: u64,
+) -> Result<(), Refusal> {
+    Refusal::check_status(host::set_named_timer(name.as_ref(), method, &cbor::encode(&arguments), delay_ms)).map(drop)
+}
+
+/// Cancels the timer `name` with the current transaction, even if it is due. Returns `false` if no such timer is pending.
+pub fn cancel_timer(name: impl AsRef<str>) -> bool {
+    host::cancel_timer(name.as_ref())
+}

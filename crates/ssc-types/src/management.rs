@@ -191,6 +191,8 @@ pub enum StateEntry {
     IdempotencyKey { key_digest: Digest, binding: KeyBinding, outcome: CallOutcome },
     /// An account with a reserved part of `max_idempotency_bytes`.
     KnownAccount(PublicKey),
+    /// A timer that has not started and can be cancelled.
+    NamedTimer { due_time: Timestamp, method: MethodName, argument: Bytes, name: Bytes },
 }
 
 /// The provenance and the counters of an exported service.
@@ -326,6 +328,21 @@ pub struct ServiceDescription {
     pub suspended_bytes: u64,
     /// The calls to it that have not started.
     pub queued_call_count: u64,
+    /// Its errors that no caller may have seen.
+    pub errors: ErrorCounts,
+}
+
+/// The errors of a service that no caller may have seen, since its creation or import.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorCounts {
+    /// The calls, timers and waits that were refused in committed transactions, whether or not it handled that.
+    pub refusal_count: u64,
+    /// The calls that were never sent, and that it dropped without reading their refusal.
+    pub discarded_refusal_count: u64,
+    /// The rejections, failures and error replies of its one-way and dropped calls.
+    pub discarded_error_count: u64,
+    /// The timers whose method was missing, failed or returned an error.
+    pub failed_timer_count: u64,
 }
 
 /// The reply to [`Inspection::ReadSnapshot`].

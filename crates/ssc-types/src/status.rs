@@ -91,6 +91,12 @@ pub struct ReplicaCounters {
     pub refused_call_count: u64,
     /// One-way calls whose response, in a certified block, was a rejection or a failure.
     pub failed_one_way_call_count: u64,
+    /// Refused calls that their service dropped unread.
+    pub discarded_refusal_count: u64,
+    /// Rejections, failures and error replies of one-way and dropped calls.
+    pub discarded_error_count: u64,
+    /// Timers that could not start, failed or returned an error.
+    pub failed_timer_count: u64,
     /// Requests that certified blocks answered as overloaded.
     pub overloaded_request_count: u64,
     /// The fuel that certified blocks used, that of queries included.

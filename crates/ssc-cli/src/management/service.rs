@@ -109,7 +109,7 @@ fn get_state(service: &ServiceDescription) -> &'static str {
     if service.is_paused { "paused" } else { "running" }
 }
 
-fn list_properties(client: &Client, service: &ServiceDescription) -> [(&'static str, Value); 12] {
+fn list_properties(client: &Client, service: &ServiceDescription) -> [(&'static str, Value); 16] {
     [
         ("name", json!(service.name)),
         ("group", json!(client.get_registry().route_service(&service.name))),
@@ -123,6 +123,10 @@ fn list_properties(client: &Client, service: &ServiceDescription) -> [(&'static 
         ("timer_count", json!(service.timer_count)),
         ("suspended_bytes", json!(service.suspended_bytes)),
         ("queued_call_count", json!(service.queued_call_count)),
+        ("refusal_count", json!(service.errors.refusal_count)),
+        ("discarded_refusal_count", json!(service.errors.discarded_refusal_count)),
+        ("discarded_error_count", json!(service.errors.discarded_error_count)),
+        ("failed_timer_count", json!(service.errors.failed_timer_count)),
     ]
 }
 
@@ -193,7 +197,7 @@ async fn run_describe(ServiceArguments { name, request }: ServiceArguments, prin
     let properties = list_properties(&client, &client.describe_service(&request.load_key()?, name).await?);
     for (name, value) in &properties {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
-        printer.print_text(format_args!("{name:19}{text}"));
+        printer.print_text(format_args!("{name:25}{text}"));
     }
     printer.print_json(&Value::from_iter(properties));
     Ok(ExitStatus::Success)

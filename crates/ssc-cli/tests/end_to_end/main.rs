@@ -13,6 +13,7 @@ mod hosts;
 mod identity;
 mod key_generation;
 mod lifecycle;
+mod lost_work;
 mod monitoring;
 mod projects;
 mod recover;

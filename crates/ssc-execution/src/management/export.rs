@@ -19,7 +19,7 @@ use crate::keys::{
     scan_records,
 };
 use crate::services::Service;
-use crate::task::MethodTimer;
+use crate::timers::MethodTimer;
 
 /// A snapshot lasts this long, and 1 ms longer per [`BYTES_PER_LIFETIME_MS`] of state.
 const MIN_LIFETIME_MS: u64 = 600_000;
@@ -174,11 +174,11 @@ impl BlockContext<'_> {
                     entries.extend(Self::export_key_entry(id, &key, &value)?);
                 } else if read_key_number(&key, 2) < id {
                     // The snapshot ID and the sequence numbers of timers come from one counter.
-                    let MethodTimer { method, argument } = decode_record(&key, &value)?;
-                    entries.push(StateEntry::Timer {
-                        due_time: self.state.clock.convert_to_block_time(Timestamp(read_key_number(&key, 1))),
-                        method,
-                        argument,
+                    let MethodTimer { method, argument, name } = MethodTimer::decode(&key, &value)?;
+                    let due_time = self.state.clock.convert_to_block_time(Timestamp(read_key_number(&key, 1)));
+                    entries.push(match name.is_empty() {
+                        true => StateEntry::Timer { due_time, method, argument },
+                        false => StateEntry::NamedTimer { due_time, method, argument, name },
                     });
                 }
             }

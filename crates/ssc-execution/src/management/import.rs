@@ -3,10 +3,10 @@
 //! The last command compares the checksum of the staged pages with the announced one, and binds the name in one step.
 
 use serde::{Deserialize, Serialize};
-use ssc_runtime::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use ssc_runtime::{MAX_KEY_BYTES, MAX_TIMER_NAME_BYTES, MAX_VALUE_BYTES};
 use ssc_types::{
     Bytes, Digest, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName,
-    StateEntry, StateError, StateWrite, Timestamp, codec, extend_export_checksum,
+    StateEntry, StateError, StateRead, StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
 use super::retention::{Retained, Retention};
@@ -20,7 +20,7 @@ use crate::keys::{Table, build_storage_prefix, join_key, read_record};
 use crate::requests::measure_outcome;
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
-use crate::task::{MethodTimer, compute_task_bytes};
+use crate::timers::MethodTimer;
 use crate::waits::{Timer, TimerKey};
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.
@@ -116,7 +116,9 @@ impl BlockContext<'_> {
         // The entries that are stored once the whole page is known to fit.
         let (mut deferred_entries, mut key_bytes) = (Vec::new(), 0);
         let old_service = import.service;
+        let mut timer_names = std::collections::BTreeSet::new();
         for (entry_index, entry) in entries.into_iter().enumerate() {
+            let timer_name = if let StateEntry::NamedTimer { name, .. } = &entry { name.clone() } else { Bytes::new() };
             match entry {
                 StateEntry::Head(ref head) => {
                     if (index, entry_index) != (0, 0)
@@ -148,7 +150,8 @@ impl BlockContext<'_> {
                     deferred_entries.push(entry);
                 }
                 StateEntry::KnownAccount(_) => deferred_entries.push(entry),
-                StateEntry::Timer { due_time, method, argument } => {
+                StateEntry::Timer { due_time, method, argument }
+                | StateEntry::NamedTimer { due_time, method, argument, .. } => {
                     let max_count = self.limits.max_service_timer_count;
                     if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
                         return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
@@ -157,9 +160,18 @@ impl BlockContext<'_> {
                     let due_time = self.state.clock.convert_to_timer_time(due_time);
                     let key = TimerKey { due_time, sequence: self.state.counters.allocate_sequence() };
                     import.timers.push(key);
-                    growth_bytes += u64::from(compute_task_bytes(argument.len()));
-                    let timer = MethodTimer { method, argument };
-                    writes.push((key.build_method_key(import.service.id), codec::encode(&timer)));
+                    let timer = MethodTimer { method, argument, name: timer_name };
+                    growth_bytes += timer.measure_size();
+                    writes.push((key.build_method_key(import.service.id), timer.encode()));
+                    if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {
+                        if timer.name.len() > MAX_TIMER_NAME_BYTES
+                            || !timer_names.insert(timer.name)
+                            || self.tree.get(&name_key)?.is_some()
+                        {
+                            return Err(reject_page("the name of a timer is too long or not unique"));
+                        }
+                        writes.push((name_key, value));
+                    }
                 }
                 StateEntry::Value { key, value } => {
                     if key.len() > MAX_KEY_BYTES

@@ -117,6 +117,7 @@ impl BlockContext<'_> {
             timer_count: service.timer_count,
             suspended_bytes: self.state.invocations.get_suspended_bytes(service.id),
             queued_call_count: self.state.scheduler.count_calls(name),
+            errors: self.read_error_counts(service.id)?,
         })
     }
 

@@ -8,8 +8,8 @@ use ssc_types::ServiceName;
 use super::CommandResult;
 use super::deployment_checks::ModuleChange;
 use crate::context::BlockContext;
-use crate::keys::{Table, decode_record};
-use crate::task::MethodTimer;
+use crate::keys::Table;
+use crate::timers::MethodTimer;
 
 /// The fuel with which an upgrade reads timers. It covers the default `max_service_timer_count`.
 const SCAN_FUEL: u64 = 200_000_000;
@@ -34,7 +34,7 @@ impl BlockContext<'_> {
                 if used_fuel > SCAN_FUEL || objections.len() == MAX_REPORTED_METHOD_COUNT {
                     return Ok(objections.into_values().chain(self.find_removed_method(change)?).collect());
                 }
-                let timer: MethodTimer = decode_record(&key, &value)?;
+                let timer = MethodTimer::decode(&key, &value)?;
                 if (seen_methods.insert(timer.method.clone()) || used_fuel < DECODING_FUEL)
                     && !objections.contains_key(&timer.method)
                     && let Some(cause) = self.find_start_error(name, module_id, &timer)?

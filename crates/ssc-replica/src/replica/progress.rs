@@ -111,6 +111,9 @@ impl Replica {
         self.counters.inducted_message_count += block.statistics.inducted_message_count;
         self.counters.refused_call_count += block.statistics.refused_call_count;
         self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
+        self.counters.discarded_refusal_count += block.statistics.discarded_refusal_count;
+        self.counters.discarded_error_count += block.statistics.discarded_error_count;
+        self.counters.failed_timer_count += block.statistics.failed_timer_count;
         self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
         self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.counters.transaction_count += block.statistics.transaction_count;

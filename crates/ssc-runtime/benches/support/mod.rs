@@ -98,7 +98,11 @@ impl Host for BenchHost {
         Ok(Err(Refusal::LimitExceeded))
     }
 
-    fn set_timer(&mut self, _: MethodName, _: &[u8], _: u64) -> Result<Result<(), Refusal>, HostError> {
+    fn cancel_timer(&mut self, _: &[u8]) -> Result<bool, HostError> {
+        Ok(false)
+    }
+
+    fn set_timer(&mut self, _: &[u8], _: MethodName, _: &[u8], _: u64) -> Result<Result<(), Refusal>, HostError> {
         Ok(Err(Refusal::LimitExceeded))
     }
 

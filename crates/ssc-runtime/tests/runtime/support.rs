@@ -142,8 +142,13 @@ impl Host for TestHost {
         self.open_handle(format!("sleep {duration_ms}"))
     }
 
+    fn cancel_timer(&mut self, _: &[u8]) -> Result<bool, HostError> {
+        Ok(false)
+    }
+
     fn set_timer(
         &mut self,
+        _: &[u8],
         method: MethodName,
         argument: &[u8],
         delay_ms: u64,

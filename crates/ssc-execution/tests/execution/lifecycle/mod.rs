@@ -2,7 +2,9 @@
 
 mod continuation;
 mod deployment_checks;
+mod error_reports;
 mod export;
+mod named_timers;
 mod schema;
 
 use serde::de::DeserializeOwned;

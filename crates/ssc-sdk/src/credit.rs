@@ -1,0 +1,102 @@
+//! Calls that wait for credit instead of being refused.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use serde::de::DeserializeOwned;
+
+use crate::handle::RefusalGuard;
+use crate::{Awaited, Call, CallError, Delivery, OneWay, Refusal, host, sleep, wait_for_credit};
+
+/// The delay before the next wait for credit, if the group has refused one because it has too many.
+const RETRY_DELAY_MS: u64 = 1000;
+
+/// Like the delivery `D`, but a call first waits for credit. It is sent only while it is awaited.
+#[derive(Clone, Debug)]
+pub struct AfterCredit<D> {
+    /// [`Awaited`] or [`OneWay`].
+    pub delivery: D,
+    /// The block time after which a call without credit is refused.
+    pub timeout_ms: u64,
+}
+
+/// Yields the return value of the import `call`.
+type Sending = Pin<Box<dyn Future<Output = Result<i32, Refusal>>>>;
+
+fn start_sending(target: &Awaited, method: &str, argument: &[u8], is_one_way: bool, timeout_ms: u64) -> Sending {
+    let Awaited { service, start_deadline_ms } = target.clone();
+    let (method, argument, guard) = (method.to_owned(), argument.to_vec(), RefusalGuard::default());
+    Box::pin(async move {
+        // A one-way call always suspends, so that interleaving does not depend on load. Any other awaits its response.
+        let must_wait = is_one_way || host::get_credit(service.as_str()) == 0;
+        let result =
+            if must_wait { reserve_credit(service.as_str(), argument.len(), timeout_ms).await } else { Ok(()) };
+        guard.disarm();
+        result.map(|()| host::call(service.as_str(), &method, &argument, is_one_way, start_deadline_ms))
+    })
+}
+
+async fn reserve_credit(service: &str, argument_bytes: usize, timeout_ms: u64) -> Result<(), Refusal> {
+    let deadline_ms = host::get_time_ms().saturating_add(timeout_ms);
+    let get_remaining_ms = || deadline_ms.saturating_sub(host::get_time_ms());
+    loop {
+        match wait_for_credit(service, argument_bytes, get_remaining_ms()).await {
+            Err(refusal @ (Refusal::NoCredit | Refusal::GroupUnavailable)) if get_remaining_ms() > 0 => {
+                sleep(RETRY_DELAY_MS.min(get_remaining_ms())).await.map_err(|_| refusal)?;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// The response to a call that waits for credit, as a future.
+#[must_use = "the call is sent only while it is awaited"]
+pub struct PendingCall<T>(CallState<T>);
+
+enum CallState<T> {
+    Sending(Sending),
+    Sent(Call<T>),
+}
+
+impl<T: DeserializeOwned> Future for PendingCall<T> {
+    type Output = Result<T, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        loop {
+            self.0 = match &mut self.0 {
+                CallState::Sending(sending) => {
+                    CallState::Sent(Call::from_status(ready!(sending.as_mut().poll(context))?))
+                }
+                CallState::Sent(call) => return Pin::new(call).poll(context),
+            }
+        }
+    }
+}
+
+/// The acceptance of a one-way call that waits for credit, as a future. Awaiting it always suspends.
+#[must_use = "the call is sent only while it is awaited"]
+pub struct PendingSend(Sending);
+
+impl Future for PendingSend {
+    type Output = Result<(), Refusal>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        self.0.as_mut().poll(context).map(|status| Refusal::check_status(status?).map(drop))
+    }
+}
+
+impl Delivery for AfterCredit<Awaited> {
+    type Output<T> = PendingCall<T>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> PendingCall<T> {
+        PendingCall(CallState::Sending(start_sending(&self.delivery, method, argument, false, self.timeout_ms)))
+    }
+}
+
+impl Delivery for AfterCredit<OneWay> {
+    type Output<T> = PendingSend;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> PendingSend {
+        PendingSend(start_sending(&self.delivery.0, method, argument, true, self.timeout_ms))
+    }
+}
