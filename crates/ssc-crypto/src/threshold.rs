@@ -14,6 +14,7 @@
 mod dealer;
 mod generation;
 mod key_share;
+mod recovery;
 mod signing;
 #[cfg(test)]
 mod tests;
@@ -23,4 +24,5 @@ pub use generation::{
     KeyGeneration, KeyGenerationError, KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret,
 };
 pub use key_share::GroupKeyShare;
+pub use recovery::{ShareContribution, ShareRecovery, ShareRequest};
 pub use signing::{NonceCommitment, SignatureShare, SigningNonce, SigningPackage, ThresholdError};

@@ -20,7 +20,10 @@ pub enum ReplicaError {
     #[error("the registry does not list replica {0} with the keys of its key file")]
     NotAMember(ReplicaId),
     /// The key file lacks a handover that the log reflects.
-    #[error("the key file is from epoch {0}, but the data directory is from epoch {1}; restore the newest key file")]
+    #[error(
+        "the key file is from epoch {0}, but the data directory is from epoch {1}; restore the newest key file or, if \
+         2f + 1 other members serve, start with an empty data directory"
+    )]
     StaleKeyFile(ssc_types::Epoch, ssc_types::Epoch),
     /// A replay has no state to start from.
     #[error("the checkpoint is damaged: {0}")]

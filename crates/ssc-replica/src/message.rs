@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::Block;
-use ssc_crypto::KeyGenerationMessage;
+use ssc_crypto::{KeyGenerationMessage, ShareContribution, ShareRequest};
 use ssc_messaging::StreamMessage;
 use ssc_store::{SyncRequest, SyncResponse};
 use ssc_types::{Bytes, Certificate, Digest, Epoch, Height};
@@ -70,6 +70,10 @@ pub enum PeerMessage {
     Load(LoadReport),
     /// Tells the leader that the sender has sent its batch, if it has one, for the block after this height.
     Ready(Height),
+    /// Asks for a contribution to the key share that the sender has lost.
+    ShareRequest(Box<ShareRequest>),
+    /// Answers a [`Self::ShareRequest`].
+    ShareContribution(ShareContribution),
 }
 
 impl PeerMessage {

@@ -13,6 +13,7 @@ mod peers;
 mod progress;
 mod queues;
 mod registry;
+mod share_recovery;
 mod syncing;
 #[cfg(test)]
 mod tests;
@@ -85,6 +86,7 @@ pub struct Replica {
     registry: registry::KnownRegistry,
     peer_epochs: epochs::PeerEpochs,
     participation: key_generation::Participation,
+    lost_share: share_recovery::LostShare,
     admission: Admission,
     request_queue: RequestQueue,
     held_deployments: HeldDeployments,
@@ -189,6 +191,7 @@ impl Replica {
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),
             peer_epochs: epochs::PeerEpochs::new(),
             participation,
+            lost_share: share_recovery::LostShare::default(),
             admission: Admission::new(settings, config.get_group().members.len()),
             request_queue: RequestQueue::default(),
             held_deployments: HeldDeployments::default(),
@@ -279,6 +282,7 @@ impl Replica {
         self.run_exchange(now)?;
         self.submit_registry_records(now);
         self.run_key_generation(now);
+        self.run_share_recovery(now)?;
         self.send_own_batch(now);
         self.send_ready(now);
         if self.unverified_batches.is_empty() || self.has_just_verified {

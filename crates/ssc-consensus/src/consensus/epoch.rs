@@ -27,6 +27,13 @@ impl Consensus {
         *self = Self::start(origin, tree, self.applied_height, self.highest_certificate.take(), safety, generator, now);
     }
 
+    /// Records that this replica, which has no key share, may have signed in this epoch with one that it lost (M4).
+    pub fn mark_lost_key_share(&mut self) {
+        assert!(self.is_observer(), "member {} holds its key share", self.member);
+        self.is_safety_dirty |= !std::mem::replace(&mut self.safety.is_recovering, true);
+        self.persist_safety_record();
+    }
+
     /// Handles a certificate from any source, such as a member in another epoch. Only one of the current epoch counts.
     pub fn observe_certificate(&mut self, now: Now, certificate: Certificate) -> Result<(), MessageError> {
         if certificate.header.epoch == self.verifier.scope.epoch {

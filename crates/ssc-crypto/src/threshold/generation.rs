@@ -27,7 +27,7 @@ use ssc_types::{
 
 use self::dealing::{Dealing, DecryptionKey, EncryptionKey};
 pub use self::secret::KeyGenerationSecret;
-use super::key_share::compute_threshold;
+use super::key_share::{PublicShares, compute_threshold};
 use crate::{SigningKey, verify_signature};
 
 /// The progress of a [`KeyGeneration`].
@@ -218,6 +218,18 @@ impl KeyGeneration {
         true
     }
 
+    /// Returns the verifying shares once the phase is [`KeyGenerationPhase::Complete`].
+    pub(super) fn compute_public_shares(&self) -> Option<std::sync::Arc<PublicShares>> {
+        let dealings = self.iter_qualified_dealings().map(|(_, dealing)| dealing);
+        (self.phase == KeyGenerationPhase::Complete)
+            .then(|| dealing::compute_public_shares(dealings, self.members.len()))
+    }
+
+    pub(super) fn get_scope(&self) -> Scope {
+        let (cluster, group, epoch) = self.scope;
+        Scope { cluster, group, epoch }
+    }
+
     fn is_missing(&self, member: MemberIndex) -> bool {
         let has_announced = self.announcements.contains_key(&member);
         match self.phase {
@@ -241,9 +253,8 @@ impl KeyGeneration {
     }
 
     fn build_statement(&self, sender: MemberIndex, body: &Body) -> Statement {
-        let (cluster, group, epoch) = self.scope;
         let digest = Digest::hash_value(Domain::KeyGeneration, &("message", self.transcript_digest, sender, body));
-        Scope { cluster, group, epoch }.build_statement(Purpose::KeyGeneration, &digest)
+        self.get_scope().build_statement(Purpose::KeyGeneration, &digest)
     }
 
     fn sign_body(&self, sender: MemberIndex, body: Body, identity: &SigningKey) -> KeyGenerationMessage {

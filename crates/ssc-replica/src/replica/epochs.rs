@@ -11,6 +11,7 @@ use ssc_crypto::RegistryHistory;
 use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
 
 use super::Replica;
+use super::share_recovery::LostShare;
 use crate::action::Action;
 use crate::config::ReplicaConfig;
 use crate::error::{PeerError, ReplicaError};
@@ -74,7 +75,7 @@ impl Replica {
             }
     }
 
-    /// Enters the newest epoch of the history, and installs its key share as soon as the state yields it (M3).
+    /// Enters the newest epoch of the history, and installs its key share as soon as it is derived or recovered (M3).
     pub(super) fn follow_epoch(&mut self, now: Now) -> Result<(), ReplicaError> {
         let &Group { epoch, key, .. } = self.get_newest_group();
         let is_new_epoch = epoch > self.get_epoch();
@@ -84,9 +85,12 @@ impl Replica {
             let transcript = self.state.get_pipeline()?.executor.find_key_generation(&key)?;
             Some(pending.secret.compute_key_share(transcript, self.config.id.member))
         });
+        let recovered_share = self.lost_share.recovered_share.take().filter(|share| share.get_group_key() == key);
+        let derivation = derivation.or(recovered_share.map(Some));
         if !is_new_epoch && derivation.is_none() {
             return Ok(());
         }
+        self.lost_share = LostShare::default();
         let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
         let keys = &mut self.config.keys;
         keys.pending_secret.take_if(|pending| pending.epoch < epoch || derivation.is_some());

@@ -21,7 +21,7 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const CHECK_COST_BYTES: usize = 1 << 20;
 
 pub(super) struct Participation {
-    secret_source: RandomSource,
+    pub secret_source: RandomSource,
     /// The end of the log when this process first owed a message.
     log_position: Option<LogPosition>,
     /// The attempt and the phase of `message`.

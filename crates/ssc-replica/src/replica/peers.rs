@@ -64,6 +64,8 @@ impl Replica {
             _ if peer == self.config.id => {}
             PeerMessage::OfferBatch { .. }
             | PeerMessage::KeyGeneration(_)
+            | PeerMessage::ShareRequest(_)
+            | PeerMessage::ShareContribution(_)
             | PeerMessage::GetBatches { .. }
             | PeerMessage::GetBlocks { .. }
             | PeerMessage::Ping(_)
@@ -71,6 +73,8 @@ impl Replica {
             PeerMessage::Epoch(epoch) => self.handle_peer_epoch(now, member, epoch),
             PeerMessage::Certificate(certificate) => self.handle_forwarded_certificate(now, member, *certificate)?,
             PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
+            PeerMessage::ShareRequest(request) => self.serve_share_request(now, member, &request),
+            PeerMessage::ShareContribution(contribution) => self.handle_share_contribution(now, member, &contribution),
             PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,

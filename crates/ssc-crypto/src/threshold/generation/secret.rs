@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, MemberIndex};
 use zeroize::{Zeroize, Zeroizing};
 
-use super::dealing::{Dealing, DecryptionKey, compute_public_shares};
+use super::dealing::{Dealing, DecryptionKey};
 use super::{Body, KeyGeneration, KeyGenerationMessage, KeyGenerationPhase};
 use crate::{GroupKeyShare, SigningKey};
 
@@ -73,15 +73,12 @@ impl KeyGenerationSecret {
 
     /// Returns the share of `member` once `generation` is complete, unless a closed phase has left it without one.
     pub fn compute_key_share(&self, generation: &KeyGeneration, member: MemberIndex) -> Option<GroupKeyShare> {
-        if generation.phase != KeyGenerationPhase::Complete {
-            return None;
-        }
+        let public = generation.compute_public_shares()?;
         let mut secret = Zeroizing::new(Scalar::ZERO);
         for (dealer, _) in generation.iter_qualified_dealings() {
             *secret += *self.decrypt_share(generation, dealer, member)?;
         }
-        let dealings = generation.iter_qualified_dealings().map(|(_, dealing)| dealing);
-        Some(GroupKeyShare { member, secret, public: compute_public_shares(dealings, generation.members.len()) })
+        Some(GroupKeyShare { member, secret, public })
     }
 
     fn is_foreign_announcement(&self, generation: &KeyGeneration, member: MemberIndex) -> bool {

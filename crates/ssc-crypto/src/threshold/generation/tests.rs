@@ -169,3 +169,43 @@ fn generation_fails_without_enough_dealers() {
     group.add_messages(0..4);
     assert_eq!((group.generation.get_phase(), group.generation.get_group_key()), (KeyGenerationPhase::Failed, None));
 }
+
+/// Returns a group with a complete key generation, and an attempt of member 1 to recover its share.
+fn start_recovery(member_count: u8, helpers: &[MemberIndex], seed: u64) -> (TestGroup, crate::ShareRecovery) {
+    let mut group = TestGroup::new(member_count, 0);
+    (0..3).for_each(|_| group.add_messages(0..member_count));
+    let (helpers, mut generator) = (helpers.iter().copied().collect(), ChaCha20Rng::seed_from_u64(seed));
+    let recovery = crate::ShareRecovery::new(&group.generation, &group.identities[1], helpers, &mut generator).unwrap();
+    (group, recovery)
+}
+
+#[test]
+fn a_lost_share_is_recovered_only_from_all_correct_contributions() {
+    for (member_count, helpers) in [(4, &[0, 2, 3][..]), (7, &[0, 2, 4, 5, 6])] {
+        let (group, mut recovery) = start_recovery(member_count, helpers, 0);
+        let (key, mut share) = (group.identities[1].get_public_key(), None);
+        for &helper in helpers {
+            assert!(share.is_none());
+            let helper_share = group.compute_share(helper).unwrap();
+            let contribution =
+                helper_share.build_contribution(Scope::default(), 1, key, recovery.get_request()).unwrap();
+            let mut forged = codec::encode(&contribution).to_vec();
+            forged[40] ^= 1;
+            assert!(recovery.add_contribution(helper, &codec::decode(&forged).unwrap()).is_none());
+            share = recovery.add_contribution(helper, &contribution);
+        }
+        assert_eq!(codec::encode(&share), codec::encode(&group.compute_share(1)));
+    }
+}
+
+#[test]
+fn a_helper_answers_only_the_signed_request_of_a_member_of_its_epoch() {
+    let (group, recovery) = start_recovery(4, &[0, 2, 3], 0);
+    let (share, scope) = (group.compute_share(0).unwrap(), Scope::default());
+    let [key, other_key] = [1, 2].map(|member| group.identities[member].get_public_key());
+    assert!(share.build_contribution(scope, 1, other_key, recovery.get_request()).is_none());
+    assert!(share.build_contribution(Scope { epoch: 1, ..scope }, 1, key, recovery.get_request()).is_none());
+    for helpers in [&[0][..], &[0, 1, 2], &[0, 2, 4]] {
+        assert!(share.build_contribution(scope, 1, key, start_recovery(4, helpers, 0).1.get_request()).is_none());
+    }
+}

@@ -1,0 +1,98 @@
+//! The recovery of the key share of a member whose key file is from before a handover.
+//!
+//! The member may have voted with the share that it lost. Its safety record therefore says that it is recovering before it
+//! asks for the share, and it votes only after its rejoin (M4).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use ssc_crypto::{GroupKeyShare, ShareContribution, ShareRecovery, ShareRequest};
+use ssc_store::LogPosition;
+use ssc_types::{MemberIndex, MonotonicTime, Now};
+
+use super::Replica;
+use crate::error::ReplicaError;
+use crate::message::PeerMessage;
+
+/// The interval between two attempts, each with random helpers.
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// A contribution takes as long as serving this many bytes.
+const CONTRIBUTION_COST_BYTES: usize = 1 << 20;
+
+/// The progress of the recovery in the current epoch.
+#[derive(Default)]
+pub(super) struct LostShare {
+    /// The end of the log after the safety record that says that the replica is recovering.
+    log_position: Option<LogPosition>,
+    attempt: Option<ShareRecovery>,
+    next_attempt_time: MonotonicTime,
+    pub recovered_share: Option<GroupKeyShare>,
+}
+
+impl Replica {
+    pub(super) fn run_share_recovery(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let (keys, group) = (&self.config.keys, self.get_newest_group());
+        if keys.group_share.is_some()
+            || keys.pending_secret.as_ref().is_some_and(|pending| pending.epoch == group.epoch)
+            || group.epoch != self.get_epoch()
+            || !self.has_own_key(&group.members)
+        {
+            return Ok(());
+        }
+        let (group_key, helper_count) = (group.key, group.get_quorum_size());
+        if self.lost_share.log_position.is_none() {
+            tracing::warn!(
+                epoch = self.get_epoch(),
+                "the key file lacks the key share; the replica recovers it from its peers"
+            );
+            self.consensus.mark_lost_key_share();
+            self.run_consensus(now)?;
+        }
+        if self.log.log.get_synced_end() < *self.lost_share.log_position.get_or_insert(self.log.log.get_end())
+            || !self.check_due(now, self.lost_share.next_attempt_time)
+        {
+            return Ok(());
+        }
+        let peers = Vec::from_iter(self.peer_epochs.keys().copied().filter(|peer| self.is_in_own_epoch(*peer)));
+        let transcript =
+            self.state.get_pipeline().and_then(|pipeline| pipeline.executor.find_key_generation(&group_key));
+        let Some(transcript) = transcript.filter(|_| peers.len() >= helper_count) else { return Ok(()) };
+        let helpers = BTreeSet::from_iter(peers.into_iter().choose_multiple(&mut self.random, helper_count));
+        let (identity, generator) = (&self.config.keys.identity, &mut self.participation.secret_source);
+        self.lost_share.attempt = ShareRecovery::new(transcript, identity, helpers.clone(), generator);
+        if let Some(attempt) = &self.lost_share.attempt {
+            let message = PeerMessage::ShareRequest(Box::new(attempt.get_request().clone()));
+            helpers.into_iter().for_each(|helper| self.outbox.send_member(helper, &message));
+        }
+        self.lost_share.next_attempt_time = now.monotonic + ATTEMPT_INTERVAL;
+        self.wake_at(self.lost_share.next_attempt_time);
+        Ok(())
+    }
+
+    pub(super) fn serve_share_request(&mut self, now: Now, member: MemberIndex, request: &ShareRequest) {
+        self.serve_budgets[usize::from(member)].charge_item(now.monotonic, CONTRIBUTION_COST_BYTES);
+        let (group, scope) =
+            (self.get_newest_group(), self.get_history().get_registry().get_scope(self.config.id.group));
+        let share = self.config.keys.group_share.as_ref().filter(|share| share.get_group_key() == group.key);
+        let key = group.members[usize::from(member)].key;
+        if let Some(contribution) = share.and_then(|share| share.build_contribution(scope, member, key, request)) {
+            self.outbox.send_member(member, &PeerMessage::ShareContribution(contribution));
+        }
+    }
+
+    pub(super) fn handle_share_contribution(
+        &mut self,
+        now: Now,
+        helper: MemberIndex,
+        contribution: &ShareContribution,
+    ) {
+        self.serve_budgets[usize::from(helper)].charge_item(now.monotonic, CONTRIBUTION_COST_BYTES);
+        if let Some(share) =
+            self.lost_share.attempt.as_mut().and_then(|attempt| attempt.add_contribution(helper, contribution))
+        {
+            self.lost_share.recovered_share = Some(share);
+            self.wake_at(now.monotonic);
+        }
+    }
+}
