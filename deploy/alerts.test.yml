@@ -134,6 +134,22 @@ tests:
               summary: Group 0 has left messages unacknowledged for 2m 0s
               runbook: docs/runbooks.md#sscstreamlagging
 
+  - name: most replicas of a group report a broken stream, not just one
+    interval: 15s
+    input_series:
+      - { series: 'ssc_broken_streams{group="0",member="0"}', values: '0 0 1x10' }
+      - { series: 'ssc_broken_streams{group="0",member="1"}', values: '1x12' }
+      - { series: 'ssc_broken_streams{group="0",member="2"}', values: '0x12' }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: SscStreamBroken }
+      - eval_time: 1m
+        alertname: SscStreamBroken
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "0" }
+            exp_annotations:
+              summary: Group 0 has stopped streams after a rollback
+              runbook: docs/runbooks.md#sscstreambroken
+
   - name: more than 1% of the calls and requests are refused
     interval: 15s
     input_series:

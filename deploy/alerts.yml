@@ -92,6 +92,14 @@ groups:
           summary: Group {{ $labels.destination }} has left messages unacknowledged for {{ $value | humanizeDuration }}
           runbook: docs/runbooks.md#sscstreamlagging
 
+      # The median, so that one replica that lags or lies raises no alert.
+      - alert: SscStreamBroken
+        expr: quantile by (cluster_id, group) (0.5, ssc_broken_streams) >= 1
+        labels: { severity: critical }
+        annotations:
+          summary: Group {{ $labels.group }} has stopped streams after a rollback
+          runbook: docs/runbooks.md#sscstreambroken
+
       # A replica that replays its log counts old refusals again, hence the median.
       - alert: SscCallsRefused
         expr: >

@@ -136,21 +136,24 @@ impl Targets {
             let status = statuses.get(&ReplicaId { group, member }).and_then(Option::as_ref);
             status.is_some_and(|status| status.phase == ReplicaPhase::Serving)
         };
-        let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| {
-            match status {
-                None => Some(format!("; {id} is unreachable")),
-                Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", status.phase)),
-                Some(status) => (status.connected_peers.iter().filter(|member| is_serving(**member)).count() + 1
-                    < quorum_size)
-                    .then(|| format!("; {id} has too few serving peers")),
+        let serving_count = statuses.keys().filter(|id| is_serving(id.member)).count();
+        let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| match status {
+            None => Some(format!("; {id} is unreachable")),
+            Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", status.phase)),
+            Some(status) => {
+                let peer_count = status.connected_peers.iter().filter(|member| is_serving(**member)).count();
+                (serving_count >= quorum_size && peer_count + 1 < quorum_size)
+                    .then(|| format!("; {id} is connected to {peer_count} of the others"))
             }
         }));
-        let remaining_count = statuses.len() - defects.len();
-        (remaining_count < quorum_size).then(|| {
-            format!(
-                "group {group} needs {quorum_size} serving members and would keep {remaining_count}{}",
-                defects.concat()
-            )
+        let connected_count = statuses.len() - defects.len();
+        let remainder = if serving_count < quorum_size {
+            serving_count.to_string()
+        } else {
+            format!("{serving_count}, of which {connected_count} have connections for a quorum")
+        };
+        (connected_count < quorum_size).then(|| {
+            format!("group {group} needs {quorum_size} serving members and would keep {remainder}{}", defects.concat())
         })
     }
 }

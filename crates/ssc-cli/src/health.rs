@@ -2,8 +2,10 @@
 //!
 //! Each replica is asked directly, so a group needs no quorum. None of it is certified.
 
+mod broken_streams;
 mod diagnosis;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +15,8 @@ use serde::Serialize;
 use ssc_client::{Client, ClientError, ClientSettings};
 use ssc_types::{ClusterId, GroupId, ReplicaDetails, ReplicaId, ReplicaStatus, StreamStatus, Timestamp};
 
+pub use self::broken_streams::BrokenPair;
+use self::broken_streams::list_broken_pairs;
 pub use self::diagnosis::Problem;
 use crate::cluster::ClusterArguments;
 
@@ -44,6 +48,7 @@ pub struct ClusterReport {
     pub cluster: ClusterId,
     /// Whether every group has a quorum.
     pub is_available: bool,
+    pub broken_streams: Vec<BrokenPair>,
     /// The most severe first.
     pub problems: Vec<Problem>,
     pub groups: Vec<GroupReport>,
@@ -83,8 +88,10 @@ pub struct StreamReport {
     pub backlog: u64,
     /// The age of the oldest of them.
     pub lag_ms: u64,
-    /// Whether that age has reached `acknowledgement_timeout_ms`.
+    /// Whether that age has reached `acknowledgement_timeout_ms`, or the stream is broken.
     pub is_stalled: bool,
+    /// Whether a rollback has stopped it until `ssc stream repair`.
+    pub is_broken: bool,
     pub refuses_calls: bool,
 }
 
@@ -94,6 +101,11 @@ pub struct Inspector {
 }
 
 impl Inspector {
+    /// `has_key` says whether `client` has an admin key.
+    pub fn new(client: Client, has_key: bool) -> Self {
+        Self { client, has_key }
+    }
+
     /// Asks all replicas at once, and waits at most `timeout` for each.
     pub async fn collect_report(&self, timeout: Duration) -> Result<(ClusterReport, Vec<StreamReport>)> {
         let registry = self.client.get_history().get_registry().clone();
@@ -116,7 +128,8 @@ impl Inspector {
         let streams = list_streams(&groups, registry.limits.acknowledgement_timeout_ms);
         let problems = diagnosis::list_problems(&groups, &streams, &registry.limits);
         let is_available = groups.iter().all(|group| group.has_quorum);
-        Ok((ClusterReport { cluster: registry.cluster, is_available, problems, groups }, streams))
+        let broken_streams = list_broken_pairs(&groups);
+        Ok((ClusterReport { cluster: registry.cluster, is_available, broken_streams, problems, groups }, streams))
     }
 }
 
@@ -179,20 +192,24 @@ impl GroupReport {
 /// Returns the streams that have carried a message, in order, as far as their sources report.
 fn list_streams(groups: &[GroupReport], timeout_ms: u64) -> Vec<StreamReport> {
     let streams_by_group = Vec::from_iter(groups.iter().map(|group| Some(&group.find_details()?.streams)));
+    let ends = list_broken_pairs(groups).into_iter().map(|pair| (pair.rolled_back_group, pair.peer));
+    let broken_routes = BTreeSet::from_iter(ends.flat_map(|(group, peer)| [(group, peer), (peer, group)]));
     let build_report = |source: GroupId, stream: &StreamStatus| {
         let reverse_streams = streams_by_group.get(stream.peer.to_index())?;
         let find_count = |streams: &Vec<StreamStatus>| {
             let index = streams.binary_search_by_key(&source, |reverse| reverse.peer);
             index.map_or(0, |index| streams[index].inducted_count)
         };
-        (stream.sent_count > 0).then(|| StreamReport {
+        let is_broken = broken_routes.contains(&(source, stream.peer));
+        (stream.sent_count > 0 || is_broken).then(|| StreamReport {
             source,
             destination: stream.peer,
             sent_count: stream.sent_count,
             inducted_count: reverse_streams.map(find_count),
             backlog: stream.get_backlog(),
             lag_ms: stream.lag_ms,
-            is_stalled: stream.lag_ms >= timeout_ms,
+            is_stalled: is_broken || stream.lag_ms >= timeout_ms,
+            is_broken,
             refuses_calls: stream.refuses_calls,
         })
     };

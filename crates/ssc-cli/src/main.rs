@@ -94,7 +94,7 @@ enum Command {
     Invocation(invocation::InvocationCommand),
     /// Show the phase, role and height of every replica, and what is wrong
     Status(status::StatusArguments),
-    /// Inspect the streams between groups
+    /// Inspect or repair the streams between groups
     #[command(subcommand)]
     Stream(status::StreamCommand),
     /// Serve a page with the health, the streams and the hottest services of a cluster, until SIGINT or SIGTERM

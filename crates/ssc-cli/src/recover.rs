@@ -4,7 +4,8 @@
 //! With f + 1 survivors those are at most f, which consensus tolerates whatever they have forgotten, so nothing is
 //! lost. With fewer survivors, the group can only continue from what they hold.
 
-use std::collections::BTreeMap;
+mod streams;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use ssc_client::{Client, ClientSettings, load_signing_key};
-use ssc_types::{AdminCommand, AdminReply, GroupId, Height, Registry, ReplicaId, ReplicaPhase, StreamStatus};
-use tokio::task::JoinSet;
+use ssc_types::{AdminCommand, AdminReply, GroupId, Height, Registry, ReplicaId, ReplicaPhase};
 
 use crate::cluster::ClusterArguments;
 use crate::group_status::fetch_group_statuses;
@@ -37,7 +37,7 @@ pub struct RecoverArguments {
     /// Accept that all blocks above this height are lost
     #[arg(long, value_name = "HEIGHT", requires = "confirm")]
     accept_loss_after_height: Option<Height>,
-    /// Accept that the streams which the command names stay broken
+    /// Accept that the streams which the command names are broken until `ssc stream repair`
     #[arg(long, requires = "accept_loss_after_height")]
     accept_broken_streams: bool,
     /// How long to wait for the members to catch up, and then for the group to commit
@@ -57,6 +57,8 @@ struct Assessment {
     height: Height,
     can_lose_updates: bool,
     broken_streams: Vec<String>,
+    /// The groups whose streams had neither continued nor stopped at the end of the command.
+    unverified_groups: Vec<GroupId>,
     is_restarted: bool,
 }
 
@@ -91,6 +93,9 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
 
     let mut assessment = recovery.assess_group().await?;
     if assessment.survivors.len() >= quorum_size {
+        let stopped_peers = streams::collect_stopped_peers(&recovery.collect_report().await?, group);
+        assessment.broken_streams = stopped_peers.into_values().collect();
+        describe_broken_streams(&assessment).iter().for_each(|line| printer.print_text(line));
         let text = format!("group {group} has a quorum of members with a disk, so the others rejoin by themselves");
         printer.print_result(&assessment, text);
         return Ok(ExitStatus::Success);
@@ -114,8 +119,11 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
 
     recovery.restart_group(&assessment).await?;
     assessment.is_restarted = true;
-    printer.print_result(&assessment, format_args!("Group {group} certifies blocks again."));
-    Ok(ExitStatus::Success)
+    printer.print_text(format_args!("Group {group} certifies blocks again."));
+    recovery.verify_streams(&mut assessment).await?;
+    printer.print_result(&assessment, describe_verified_streams(&assessment).join("\n"));
+    let is_expected = assessment.broken_streams.is_empty() || arguments.accept_broken_streams;
+    Ok(if is_expected { ExitStatus::Success } else { ExitStatus::Error })
 }
 
 fn describe_assessment(assessment: &Assessment, quorum_size: usize) -> Vec<String> {
@@ -148,15 +156,32 @@ fn describe_assessment(assessment: &Assessment, quorum_size: usize) -> Vec<Strin
     }
     if assessment.broken_streams.is_empty() {
         lines.push(
-            "No other group has seen a lost block, so all streams continue, and each call runs exactly once.".into(),
+            "The message counts of all streams agree. The command verifies the streams after the restart.".into(),
         );
-    } else {
-        lines.extend(assessment.broken_streams.iter().map(|text| format!("BROKEN STREAM: {text}.")));
+    }
+    lines.extend(describe_broken_streams(assessment));
+    lines
+}
+
+fn describe_broken_streams(assessment: &Assessment) -> Vec<String> {
+    let mut lines = Vec::from_iter(assessment.broken_streams.iter().map(|text| format!("BROKEN STREAM: {text}.")));
+    if !lines.is_empty() {
         lines.push(
-            "The other groups keep the effects of those messages. Calls between the two groups of a broken stream can \
-             wait forever, be refused, or get the response to a lost call. No command repairs such a stream."
+            "A group keeps the effects of the lost blocks that it has seen. On a broken stream, open calls wait and new \
+             calls are refused until `ssc stream repair` ends the open calls with an unknown outcome."
                 .into(),
         );
+    }
+    lines
+}
+
+fn describe_verified_streams(assessment: &Assessment) -> Vec<String> {
+    let mut lines = describe_broken_streams(assessment);
+    lines.extend(assessment.unverified_groups.iter().map(|peer| {
+        format!("The streams with group {peer} are NOT VERIFIED. Check `ssc status` once both groups serve and are connected.")
+    }));
+    if lines.is_empty() {
+        lines.push("All streams of the group continue.".into());
     }
     lines
 }
@@ -200,49 +225,6 @@ impl Recovery<'_> {
         }
     }
 
-    /// Compares both ends of each stream. Another group that is ahead has seen a lost block.
-    async fn list_broken_streams(&self, assessment: &Assessment) -> Result<Vec<String>> {
-        let group = self.group;
-        // The streams of a member that is not recovering may include uncertified blocks.
-        let own_streams = self.client.get_details(assessment.recovering[0]).await?.streams;
-        let mut requests = JoinSet::new();
-        for (id, _) in self.registry.iter_replicas().filter(|(id, _)| id.group != group) {
-            let client = self.client.clone();
-            requests.spawn(async move { (id.group, client.get_details(id).await) });
-        }
-        // By group: the number of members that answered, and the highest counts that they reported.
-        let mut reports = BTreeMap::<GroupId, (usize, u64, u64)>::new();
-        for (peer, details) in requests.join_all().await {
-            let (report_count, inducted_count, acknowledged_count) = reports.entry(peer).or_default();
-            let Some(details) = details.ok().filter(|details| details.status.phase == ReplicaPhase::Serving) else {
-                continue;
-            };
-            let stream = find_stream(&details.streams, group);
-            *report_count += 1;
-            *inducted_count = stream.map_or(0, |stream| stream.inducted_count).max(*inducted_count);
-            *acknowledged_count = stream.map_or(0, |stream| stream.acknowledged_count).max(*acknowledged_count);
-        }
-        let mut texts = Vec::new();
-        for (peer, (report_count, inducted_count, acknowledged_count)) in reports {
-            if report_count < self.registry.groups[peer.to_index()].get_quorum_size() {
-                texts.push(format!("group {peer} has no serving quorum, so its streams may be broken"));
-                continue;
-            }
-            let own = find_stream(&own_streams, peer);
-            if let count @ 1.. = inducted_count.saturating_sub(own.map_or(0, |own| own.sent_count)) {
-                texts.push(format!(
-                    "group {peer} has received messages from lost blocks of group {group} (count: {count})"
-                ));
-            }
-            if let count @ 1.. = acknowledged_count.saturating_sub(own.map_or(0, |own| own.inducted_count)) {
-                texts.push(format!(
-                    "group {peer} has deleted messages that only lost blocks of group {group} received (count: {count})"
-                ));
-            }
-        }
-        Ok(texts)
-    }
-
     /// Makes just enough members vote for a quorum. The others rejoin through it.
     async fn restart_group(&self, assessment: &Assessment) -> Result<()> {
         let deadline = Instant::now() + self.timeout;
@@ -271,8 +253,4 @@ impl Recovery<'_> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-}
-
-fn find_stream(streams: &[StreamStatus], peer: GroupId) -> Option<&StreamStatus> {
-    streams.iter().find(|stream| stream.peer == peer)
 }

@@ -1,4 +1,4 @@
-//! `ssc status` and `ssc stream list`.
+//! `ssc status` and `ssc stream`.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ssc_types::{GroupId, ReplicaStatus};
 use crate::health::{AdminArguments, GroupReport, ReplicaReport, StreamReport};
 use crate::output::{ExitStatus, Printer};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -28,6 +28,8 @@ pub enum StreamCommand {
         #[arg(long, value_name = "N")]
         group: Option<u16>,
     },
+    /// Restart the streams that a rollback has broken, and end their open calls with an unknown outcome
+    Repair(crate::registry::RepairArguments),
 }
 
 pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<ExitStatus> {
@@ -49,7 +51,7 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
             .print_text(format_args!("group {group}: {serving_count} of {} replicas serving{suffix}", replicas.len()));
     }
     report.problems.iter().for_each(|problem| printer.print_text(problem));
-    Ok(if report.is_available { ExitStatus::Success } else { ExitStatus::Error })
+    Ok(if report.is_available && report.broken_streams.is_empty() { ExitStatus::Success } else { ExitStatus::Error })
 }
 
 fn format_status(status: &ReplicaStatus) -> String {
@@ -72,10 +74,14 @@ fn format_status(status: &ReplicaStatus) -> String {
     )
 }
 
-pub async fn run_stream_command(
-    StreamCommand::List { admin, group }: StreamCommand,
-    printer: Printer,
-) -> Result<ExitStatus> {
+pub async fn run_stream_command(command: StreamCommand, printer: Printer) -> Result<ExitStatus> {
+    match command {
+        StreamCommand::List { admin, group } => list_streams(admin, group, printer).await,
+        StreamCommand::Repair(arguments) => crate::registry::run_stream_repair(arguments, printer).await,
+    }
+}
+
+async fn list_streams(admin: AdminArguments, group: Option<u16>, printer: Printer) -> Result<ExitStatus> {
     let (report, mut streams) = admin.create_inspector(true)?.collect_report(STATUS_TIMEOUT).await?;
     if let Some(group) = group.filter(|group| usize::from(*group) >= report.groups.len()) {
         bail!("the cluster has no group {group}; expected 0 to {}", report.groups.len() - 1);
@@ -109,6 +115,7 @@ fn format_stream(stream: &StreamReport) -> String {
     let StreamReport { source: GroupId(source), destination: GroupId(destination), sent_count, backlog, .. } = stream;
     let inducted_count = stream.inducted_count.map_or_else(|| "unknown".into(), |count| count.to_string());
     let state = match stream {
+        StreamReport { is_broken: true, .. } => "broken by a rollback",
         StreamReport { refuses_calls: true, .. } => "stalled, new calls refused",
         StreamReport { is_stalled: true, .. } => "stalled",
         StreamReport { backlog: 0, .. } => "idle",

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ssc_types::{FailureReason, GroupId, RegistryChange, RegistryRecord, StateError, StreamGeneration};
+use ssc_types::{FailureReason, GroupId, RegistryRecord, StateError, StreamGeneration};
 
 use crate::Payload;
 use crate::context::BlockContext;
@@ -36,14 +36,7 @@ impl BlockContext<'_> {
         let mut generations = BTreeMap::new();
         for record in self.state.history.get_records() {
             let RegistryRecord::Update(signed) = &**record else { continue };
-            for change in &signed.update.changes {
-                let RegistryChange::RepairStreams { group, peers } = change else { continue };
-                if *group == self.group {
-                    generations.extend(peers.iter().map(|peer| (*peer, signed.update.version)));
-                } else if peers.contains(&self.group) {
-                    generations.insert(*group, signed.update.version);
-                }
-            }
+            generations.extend(signed.update.iter_repaired_peers(self.group).map(|peer| (peer, signed.update.version)));
         }
         generations.retain(|peer, _| *peer != self.group && self.registry.get_group(*peer).is_some());
         generations

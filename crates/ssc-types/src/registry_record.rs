@@ -194,6 +194,16 @@ impl RegistryUpdate {
         registry.validate_addresses()
     }
 
+    /// Iterates over the groups whose streams with `own_group` the update repairs.
+    pub fn iter_repaired_peers(&self, own_group: GroupId) -> impl Iterator<Item = GroupId> {
+        let peer_lists = self.changes.iter().map(move |change| match change {
+            RegistryChange::RepairStreams { group, peers } if *group == own_group => &peers[..],
+            RegistryChange::RepairStreams { group, peers } if peers.contains(&own_group) => std::slice::from_ref(group),
+            _ => &[],
+        });
+        peer_lists.flatten().copied()
+    }
+
     /// Returns the protocol version that the update activates.
     pub fn find_activated_version(&self) -> Option<u32> {
         self.changes.iter().rev().find_map(|change| match change {

@@ -9,7 +9,7 @@ use std::fmt::{self, Display};
 use serde::Serialize;
 use ssc_types::{GroupId, Limits, ReplicaPhase, ReplicaStatus};
 
-use super::{GroupReport, ReplicaReport, StreamReport};
+use super::{GroupReport, ReplicaReport, StreamReport, list_broken_pairs};
 
 /// Three heartbeats of an idle group.
 const MAX_BLOCK_AGE_MS: u64 = 30_000;
@@ -49,6 +49,7 @@ pub fn list_problems(groups: &[GroupReport], streams: &[StreamReport], limits: &
         let findings = findings.chain(report.replicas.iter().flat_map(|replica| diagnose_replica(report, replica)));
         problems.extend(findings.map(|(severity, message)| Problem { severity, group: Some(report.group), message }));
     }
+    problems.extend(diagnose_rollbacks(groups));
     problems.extend(diagnose_streams(groups, streams));
     problems.extend(diagnose_missing_details(groups));
     problems.sort_by_key(|problem| problem.severity);
@@ -192,7 +193,9 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
         ReplicaPhase::Recovering => {
             predicates.push("has lost its safety record, and votes once its rejoin is certified".into())
         }
-        ReplicaPhase::Joining => predicates.push("has no key share, and votes after the next handover".into()),
+        ReplicaPhase::Joining => {
+            predicates.push("has no key share; it gets one from its handover or, as a member, from 2f + 1 peers".into())
+        }
         ReplicaPhase::Removed => predicates.push("has been replaced, and can be stopped".into()),
         ReplicaPhase::Draining => predicates.push("is draining: it votes but declines requests".into()),
         ReplicaPhase::NoQuorum if group.has_quorum => predicates.push("sees no quorum, but its group has one".into()),
@@ -214,11 +217,26 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
     predicates.into_iter().map(|predicate| (Severity::Warning, format!("replica {replica} {predicate}"))).collect()
 }
 
+/// Returns one problem for each group whose rollback has broken streams.
+fn diagnose_rollbacks(groups: &[GroupReport]) -> Vec<Problem> {
+    let pairs = list_broken_pairs(groups);
+    let problems = pairs.chunk_by(|left, right| left.rolled_back_group == right.rolled_back_group).map(|pairs| {
+        let (group, peers) = (pairs[0].rolled_back_group, format_list("group", pairs.iter().map(|pair| pair.peer)));
+        let message = format!(
+            "streams between group {group} and {peers} are broken: group {group} was rolled back, and has lost \
+             certified blocks that {peers} had seen. Their open calls wait, and new calls are refused. Run \
+             `ssc stream repair`"
+        );
+        Problem { severity: Severity::Critical, group: Some(group), message }
+    });
+    problems.collect()
+}
+
 /// Attributes each stalled stream to the end without a quorum, or else to the end with more stalled streams, and returns
 /// one problem for each such group.
 fn diagnose_streams(groups: &[GroupReport], streams: &[StreamReport]) -> Vec<Problem> {
     let has_quorum = |group: GroupId| groups[group.to_index()].has_quorum;
-    let streams = streams.iter().filter(|stream| stream.is_stalled);
+    let streams = streams.iter().filter(|stream| stream.is_stalled && !stream.is_broken);
     let mut stall_counts = vec![0; groups.len()];
     streams
         .clone()

@@ -68,7 +68,7 @@ pub struct UpdateOptions {
     #[arg(long, value_name = "FILE")]
     propose: Option<PathBuf>,
     #[command(flatten)]
-    submit: SubmitOptions,
+    pub submit: SubmitOptions,
 }
 
 impl UpdateOptions {

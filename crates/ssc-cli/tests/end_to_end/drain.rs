@@ -81,7 +81,7 @@ fn a_drain_hands_over_leadership_and_never_costs_the_quorum() {
     assert_eq!(counter.call("add", json!([1])), 1);
 
     let drain_at_once = |host| hosts.run_on_host(host, &["node", "drain", "--timeout-s=0"]);
-    drain_at_once(second).assert_error(1, &format!("0.{leader} has phase draining"));
+    drain_at_once(second).assert_error(1, &format!("would keep 2; 0.{leader} has phase draining\n"));
     assert_eq!(get_status(second)["phase"], "serving");
     // A drained replica still votes.
     processes[third].take().unwrap().stop(Signal::KILL);

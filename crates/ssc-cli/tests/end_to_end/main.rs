@@ -21,6 +21,7 @@ mod registry;
 mod replacement;
 mod replay;
 mod restart;
+mod rollback;
 mod storage;
 mod stored_cluster;
 mod systemd;

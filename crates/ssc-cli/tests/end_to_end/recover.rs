@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{COUNTER_MODULE, Output, Process, wait_until};
 use crate::hosts::Hosts;
+use crate::rollback::{copy_directory, stop_all_hosts};
 
 fn run_recover(hosts: &Hosts, options: &[&str]) -> Output {
     hosts.cluster.run(&[&["cluster", "recover", "--group", "0", "--key", ".ssc/operator.key"], options].concat())
@@ -26,10 +27,7 @@ fn lose_disks(
     started_hosts: &[usize],
     edit_disks: impl FnOnce(),
 ) {
-    processes.iter_mut().filter_map(Option::take).for_each(|process| drop(process.stop(Signal::KILL)));
-    wait_until("all replicas end", || {
-        (0..2).flat_map(|group| hosts.cluster.fetch_statuses(group)).all(|status| status.is_null())
-    });
+    stop_all_hosts(hosts, processes, Signal::KILL);
     edit_disks();
     lost_hosts.iter().for_each(|host| fs::remove_dir_all(build_data_path(hosts, *host)).unwrap());
     started_hosts.iter().for_each(|host| processes[*host] = Some(hosts.start_host(*host)));
@@ -104,13 +102,6 @@ fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
     local.call("add", json!([100]));
     local.call("move_to", json!([remote.name, 10]));
     let (data_path, backup_path) = (build_data_path(&hosts, 0), hosts.cluster.get_path("backup"));
-    let copy_directory = |from: &std::path::Path, to: &std::path::Path| {
-        let _ = fs::remove_dir_all(to);
-        fs::create_dir(to).unwrap();
-        for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
-        }
-    };
     let height = local.run("query", "get_count", json!([])).parse_json(0)["height"].as_u64();
     wait_until("member 0 has logged a later block", || {
         local.query("get_count", json!([]));
@@ -144,7 +135,7 @@ fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
         }
         let output = run_recover(&hosts, &options);
         assert_eq!(output.exit_code, Some(0), "{output:?}");
-        println!("{}", output.stdout);
+        assert_eq!(output.stdout.contains("All streams of the group continue"), !breaks_streams, "{output:?}");
         hosts.wait_until_serving(&[0, 1, 2, 3]);
         assert_eq!(local.query("get_count", json!([])), 90);
         if !breaks_streams {

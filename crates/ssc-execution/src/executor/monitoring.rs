@@ -45,7 +45,11 @@ impl Executor {
             lag_ms: streams.get_oldest_unacknowledged_time(peer).map_or(0, |time| now.get_ms_since(time)),
             refuses_calls: counters.unavailable_groups.contains(&peer),
         });
-        statuses.filter(|status| status.sent_count > 0 || status.inducted_count > 0 || status.generation > 0).collect()
+        statuses
+            .filter(|status| {
+                status.sent_count > 0 || status.inducted_count > 0 || status.generation > 0 || status.refuses_calls
+            })
+            .collect()
     }
 
     /// Returns the streams that this group has stopped.

@@ -67,6 +67,11 @@ impl DetailsCollector {
                 (*status.supported_protocol_versions.end()).into(),
             ),
             ("admission_percent", "The admission limits, relative to the settings", (*admission_percent).into()),
+            (
+                "broken_streams",
+                "The peer groups whose streams a rollback has broken",
+                status.broken_streams.len() as u64,
+            ),
             ("state_bytes", "The size of the state files", status.state_bytes),
             ("storage_bytes", "The storage, timers and modules of all services", *storage_bytes),
             ("storage_limit_bytes", "Their limit", self.registry.limits.group_storage_bytes),

@@ -129,6 +129,19 @@ fn streams_come_from_the_median_replica_and_invalid_peers_are_ignored() {
 }
 
 #[test]
+fn a_broken_stream_counts_once_f_plus_one_members_report_it() {
+    let stream =
+        ssc_types::BrokenStream { peer: GroupId(1), fault: ssc_types::StreamFault::PeerRollback, generation: 0 };
+    let report_below = |end_member: u8| {
+        move |member: u8, details: &mut ReplicaDetails| {
+            details.status.broken_streams = if member < end_member { vec![stream; 2] } else { Vec::new() };
+        }
+    };
+    assert_eq!(diagnose_cluster(report_below(1)), [""; 0]);
+    assert_first_problem("critical: streams between group 1 and group 0 are broken: group 1 was", report_below(2));
+}
+
+#[test]
 fn source_with_several_stalled_streams_is_one_problem() {
     let groups = [0, 1, 2].map(|group| GroupReport::new(GroupId(group), 0, Vec::new()));
     let streams = [1, 2].map(|destination| StreamReport {
@@ -139,6 +152,7 @@ fn source_with_several_stalled_streams_is_one_problem() {
         backlog: 1,
         lag_ms: 4000,
         is_stalled: true,
+        is_broken: false,
         refuses_calls: false,
     });
     let [problem] = &diagnose_streams(&groups, &streams)[..] else { panic!("expected one problem") };
