@@ -98,6 +98,9 @@ pub enum FailureReason {
 }
 
 impl FailureReason {
+    /// The operators repaired the stream of the call after a rollback. It may or may not have run.
+    pub const OUTCOME_UNKNOWN: Self = Self::Other(5);
+
     fn from_code(code: u8) -> Self {
         match code {
             0 => Self::Trapped,

@@ -37,7 +37,7 @@ fn sign_repair(registry: &Registry) -> RegistryRecord {
 }
 
 fn is_unknown_outcome<T>(result: &Result<T, CallError>) -> bool {
-    let expected = ssc_sdk::FailureReason::Other(FailureReason::OutcomeUnknown as u8);
+    let expected = ssc_sdk::FailureReason::OUTCOME_UNKNOWN;
     matches!(result, Err(error @ CallError::Failed(failure)) if failure.reason == expected && error.may_have_committed())
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use proptest::prelude::*;
 use ssc_messaging::{MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, Streams};
-use ssc_types::{Bytes, Direction, GroupId, StateRead, Timestamp, codec};
+use ssc_types::{Bytes, Digest, Direction, GroupId, StateRead, StateWrite, Timestamp, codec};
 
 use crate::group::{TestGroup, create_groups};
 
@@ -155,5 +155,53 @@ fn reverse_traffic_or_the_byte_threshold_publishes_the_acknowledgement_at_once()
         destination.certify_block(0);
         assert_eq!(destination.build_slice(SOURCE, 0, 0).head.ack_index, 1);
         assert_eq!(destination.streams.get_next_ack_deadline(), None);
+    }
+}
+
+/// Reduces each entry of `group` to its base value, which is all that a migrated state has.
+fn remove_extensions(group: &mut TestGroup) {
+    fn take_base<'a, T: serde::Deserialize<'a>>(value: &'a [u8]) -> Bytes {
+        Bytes::copy_from_slice(&value[..value.len() - postcard::take_from_bytes::<T>(value).unwrap().1.len()])
+    }
+    let previous_state = std::mem::take(&mut group.state);
+    let mut copy_entry = |key: &[u8], value: &[u8]| {
+        let base = match key[0] {
+            0x10 => take_base::<(u64, Vec<Digest>, u64)>(value),
+            0x11 => take_base::<(u64, Vec<Digest>, u64, u64)>(value),
+            0x12 => take_base::<([u64; 4], &[u8], &[u8])>(value),
+            _ => take_base::<(u64, u64)>(value),
+        };
+        group.state.put(key, base);
+        ControlFlow::Continue(())
+    };
+    previous_state.scan(&[], &[0xff], Direction::Forward, &mut copy_entry).unwrap();
+    group.streams = Streams::load(&group.registry, group.id, &group.state).unwrap();
+    group.certify_block(0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn streams_continue_from_entries_without_extensions(
+        steps in prop::collection::vec((0..2usize, 0..4u64, prop::option::of(0..8usize)), 1..30),
+        migration_step in 0..15usize,
+    ) {
+        let (mut groups, mut sent_counts, mut inducted_counts) = (create_groups(&[1; 2]), [0; 2], [0; 2]);
+        let final_steps = [0, 1].map(|index| (index, 0, Some(1000)));
+        for (step, (index, message_count, max_bytes)) in steps.into_iter().chain(final_steps).enumerate() {
+            if step == migration_step {
+                groups.iter_mut().for_each(remove_extensions);
+            }
+            let (own, peer) = (groups[index].id, groups[1 - index].id);
+            if let Some(max_bytes) = max_bytes.filter(|_| groups[1 - index].certificate.header.height > 0) {
+                let slice = groups[1 - index].build_slice(own, inducted_counts[index], max_bytes);
+                inducted_counts[index] += groups[index].induct_slice(&slice, 0).unwrap().len() as u64;
+            }
+            (0..message_count).for_each(|_| groups[index].streams.push_message(peer, [step as u8], false));
+            sent_counts[1 - index] += message_count;
+            groups[index].certify_block(0);
+        }
+        prop_assert_eq!(inducted_counts, sent_counts);
     }
 }
