@@ -380,10 +380,13 @@ impl Cluster {
     pub fn restore_group(&mut self, index: usize, height: Height) {
         let blocks = std::mem::take(&mut self.groups[index].blocks);
         self.groups[index].replica = Replica::open(&self.registry, GroupId(index as u16), MemoryFileSystem::new());
-        for RecordedBlock { payload, header, .. } in blocks.into_iter().take(height as usize) {
-            let block = self.groups[index].replica.execute_block(header.time, payload.as_ref());
+        let current_time = self.time;
+        for RecordedBlock { payload, wall_time, .. } in blocks.into_iter().take(height as usize) {
+            self.time = wall_time;
+            let block = self.groups[index].replica.execute_block(wall_time, payload.as_ref());
             self.certify_block(index, payload, ExecutedBlock { replies: Vec::new(), ..block });
         }
+        self.time = current_time;
     }
 
     /// Returns the sum of a statistic over all recorded blocks.
