@@ -112,12 +112,9 @@ impl GroupClock {
         block_time.add_ms(self.timer_time.get_ms_since(self.block_time))
     }
 
-    /// Returns the earliest wall time at which `timer_time` can be reached.
-    pub fn estimate_wall_time(&self, timer_time: Timestamp) -> Timestamp {
-        match timer_time.get_ms_since(self.timer_time) {
-            0 => Timestamp(0),
-            delay_ms => self.wall_time.add_ms(delay_ms),
-        }
+    /// Returns the earliest wall time at which the timer time or the served time can have advanced by `delay_ms`.
+    pub fn estimate_wall_time(&self, delay_ms: u64) -> Timestamp {
+        if delay_ms == 0 { Timestamp(0) } else { self.wall_time.add_ms(delay_ms) }
     }
 
     /// Returns the timer time of a next block with the plausible reading `wall_time`.

@@ -130,7 +130,7 @@ impl Executor {
 
     /// Returns the wall time from which a block without batches has work. A time in the past means now.
     pub fn get_next_work_time(&self) -> Option<Timestamp> {
-        self.next_work_time.map(|time| self.clock.estimate_wall_time(time))
+        self.next_work_time.map(|time| self.clock.estimate_wall_time(time.get_ms_since(self.clock.timer_time)))
     }
 
     /// Returns how the block time relates to the wall clocks after the newest executed block.
@@ -147,7 +147,9 @@ impl Executor {
 
     /// Returns [`Self::get_next_work_time`], or an earlier time at which the state tree needs blocks to reclaim space.
     pub fn get_next_block_time(&self) -> Option<Timestamp> {
-        self.get_next_work_time().into_iter().chain(self.tree.get_next_work_time()).min()
+        let tree_time = self.tree.get_next_work_time();
+        let tree_time = tree_time.map(|time| self.clock.estimate_wall_time(time.get_ms_since(self.clock.served_time)));
+        self.get_next_work_time().into_iter().chain(tree_time).min()
     }
 
     /// Returns whether further updates for `service` would wait long or be answered as overloaded.

@@ -35,11 +35,19 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
+    suspended_s: i64,
 }
 
 impl Clock {
     pub(crate) fn start() -> Self {
-        Self { origin: Instant::now() }
+        Self { origin: Instant::now(), suspended_s: 0 }
+    }
+
+    /// Returns whether the host was suspended for about as long as a clock step since the last call.
+    fn poll_suspension(&mut self) -> bool {
+        use rustix::time::{ClockId, clock_gettime};
+        let suspended_s = clock_gettime(ClockId::Boottime).tv_sec - clock_gettime(ClockId::Monotonic).tv_sec;
+        suspended_s - std::mem::replace(&mut self.suspended_s, suspended_s) > ssc_types::MIN_CLOCK_STEP_MS as i64 / 2000
     }
 
     pub(crate) fn read_time(self) -> Now {
@@ -182,6 +190,9 @@ impl EventLoop {
             if let Some(contention) = self.contention.poll_contention(start_time) {
                 self.replica.set_cpu_contention(contention);
                 self.lanes.set_cpu_contention(contention);
+            }
+            if self.clock.poll_suspension() {
+                self.replica.handle_suspension();
             }
             self.replica.advance(now).map_err(NodeError::Replica)?;
         }

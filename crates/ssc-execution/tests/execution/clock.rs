@@ -159,6 +159,10 @@ fn outage_fires_due_timers_and_does_not_count_against_retention() {
     fixture.serve_for(5 * MINUTE_MS);
     fixture.assert_same_outcome(&fixture.first_request.clone());
     fixture.assert_same_outcome(&unsent_request);
+    (0..10).for_each(|_| _ = fixture.run_append("unflushed", 0));
+
+    let next_block_time = fixture.cluster.groups[0].replica.executor.get_next_block_time();
+    assert!(next_block_time.unwrap() > fixture.cluster.time, "the state tree schedules its work in served time");
 
     let forgotten = RequestOutcome::Unknown(UnknownReason::RetentionPassed);
     for duration_ms in [MINUTE_MS, 120 * MINUTE_MS] {

@@ -22,6 +22,11 @@ impl Replica {
         self.state.get_pipeline().map(|pipeline| pipeline.get_applied_header().height)
     }
 
+    /// Reports that the host was suspended. The monotonic clock has stood still, so the wall clock has not stepped.
+    pub fn handle_suspension(&mut self) {
+        self.step_detector = Default::default();
+    }
+
     pub(super) fn get_clock_status(&self) -> ClockStatus {
         self.state.get_pipeline().map(|pipeline| pipeline.executor.get_clock_status()).unwrap_or_default()
     }
