@@ -4,6 +4,7 @@
 //! [`CONVERSIONS`]. A conversion must be a function of the state and the genesis registry alone.
 
 mod counters;
+mod idempotency;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -14,7 +15,7 @@ use ssc_types::{Bytes, Registry, StateWrite, Timestamp, codec};
 type Conversion = fn(&mut StateTree, &Registry) -> Result<()>;
 
 /// They run in this order, and each reads the writes of those before it.
-const CONVERSIONS: &[Conversion] = &[counters::convert_counters];
+const CONVERSIONS: &[Conversion] = &[counters::convert_counters, idempotency::convert_idempotency_keys];
 
 /// Converts the state after the last block of version 1.
 pub fn convert_state(tree: &mut StateTree, genesis: &Registry) -> Result<()> {
