@@ -83,9 +83,16 @@ async fn revoked_subscriber_gets_no_later_event_and_a_new_service_is_noticed() {
     assert_eq!(receive_text(&mut kept).await, Ok((1, "secret".into())));
 
     cluster.run(&["delete", &service.name, "--json"]).parse_json(0);
-    cluster.deploy("a", 0, TEST_MODULE).call("emit_events", json!(["new", 1, 3]));
-    open_subscription(&cluster, &service, None).await;
+    assert!(matches!(receive_text(&mut kept).await, Err(SubscriptionError::Denied(_))));
+    cluster.deploy("a", 0, TEST_MODULE).call("emit_events", json!(["new", 1, 1]));
     let gap = SubscriptionError::Gap { expected_index: 2, next_index: 0, is_new_service: true };
+    assert_eq!(receive_text(&mut kept).await, Err(gap));
+    assert_eq!(receive_text(&mut kept).await, Ok((0, "new".into())));
+
+    kept.request_lease().await.unwrap();
+    cluster.run(&["service", "export", &service.name, "a.state", "--json"]).parse_json(0);
+    cluster.run(&["service", "import", &service.name, "a.state", "--replace", "--json"]).parse_json(0);
+    let gap = SubscriptionError::Gap { expected_index: 1, next_index: 0, is_new_service: true };
     assert_eq!(receive_text(&mut kept).await, Err(gap));
     assert_eq!(receive_text(&mut kept).await, Ok((0, "new".into())));
 }
