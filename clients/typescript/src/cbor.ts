@@ -4,12 +4,22 @@ import { DecodeError, Reader, decodeHex, decodeText, encodeHex, encodeText } fro
 
 /** A decoded item. Every integer is a `bigint`, every float a `number`, and every map a `Map`. */
 export type CborValue =
-  null | boolean | bigint | number | string | Uint8Array | CborValue[] | Map<CborValue, CborValue>;
+  null | boolean | bigint | number | string | Uint8Array | CborValue[] | Map<CborValue, CborValue> | Some<CborValue>;
+
+/** Rust's `Some` around a content that is itself null or a `Some`: `Some(None)` and `Some(())` are `new Some(null)`. */
+export class Some<T> {
+  constructor(readonly content: T) {}
+}
+
+/** A number that is encoded as a float even if it has no fraction. */
+export class Float {
+  constructor(readonly value: number) {}
+}
 
 const MAX_DEPTH = 128;
 const [UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE] = [0, 1, 2, 3, 4, 5, 6, 7] as const;
 const [FALSE, TRUE, NULL, FLOAT16, FLOAT32, FLOAT64, BREAK] = [0xf4, 0xf5, 0xf6, 0xf9, 0xfa, 0xfb, 0xff] as const;
-const [POSITIVE_BIGNUM, NEGATIVE_BIGNUM] = [2n, 3n];
+const [POSITIVE_BIGNUM, NEGATIVE_BIGNUM, SOME] = [2n, 3n, 122n];
 const INDEFINITE_LENGTH = 31;
 
 /**
@@ -36,7 +46,13 @@ class Writer {
       this.writeBigInteger(value);
     } else if (typeof value === "number") {
       this.writeNumber(value);
+    } else if (value instanceof Float) {
+      this.writeFloat(value.value);
+    } else if (value instanceof Some) {
+      if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
+      this.writeItem(value.content, depth + 1);
     } else if (typeof value === "string") {
+      if (/\p{Surrogate}/u.test(value)) throw new TypeError("a string with a lone surrogate has no UTF-8 encoding");
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Uint8Array) {
       this.writeString(BYTES, value);
@@ -85,6 +101,10 @@ class Writer {
     if (Number.isSafeInteger(value) && !Object.is(value, -0)) {
       return value < 0 ? this.writeHead(NEGATIVE, -1 - value) : this.writeHead(UNSIGNED, value);
     }
+    this.writeFloat(value);
+  }
+
+  private writeFloat(value: number): void {
     this.writeBigEndian(FLOAT64, 1);
     const offset = this.reserveBytes(8);
     new DataView(this.bytes.buffer).setFloat64(offset, value);
@@ -102,6 +122,10 @@ class Writer {
     this.writeHead(TAG, Number(value < 0n ? NEGATIVE_BIGNUM : POSITIVE_BIGNUM));
     this.writeString(BYTES, decodeHex(digits.length % 2 === 0 ? digits : `0${digits}`));
   }
+}
+
+function isNullOrSomeNull(value: unknown): boolean {
+  return value === null || value === undefined || (value instanceof Some && isNullOrSomeNull(value.content));
 }
 
 function listEntries(value: NonNullable<unknown>): [unknown, unknown][] {
@@ -147,11 +171,11 @@ function readItem(reader: Reader, depth: number): CborValue {
     case ARRAY:
       return readElements(reader, info, () => readItem(reader, depth + 1));
     case MAP:
-      return new Map(readElements(reader, info, () => [readItem(reader, depth + 1), readItem(reader, depth + 1)]));
+      return buildMap(readElements(reader, info, () => [readItem(reader, depth + 1), readItem(reader, depth + 1)]));
     case SIMPLE:
       return readSimple(reader, head);
     default:
-      return decodeBignum(readArgument(reader, info), readItem(reader, depth + 1));
+      return decodeTagged(readArgument(reader, info), readItem(reader, depth + 1));
   }
 }
 
@@ -165,7 +189,14 @@ function readElements<T>(reader: Reader, info: number, readElement: () => T): T[
   return elements;
 }
 
-function decodeBignum(tag: bigint, content: CborValue): bigint {
+function buildMap(entries: [CborValue, CborValue][]): Map<CborValue, CborValue> {
+  const map = new Map(entries);
+  if (map.size < entries.length) throw new DecodeError("a CBOR map has a duplicate key");
+  return map;
+}
+
+function decodeTagged(tag: bigint, content: CborValue): CborValue {
+  if (tag === SOME) return new Some(content);
   if ((tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM) || !(content instanceof Uint8Array)) {
     throw new DecodeError(`unsupported CBOR tag ${tag}`);
   }

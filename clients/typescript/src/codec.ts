@@ -1,7 +1,7 @@
 /** Converts between TypeScript values and the CBOR items of Rust types. Generated bindings are made of these. */
 
 import { DecodeError } from "./bytes.js";
-import type { CborValue } from "./cbor.js";
+import { type CborValue, Float, Some } from "./cbor.js";
 
 /** `encode` throws a `TypeError`, and `decode` a `DecodeError`, for a value of another type. */
 export interface Codec<T> {
@@ -70,8 +70,15 @@ export const publicKey = definePrimitive<Uint8Array>(
   "a byte string of 32 bytes",
   (value) => value instanceof Uint8Array && value.length === 32,
 );
-/** For a type that the module does not describe. */
-export const any = definePrimitive<CborValue>("any item", () => true);
+/** For a type that the module does not describe. In both directions, a `number` is a float. */
+export const any: Codec<CborValue> = { encode: markFloats, decode: (item) => item };
+
+function markFloats(value: CborValue): unknown {
+  if (typeof value === "number") return new Float(value);
+  if (Array.isArray(value)) return value.map(markFloats);
+  if (value instanceof Some) return new Some(markFloats(value.content));
+  return value instanceof Map ? defineMap(any, any).encode(value) : value;
+}
 
 const anyArray = definePrimitive<CborValue[]>("an array", Array.isArray);
 const anyMap = definePrimitive<Map<CborValue, CborValue>>("a map", (value) => value instanceof Map);
@@ -92,6 +99,17 @@ export function defineOption<T>(content: Codec<T>): Codec<T | null> {
   };
 }
 
+/** An option whose content can be null, and is then wrapped in a `Some`. */
+export type NestedOption<T> = T | Some<T> | null;
+
+export function defineNestedOption<T>(content: Codec<T>): Codec<NestedOption<T>> {
+  const option = defineOption(content);
+  return {
+    encode: (value) => (value instanceof Some ? new Some(content.encode(value.content)) : option.encode(value)),
+    decode: (item) => (item instanceof Some ? new Some(content.decode(item.content)) : option.decode(item)),
+  };
+}
+
 export function defineArray<T>(element: Codec<T>): Codec<T[]> {
   return {
     encode: (values) => values.map((value) => element.encode(value)),
@@ -108,7 +126,12 @@ export function defineMap<K, V>(keys: Codec<K>, values: Codec<V>): Codec<Map<K, 
 
 export function defineTuple<T extends unknown[]>(...elements: CodecFields<T>): Codec<T> {
   return {
-    encode: (values) => elements.map((element, index) => element.encode(values[index])),
+    encode(values) {
+      if (values.length > elements.length) {
+        throw new TypeError(`expected ${elements.length} elements, found ${values.length}`);
+      }
+      return elements.map((element, index) => element.encode(values[index]));
+    },
     decode(item) {
       const items = anyArray.decode(item);
       if (items.length !== elements.length) {
@@ -119,11 +142,21 @@ export function defineTuple<T extends unknown[]>(...elements: CodecFields<T>): C
   };
 }
 
-/** A struct as a map by field name. It ignores unknown fields, and reads a missing one as null. */
+function checkFieldNames(value: object, fields: object): void {
+  const name = Object.keys(value).find((name) => !Object.hasOwn(fields, name));
+  if (name !== undefined) {
+    throw new TypeError(`unknown field ${JSON.stringify(name)}; the fields are ${Object.keys(fields).join(", ")}`);
+  }
+}
+
+/** A struct as a map by field name. `decode` ignores unknown fields, and reads a missing one as null. */
 export function defineStruct<T extends object>(fields: CodecFields<T>): Codec<T> {
   const entries = Object.entries<Codec<unknown>>(fields);
   return {
-    encode: (value) => new Map(entries.map(([name, field]) => [name, field.encode(value[name as keyof T])])),
+    encode(value) {
+      checkFieldNames(value, fields);
+      return new Map(entries.map(([name, field]) => [name, field.encode(value[name as keyof T])]));
+    },
     decode(item) {
       const items = anyMap.decode(item);
       return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)])) as T;
@@ -136,7 +169,10 @@ export function defineTupleStruct<T extends object>(fields: CodecFields<T>): Cod
   const names = Object.keys(fields) as (keyof T)[];
   const tuple = defineTuple<unknown[]>(...Object.values<Codec<unknown>>(fields));
   return {
-    encode: (value) => tuple.encode(names.map((name) => value[name])),
+    encode(value) {
+      checkFieldNames(value, fields);
+      return tuple.encode(names.map((name) => value[name]));
+    },
     decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value])) as T,
   };
 }

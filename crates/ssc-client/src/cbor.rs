@@ -15,11 +15,9 @@ pub struct CborError {
 
 /// Returns the CBOR encoding of `value`.
 pub fn encode_cbor<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, CborError> {
-    let mut serializer = minicbor_serde::Serializer::new(Vec::with_capacity(128));
-    match value.serialize(serializer.serialize_unit_as_null(true)) {
-        Ok(_) => Ok(serializer.into_encoder().into_writer().into()),
-        Err(error) => Err(CborError { action: "encode", cause: error.to_string() }),
-    }
+    ssc_value::cbor::try_encode(value)
+        .map(Bytes::from)
+        .map_err(|error| CborError { action: "encode", cause: error.into_message() })
 }
 
 /// Decodes one CBOR value that spans all of `bytes`.

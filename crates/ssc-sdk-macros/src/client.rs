@@ -1,6 +1,6 @@
 //! Generates the typed client of a service or an interface.
 
-use proc_macro2::TokenStream;
+use proc_macro2::{Span, TokenStream};
 use quote::{format_ident, quote};
 use syn::{Error, Ident, Result, Visibility};
 
@@ -82,6 +82,8 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
         return Err(Error::new_spanned(identifier, format!("the generated client reserves the name `{name}`")));
     }
     let deliver = if method.kind == Kind::Query { quote!(deliver_query) } else { quote!(deliver) };
+    let (support, writer) = (quote!(::ssc_sdk::macro_support), Ident::new("writer", Span::mixed_site()));
+    let (parameter_names, parameter_count) = (method.get_parameter_names(), parameter_types.len());
     let summary = format!("Calls `{name}`.");
     let documentation = if doc_attributes.is_empty() { quote!(#[doc = #summary]) } else { quote!(#(#doc_attributes)*) };
     Ok(quote! {
@@ -90,7 +92,15 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
             &self,
             #(#parameter_identifiers: impl ::ssc_sdk::Argument<#parameter_types>),*
         ) -> SscDelivery::Output<#reply_type> {
-            self.0.#deliver(#name, &::ssc_sdk::cbor::encode(&(#(#parameter_identifiers,)*)))
+            #[allow(unused_imports)]
+            use #support::OneDirection as _;
+            let mut #writer = #support::ArgumentWriter::new(#parameter_count);
+            #(#writer.write_parameter(
+                #parameter_names,
+                #parameter_identifiers,
+                #support::TypeProbe::<#parameter_types>::check_decoding,
+            );)*
+            self.0.#deliver(#name, &#writer.into_bytes())
         }
     })
 }

@@ -8,7 +8,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, Path, Result, Type, parse_quote};
 
 use crate::client::generate_client;
 use crate::description::describe_interface;
-use crate::method::Method;
+use crate::method::{Kind, Method};
 
 pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<TokenStream> {
     let interfaces = parse_interfaces(arguments)?;
@@ -98,9 +98,10 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     let parameter_names = method.get_parameter_names();
     let values: Vec<_> =
         (0..parameter_types.len()).map(|index| Ident::new(&format!("value_{index}"), Span::mixed_site())).collect();
-    let reads = parameter_types
-        .iter()
-        .map(|parameter_type| quote_spanned!(parameter_type.span()=> read_parameter::<#parameter_type>()));
+    let reads = parameter_types.iter().map(|parameter_type| {
+        let reencode = quote!(#support::TypeProbe::<#parameter_type>::reencode_parameter);
+        quote_spanned!(parameter_type.span()=> read_parameter::<#parameter_type>(#reencode))
+    });
     // The encoded argument is freed before the method runs, which keeps it out of a continuation.
     let read_parameters = quote! {
         let argument = #support::get_argument();
@@ -110,12 +111,17 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
         ::core::mem::drop(argument);
     };
     let await_suffix = method.is_async.then(|| quote!(.await));
+    // A query commits nothing, so its reply is not decoded before it is sent.
+    let send_reply = if method.kind == Kind::Query {
+        quote!(send_reply(reply, is_error))
+    } else {
+        quote!(send_encoded_reply(#support::TypeProbe::new(&reply).encode_reply(&reply), reply, is_error))
+    };
     let run_method = quote! {
-        use #support::OtherReply as _;
         let mut service = <#service as #support::Storage>::open();
         let reply = service.#identifier(#(#values),*) #await_suffix;
         let is_error = #support::ReplyProbe(&reply).is_error();
-        #support::send_reply(reply, is_error);
+        #support::#send_reply;
     };
     let body = if method.is_async {
         // Parameters that the task captured would occupy the continuation twice, so the task reads them itself.
@@ -129,7 +135,7 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     } else {
         quote!(#support::begin_invocation(); #read_parameters #run_method)
     };
-    wrap_export(&method.get_export_name(), body)
+    wrap_export(&method.get_export_name(), quote!(use #support::{OneDirection as _, OtherReply as _}; #body))
 }
 
 #[cfg(test)]

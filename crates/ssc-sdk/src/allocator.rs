@@ -28,7 +28,7 @@ struct Heap {
 /// Returns the class of the smallest block that holds `size` bytes.
 #[inline]
 fn compute_class(size: usize) -> usize {
-    ((size.max(MIN_BLOCK_BYTES) - 1).ilog2() + 1 - MIN_BLOCK_BYTES.ilog2()) as usize
+    (usize::BITS - MIN_BLOCK_BYTES.ilog2()).wrapping_sub((size.max(MIN_BLOCK_BYTES) - 1).leading_zeros()) as usize
 }
 
 impl Heap {

@@ -1,12 +1,59 @@
-//! Decodes the argument of an invocation into the parameters of its method.
+//! Converts between the parameters of a method and the argument of an invocation.
 //!
 //! The argument is an array by position or a map by parameter name. Empty bytes and null stand for an empty array. An
 //! omitted parameter decodes from null, so a trailing `Option` can be added without breaking callers.
+//!
+//! An unknown field in the argument of a client is an error. In that of a service it is skipped, because calls and timers
+//! connect different versions of a type during an upgrade.
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::cbor::{self, Error, Head, NULL, Reader};
-use crate::host;
+use crate::cbor::{Error, Fingerprint, Head, NULL, Reader, Reencode, Writer};
+use crate::{Caller, get_caller, host};
+
+/// Decodes a parameter as the callee will; see [`crate::cbor::check_decoding`].
+pub type CheckDecoding = fn(&[u8]) -> Result<Option<Fingerprint>, Error>;
+
+/// Encodes the parameters of a generated client. It panics if the callee would not receive one of them unchanged.
+pub struct ArgumentWriter(Writer);
+
+#[cold]
+fn refuse_parameter(name: &str, error: Error) -> ! {
+    panic!("cannot send the parameter `{name}`: {error}")
+}
+
+impl ArgumentWriter {
+    /// Starts an argument of `parameter_count` parameters.
+    #[inline]
+    pub fn new(parameter_count: usize) -> Self {
+        let mut writer = Writer::default();
+        let result =
+            if parameter_count == 0 { writer.write_value(&()).map(drop) } else { writer.start_array(parameter_count) };
+        assert!(result.is_ok(), "the first level is within the depth limit");
+        Self(writer)
+    }
+
+    /// Appends the next parameter.
+    #[inline]
+    pub fn write_parameter(&mut self, name: &str, value: impl Serialize, check_decoding: CheckDecoding) {
+        match self.0.write_value(&value).and_then(check_decoding) {
+            Ok(None) => {}
+            Ok(Some(decoded)) => decoded.check_value(&value).unwrap_or_else(|error| refuse_parameter(name, error)),
+            Err(error) => refuse_parameter(name, error),
+        }
+    }
+
+    /// Returns the argument.
+    #[inline]
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0.into_bytes()
+    }
+}
+
+fn is_called_by_client() -> bool {
+    !matches!(get_caller(), Caller::Service(_))
+}
 
 /// Yields the parameters in order. It fails the invocation if the argument does not match them.
 pub struct ArgumentReader<'a> {
@@ -31,8 +78,8 @@ impl<'a> ArgumentReader<'a> {
     }
 
     /// Returns the next parameter.
-    pub fn read_parameter<T: DeserializeOwned>(&mut self) -> T {
-        self.try_read_parameter().unwrap_or_else(|error| abort_invocation(error))
+    pub fn read_parameter<T: DeserializeOwned>(&mut self, reencode: Reencode<T>) -> T {
+        self.try_read_parameter(reencode, is_called_by_client).unwrap_or_else(|error| abort_invocation(error))
     }
 
     /// Checks that no bytes follow the last parameter.
@@ -74,15 +121,26 @@ impl<'a> ArgumentReader<'a> {
         Ok(())
     }
 
-    fn try_read_parameter<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+    /// Points the reader at the parameter `index`, which is not in an array, and returns whether it is present.
+    #[inline(never)]
+    fn select_named_value(&mut self, index: usize) -> Result<bool, Error> {
+        self.reader.check_end()?;
+        let named_value = self.named_values.get(index).copied().flatten();
+        self.reader = Reader::new(named_value.unwrap_or(NULL));
+        Ok(named_value.is_some())
+    }
+
+    #[inline]
+    fn try_read_parameter<T: DeserializeOwned>(
+        &mut self,
+        reencode: Reencode<T>,
+        is_strict: fn() -> bool,
+    ) -> Result<T, Error> {
         let index = self.next_index;
         self.next_index += 1;
-        let named_value = self.named_values.get(index).copied().flatten();
-        let is_positional = index < self.positional_count;
-        let result = if is_positional { self.reader.read_value() } else { cbor::decode(named_value.unwrap_or(NULL)) };
-        result.map_err(|error| {
-            describe_parameter(self.parameter_names[index], is_positional || named_value.is_some(), error)
-        })
+        let is_present = index < self.positional_count || self.select_named_value(index)?;
+        let result = self.reader.read_value_strictly(reencode, is_strict);
+        result.map_err(|error| describe_parameter(self.parameter_names[index], is_present, error))
     }
 }
 
@@ -100,11 +158,12 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+    use crate::cbor;
 
     fn read_parameters(argument: &[u8]) -> Result<(u8, Option<u8>), String> {
         let read = || {
             let mut reader = ArgumentReader::try_new(argument, &["amount", "fee"])?;
-            Ok((reader.try_read_parameter()?, reader.try_read_parameter()?))
+            Ok((reader.try_read_parameter(|_| None, || true)?, reader.try_read_parameter(|_| None, || true)?))
         };
         read().map_err(Error::into_message)
     }

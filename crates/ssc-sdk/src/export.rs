@@ -45,9 +45,20 @@ pub fn get_argument() -> Vec<u8> {
     host::get_argument()
 }
 
-/// Ends the invocation with `value`. The host resets the memory, so nothing is freed.
+/// Ends the invocation with `value`.
 pub fn send_reply<T: Serialize>(value: T, is_error: bool) {
-    let encoded = cbor::encode(&value);
+    send_encoded_reply(cbor::try_encode(&value), value, is_error);
+}
+
+#[cold]
+fn refuse_reply(error: cbor::Error) -> ! {
+    host::abort(&format!("cannot send the reply: {error}"))
+}
+
+/// Ends the invocation with the encoding of `value`. The host resets the memory, so nothing is freed.
+#[inline]
+pub fn send_encoded_reply<T>(encoded: Result<Vec<u8>, cbor::Error>, value: T, is_error: bool) {
+    let encoded = encoded.unwrap_or_else(|error| refuse_reply(error));
     host::reply(&encoded, is_error);
     std::mem::forget((value, encoded));
 }

@@ -56,6 +56,7 @@ mod handle;
 mod host;
 mod lifecycle;
 mod timer;
+mod type_probe;
 mod types;
 
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
@@ -76,8 +77,9 @@ pub use types::{Bytes, Caller, PublicKey, ServiceName};
 /// Items that the macros use. They are not a stable interface.
 #[doc(hidden)]
 pub mod macro_support {
-    pub use crate::argument::ArgumentReader;
+    pub use crate::argument::{ArgumentReader, ArgumentWriter};
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
     pub use crate::storage::value_check::check_values;
+    pub use crate::type_probe::{OneDirection, TypeProbe};
 }

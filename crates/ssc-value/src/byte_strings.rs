@@ -67,6 +67,7 @@ impl From<Vec<u8>> for Bytes {
 }
 
 impl From<&[u8]> for Bytes {
+    #[inline(always)]
     fn from(bytes: &[u8]) -> Self {
         Self(bytes.to_vec())
     }
@@ -79,6 +80,8 @@ impl Serialize for Bytes {
 }
 
 impl<'de> Deserialize<'de> for Bytes {
+    // Inlining lets the compiler remove the copy from a round-trip check.
+    #[inline(always)]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         struct BytesVisitor;
 
@@ -89,6 +92,7 @@ impl<'de> Deserialize<'de> for Bytes {
                 formatter.write_str("a byte string")
             }
 
+            #[inline(always)]
             fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Bytes, E> {
                 Ok(bytes.into())
             }

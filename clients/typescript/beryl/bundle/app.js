@@ -90,10 +90,22 @@ var Reader = class {
 };
 
 // src/cbor.ts
+var Some = class {
+  constructor(content) {
+    this.content = content;
+  }
+  content;
+};
+var Float = class {
+  constructor(value) {
+    this.value = value;
+  }
+  value;
+};
 var MAX_DEPTH = 128;
 var [UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE] = [0, 1, 2, 3, 4, 5, 6, 7];
 var [FALSE, TRUE, NULL, FLOAT16, FLOAT32, FLOAT64, BREAK] = [244, 245, 246, 249, 250, 251, 255];
-var [POSITIVE_BIGNUM, NEGATIVE_BIGNUM] = [2n, 3n];
+var [POSITIVE_BIGNUM, NEGATIVE_BIGNUM, SOME] = [2n, 3n, 122n];
 var INDEFINITE_LENGTH = 31;
 function encodeCbor(value) {
   const writer = new Writer();
@@ -113,7 +125,13 @@ var Writer = class {
       this.writeBigInteger(value);
     } else if (typeof value === "number") {
       this.writeNumber(value);
+    } else if (value instanceof Float) {
+      this.writeFloat(value.value);
+    } else if (value instanceof Some) {
+      if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
+      this.writeItem(value.content, depth + 1);
     } else if (typeof value === "string") {
+      if (/\p{Surrogate}/u.test(value)) throw new TypeError("a string with a lone surrogate has no UTF-8 encoding");
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Uint8Array) {
       this.writeString(BYTES, value);
@@ -157,6 +175,9 @@ var Writer = class {
     if (Number.isSafeInteger(value) && !Object.is(value, -0)) {
       return value < 0 ? this.writeHead(NEGATIVE, -1 - value) : this.writeHead(UNSIGNED, value);
     }
+    this.writeFloat(value);
+  }
+  writeFloat(value) {
     this.writeBigEndian(FLOAT64, 1);
     const offset = this.reserveBytes(8);
     new DataView(this.bytes.buffer).setFloat64(offset, value);
@@ -174,6 +195,9 @@ var Writer = class {
     this.writeString(BYTES, decodeHex(digits.length % 2 === 0 ? digits : `0${digits}`));
   }
 };
+function isNullOrSomeNull(value) {
+  return value === null || value === void 0 || value instanceof Some && isNullOrSomeNull(value.content);
+}
 function listEntries(value) {
   if (value instanceof Map) return [...value];
   const prototype = Object.getPrototypeOf(value);
@@ -212,11 +236,11 @@ function readItem(reader, depth) {
     case ARRAY:
       return readElements(reader, info, () => readItem(reader, depth + 1));
     case MAP:
-      return new Map(readElements(reader, info, () => [readItem(reader, depth + 1), readItem(reader, depth + 1)]));
+      return buildMap(readElements(reader, info, () => [readItem(reader, depth + 1), readItem(reader, depth + 1)]));
     case SIMPLE:
       return readSimple(reader, head);
     default:
-      return decodeBignum(readArgument(reader, info), readItem(reader, depth + 1));
+      return decodeTagged(readArgument(reader, info), readItem(reader, depth + 1));
   }
 }
 function readElements(reader, info, readElement) {
@@ -228,7 +252,13 @@ function readElements(reader, info, readElement) {
   if (count === void 0) reader.readByte();
   return elements;
 }
-function decodeBignum(tag, content) {
+function buildMap(entries) {
+  const map = new Map(entries);
+  if (map.size < entries.length) throw new DecodeError("a CBOR map has a duplicate key");
+  return map;
+}
+function decodeTagged(tag, content) {
+  if (tag === SOME) return new Some(content);
   if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || !(content instanceof Uint8Array)) {
     throw new DecodeError(`unsupported CBOR tag ${tag}`);
   }
@@ -1136,6 +1166,7 @@ __export(codec_exports, {
   defineArray: () => defineArray,
   defineEnum: () => defineEnum,
   defineMap: () => defineMap,
+  defineNestedOption: () => defineNestedOption,
   defineOption: () => defineOption,
   defineResult: () => defineResult,
   defineStruct: () => defineStruct,
@@ -1206,7 +1237,13 @@ var publicKey = definePrimitive(
   "a byte string of 32 bytes",
   (value) => value instanceof Uint8Array && value.length === 32
 );
-var any = definePrimitive("any item", () => true);
+var any = { encode: markFloats, decode: (item) => item };
+function markFloats(value) {
+  if (typeof value === "number") return new Float(value);
+  if (Array.isArray(value)) return value.map(markFloats);
+  if (value instanceof Some) return new Some(markFloats(value.content));
+  return value instanceof Map ? defineMap(any, any).encode(value) : value;
+}
 var anyArray = definePrimitive("an array", Array.isArray);
 var anyMap = definePrimitive("a map", (value) => value instanceof Map);
 function defer(getCodec) {
@@ -1220,6 +1257,13 @@ function defineOption(content) {
   return {
     encode: (value) => value === null || value === void 0 ? null : content.encode(value),
     decode: (item) => item === null ? null : content.decode(item)
+  };
+}
+function defineNestedOption(content) {
+  const option = defineOption(content);
+  return {
+    encode: (value) => value instanceof Some ? new Some(content.encode(value.content)) : option.encode(value),
+    decode: (item) => item instanceof Some ? new Some(content.decode(item.content)) : option.decode(item)
   };
 }
 function defineArray(element) {
@@ -1236,7 +1280,12 @@ function defineMap(keys, values) {
 }
 function defineTuple(...elements) {
   return {
-    encode: (values) => elements.map((element, index) => element.encode(values[index])),
+    encode(values) {
+      if (values.length > elements.length) {
+        throw new TypeError(`expected ${elements.length} elements, found ${values.length}`);
+      }
+      return elements.map((element, index) => element.encode(values[index]));
+    },
     decode(item) {
       const items = anyArray.decode(item);
       if (items.length !== elements.length) {
@@ -1246,10 +1295,19 @@ function defineTuple(...elements) {
     }
   };
 }
+function checkFieldNames(value, fields) {
+  const name = Object.keys(value).find((name2) => !Object.hasOwn(fields, name2));
+  if (name !== void 0) {
+    throw new TypeError(`unknown field ${JSON.stringify(name)}; the fields are ${Object.keys(fields).join(", ")}`);
+  }
+}
 function defineStruct(fields) {
   const entries = Object.entries(fields);
   return {
-    encode: (value) => new Map(entries.map(([name, field]) => [name, field.encode(value[name])])),
+    encode(value) {
+      checkFieldNames(value, fields);
+      return new Map(entries.map(([name, field]) => [name, field.encode(value[name])]));
+    },
     decode(item) {
       const items = anyMap.decode(item);
       return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)]));
@@ -1260,7 +1318,10 @@ function defineTupleStruct(fields) {
   const names = Object.keys(fields);
   const tuple = defineTuple(...Object.values(fields));
   return {
-    encode: (value) => tuple.encode(names.map((name) => value[name])),
+    encode(value) {
+      checkFieldNames(value, fields);
+      return tuple.encode(names.map((name) => value[name]));
+    },
     decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value]))
   };
 }

@@ -29,8 +29,8 @@ export const RejectionCodec: ssc.Codec<Rejection> = ssc.codec.defer<Rejection>((
 export type RejectionReason = "NoSuchService" | "NoSuchMethod" | "DeadlinePassed" | { Other: number };
 export const RejectionReasonCodec: ssc.Codec<RejectionReason> = ssc.codec.defer<RejectionReason>(() => ssc.codec.defineEnum({ NoSuchService: null, NoSuchMethod: null, DeadlinePassed: null, Other: ssc.codec.u8 }));
 
-export type Sample = { unsigned: bigint, signed: bigint, wide: bigint, float: number, text: string, bytes: Uint8Array, by_number: Map<number, null | null> };
-export const SampleCodec: ssc.Codec<Sample> = ssc.codec.defer<Sample>(() => ssc.codec.defineStruct({ unsigned: ssc.codec.u64, signed: ssc.codec.i64, wide: ssc.codec.u128, float: ssc.codec.float, text: ssc.codec.text, bytes: ssc.codec.bytes, by_number: ssc.codec.defineMap(ssc.codec.i32, ssc.codec.defineOption(ssc.codec.unit)) }));
+export type Sample = { unsigned: bigint, signed: bigint, wide: bigint, float: number, text: string, bytes: Uint8Array, by_number: Map<number, ssc.codec.NestedOption<null>> };
+export const SampleCodec: ssc.Codec<Sample> = ssc.codec.defer<Sample>(() => ssc.codec.defineStruct({ unsigned: ssc.codec.u64, signed: ssc.codec.i64, wide: ssc.codec.u128, float: ssc.codec.float, text: ssc.codec.text, bytes: ssc.codec.bytes, by_number: ssc.codec.defineMap(ssc.codec.i32, ssc.codec.defineNestedOption(ssc.codec.unit)) }));
 
 export type Score = number;
 export const ScoreCodec: ssc.Codec<Score> = ssc.codec.defer<Score>(() => ssc.codec.i32);

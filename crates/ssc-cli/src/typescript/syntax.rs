@@ -16,7 +16,12 @@ pub fn quote_text(text: &str) -> String {
 }
 
 pub fn format_property(name: &str) -> String {
-    if is_identifier(name) { name.into() } else { quote_text(name) }
+    match name {
+        // In an object literal, the other forms of this name set the prototype.
+        "__proto__" => format!("[{}]", quote_text(name)),
+        _ if is_identifier(name) => name.into(),
+        _ => quote_text(name),
+    }
 }
 
 /// Returns `name` in camel case, or `None` if that is not an identifier.
@@ -46,6 +51,7 @@ mod tests {
         let names = ["get_user_id", "new", "_", "a()", "2nd"].map(convert_name);
         assert_eq!(names, [Some("getUserId".into()), Some("new_".into()), None, None, None]);
         assert_eq!(format_property("a\": b"), r#""a\": b""#);
+        assert_eq!(format_property("__proto__"), r#"["__proto__"]"#);
         assert_eq!(format_comment("*/ run()\n/", ""), "/** *\\/ run()\n * / */\n");
     }
 }

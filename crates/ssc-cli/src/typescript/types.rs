@@ -9,6 +9,8 @@ use super::syntax::{format_comment, format_property, is_identifier, quote_text};
 const SDK_DEFINITIONS: &[u8] = include_bytes!("sdk_types.jsonl");
 /// Bounds the recursion over the types of a module.
 const MAX_TYPE_BYTES: usize = 1024;
+/// Bounds the recursion over aliases, which may form a cycle.
+const MAX_ALIAS_DEPTH: u32 = 32;
 
 /// A TypeScript type, and an expression for its codec.
 pub struct Binding {
@@ -123,7 +125,12 @@ impl TypeMapper {
             ("Vec" | "VecDeque" | "BTreeSet" | "HashSet", [element]) => return Some(self.map_array(element)),
             ("Option", [content]) => {
                 let Binding { type_text, codec } = self.map_type(content);
-                return Some(Binding::new(format!("{type_text} | null"), format!("defineOption({codec})")));
+                return Some(if self.is_nullable(content, MAX_ALIAS_DEPTH) {
+                    let type_text = format!("ssc.codec.NestedOption<{type_text}>");
+                    Binding::new(type_text, format!("defineNestedOption({codec})"))
+                } else {
+                    Binding::new(format!("{type_text} | null"), format!("defineOption({codec})"))
+                });
             }
             ("Result", [_, _]) => ("ssc.Result", "defineResult"),
             ("BTreeMap" | "HashMap", [_, _]) => ("Map", "defineMap"),
@@ -131,6 +138,21 @@ impl TypeMapper {
         };
         let (types, codecs) = self.map_types(arguments);
         Some(Binding::new(format!("{type_name}<{types}>"), format!("{function}({codecs})")))
+    }
+
+    /// Returns whether `rust_type` is `()` or an option, behind at most `max_depth` aliases, newtypes and boxes.
+    fn is_nullable(&self, rust_type: &str, max_depth: u32) -> bool {
+        let is_nullable = |content: &str| max_depth > 0 && self.is_nullable(content.trim(), max_depth - 1);
+        if let Some(content) = rust_type.strip_prefix('(').and_then(|text| text.strip_suffix(')')) {
+            return content.trim().is_empty() || (split_list(content, ',') == [content.trim()] && is_nullable(content));
+        }
+        let (path, arguments) = rust_type.split_once('<').unwrap_or((rust_type, ""));
+        match (path.rsplit("::").next().unwrap_or(path), arguments.strip_suffix('>')) {
+            ("Option", Some(_)) => true,
+            ("Box", Some(content)) => is_nullable(content),
+            (name, _) => (self.module_definitions.iter().find(|definition| definition.name == name))
+                .is_some_and(|definition| matches!(&definition.shape, Shape::Alias(content) if is_nullable(content))),
+        }
     }
 
     fn use_definition(&mut self, name: String, definition: Definition) -> Binding {
@@ -199,6 +221,7 @@ mod tests {
         for (rust_type, expected) in [
             ("Result<(), Option<String>>", "ssc.Result<null, string | null>"),
             ("std::collections::BTreeMap<(u32, i64), [Bytes; 2]>", "Map<[number, bigint], Array<Uint8Array>>"),
+            ("(Option<Box<()>>, Option<((),)>)", "[ssc.codec.NestedOption<null>, [null] | null]"),
             ("((u8), (u8, ))", "[number, [number]]"),
             ("(Failure, ssc_sdk::Failure)", "[Failure, SdkFailure]"),
             ("(Twice, Bound<u8>, Vec<)", "[ssc.CborValue, ssc.CborValue, ssc.CborValue]"),

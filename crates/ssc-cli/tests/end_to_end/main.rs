@@ -26,3 +26,4 @@ mod storage;
 mod stored_cluster;
 mod systemd;
 mod tutorial;
+mod values;

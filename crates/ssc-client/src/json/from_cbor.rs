@@ -6,6 +6,7 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde_json::value::RawValue;
+use ssc_value::cbor::SOME_TAG;
 
 use super::MAX_DEPTH;
 
@@ -50,6 +51,10 @@ fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
             let count = decoder.map()?.map(|count| count.saturating_mul(2));
             Some(format_map(&convert_items(decoder, count, depth)?)?)
         }
+        Type::Tag if is_tagged_null(decoder.clone()) => {
+            decoder.tag()?;
+            Some(format!(r#"{{"$some":{}}}"#, convert_item(decoder, depth + 1)?))
+        }
         Type::Tag => convert_bignum(decoder),
         Type::Undefined | Type::Simple => None,
     };
@@ -59,6 +64,16 @@ fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
     decoder.set_position(start);
     decoder.skip()?;
     Ok(format_hexadecimal("$cbor", &decoder.input()[start..decoder.position()]))
+}
+
+/// Returns whether the next item is a null that has no tag other than [`SOME_TAG`].
+fn is_tagged_null(mut decoder: Decoder) -> bool {
+    while decoder.datatype().is_ok_and(|datatype| datatype == Type::Tag) {
+        if !decoder.tag().is_ok_and(|tag| tag.as_u64() == SOME_TAG) {
+            return false;
+        }
+    }
+    decoder.null().is_ok()
 }
 
 fn convert_bignum(decoder: &mut Decoder) -> Option<String> {

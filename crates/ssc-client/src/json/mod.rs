@@ -3,9 +3,10 @@
 //! | CBOR | JSON |
 //! |---|---|
 //! | Integer or bignum of up to 128 bits | A number without a fraction or exponent |
-//! | Finite float | A number with a fraction or exponent |
+//! | Finite float | Any other number, or `-0` |
 //! | Byte string | `{"$bytes": "HEX"}` |
 //! | Map with a key that is not text, a duplicate key, or only one key that starts with `$` | `{"$map": [[KEY, VALUE], ...]}` |
+//! | The tag of a `Some` whose content is null or has that tag | `{"$some": CONTENT}` |
 //! | Any other tag, simple value or float, or malformed CBOR | `{"$cbor": "HEX"}` |
 
 mod event;
@@ -19,7 +20,7 @@ pub use outcome::Outcome;
 pub use to_cbor::convert_to_cbor;
 
 /// Bounds the recursion over input from users and services.
-const MAX_DEPTH: usize = 64;
+const MAX_DEPTH: usize = ssc_value::cbor::MAX_DEPTH as usize;
 
 #[cfg(test)]
 mod tests {
@@ -34,6 +35,7 @@ mod tests {
             ("-18446744073709551616", "3bffffffffffffffff"),
             ("18446744073709551616", "c249010000000000000000"),
             ("-170141183460469231731687303715884105728", "c3507fffffffffffffffffffffffffffffff"),
+            (r#"{"$some":{"$some":null}}"#, "d87ad87af6"),
             ("1.0", "fb3ff0000000000000"),
             ("-0.0", "fb8000000000000000"),
             ("1e300", "fb7e37e43c8800759c"),
@@ -61,13 +63,13 @@ mod tests {
         for (json, expected) in [
             ("[1,", "line 1 column 3"),
             ("1e999", "out of range"),
-            (&"9".repeat(40), "128 bits"),
+            (&"9".repeat(400), "out of range"),
             (r#"{"$bytes":"xyz"}"#, "hexadecimal"),
             (r#"{"$byte":"00"}"#, "unknown form"),
             (r#"{"$map":[[1]]}"#, "[KEY, VALUE]"),
             (r#"{"a":1,"a":2}"#, "duplicate key"),
             (r#"[{"$cbor":"0101"}]"#, "one CBOR item"),
-            (&format!("{}{}", "[".repeat(100), "]".repeat(100)), "nested"),
+            (&format!("{}{}", "[".repeat(200), "]".repeat(200)), "nested"),
         ] {
             let message = format!("{:#}", convert_to_cbor(json).unwrap_err());
             assert!(message.contains(expected), "{json}: {message}");

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
+use minicbor::data::Tag;
 use minicbor::{Decoder, Encoder};
 use serde::Deserializer as _;
 use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
+use ssc_value::cbor::{NULL, SOME_TAG};
 
 use super::MAX_DEPTH;
 
@@ -42,14 +44,15 @@ fn encode_value(value: &RawValue, depth: usize, output: &mut Output) -> Result<(
 }
 
 fn encode_number(text: &str, output: &mut Output) -> Result<()> {
-    if text.contains(['.', 'e', 'E']) {
-        let value: f64 = text.parse()?;
-        ensure!(value.is_finite(), "the number {text} is out of range for a 64-bit float");
-        output.f64(value)?;
-    } else if let Ok(value) = text.parse() {
-        output.u128(value)?;
-    } else {
-        output.i128(text.parse().ok().with_context(|| format!("the integer {text} does not fit in 128 bits"))?)?;
+    match (text.parse(), text.parse()) {
+        (Ok(value), _) => _ = output.u128(value)?,
+        // `-0` is a float.
+        (_, Ok(value)) if value != 0 => _ = output.i128(value)?,
+        _ => {
+            let value: f64 = text.parse()?;
+            ensure!(value.is_finite(), "the number {text} is out of range for a 64-bit float");
+            output.f64(value)?;
+        }
     }
     Ok(())
 }
@@ -77,13 +80,23 @@ fn encode_form(form: &str, content: &RawValue, depth: usize, output: &mut Output
             ensure!(decoder.skip().is_ok() && decoder.position() == item.len(), "$cbor expects one CBOR item");
             output.writer_mut().extend(item);
         }
+        "$some" => {
+            let start = output.writer().len();
+            let content_start = output.tag(Tag::new(SOME_TAG))?.writer().len();
+            encode_value(content, depth + 1, output)?;
+            // Any other content is a `Some` without the tag.
+            let (tag, content) = output.writer()[start..].split_at(content_start - start);
+            if content != NULL && !content.starts_with(tag) {
+                output.writer_mut().drain(start..content_start);
+            }
+        }
         "$map" => {
             let entries: Vec<[&RawValue; 2]> =
                 serde_json::from_str(content.get()).ok().context("$map expects an array of [KEY, VALUE] pairs")?;
             output.map(entries.len() as u64)?;
             entries.as_flattened().iter().try_for_each(|item| encode_value(item, depth + 1, output))?;
         }
-        _ => bail!("unknown form {form:?}; expected $bytes, $map or $cbor. Write a map with this key as $map"),
+        _ => bail!("unknown form {form:?}; expected $bytes, $map, $some or $cbor. Write a map with this key as $map"),
     }
     Ok(())
 }

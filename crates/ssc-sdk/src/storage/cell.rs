@@ -2,8 +2,8 @@
 
 use std::marker::PhantomData;
 
-use super::{Field, Value, read_value, update_value, write_value};
-use crate::{cbor, host};
+use super::{Field, Value, overwrite_value, read_value, update_value, write_value};
+use crate::host;
 
 /// One stored value, which is absent until it is set.
 #[derive(Debug)]
@@ -31,7 +31,7 @@ impl<T: Value> Cell<T> {
 
     /// Sets the value without reading the stored one, and so drops the fields that `T` does not know.
     pub fn overwrite(&mut self, value: &T) {
-        host::put_value(self.key, &cbor::encode(value));
+        overwrite_value(self.key, value);
     }
 
     /// Applies `change` to the value, or to the default if it is absent, stores it, and returns what `change` returns.

@@ -3,8 +3,7 @@
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
-use super::{Field, Range, Value, build_key, read_value};
-use crate::{cbor, host};
+use super::{Field, Range, Value, build_key, overwrite_value, read_value};
 
 /// A stored sequence to which entries are only appended. The first entry has index 0.
 #[derive(Debug)]
@@ -29,8 +28,8 @@ impl<T: Value> Log<T> {
     /// Appends `entry` and returns its index.
     pub fn append(&mut self, entry: &T) -> u64 {
         let index = self.get_length();
-        host::put_value(&build_key(self.prefix, &index), &cbor::encode(entry));
-        host::put_value(self.prefix.as_bytes(), &cbor::encode(&(index + 1)));
+        overwrite_value(&build_key(self.prefix, &index), entry);
+        overwrite_value(self.prefix.as_bytes(), &(index + 1));
         index
     }
 

@@ -5,9 +5,10 @@ use std::marker::PhantomData;
 use std::ops::RangeBounds;
 
 use super::{
-    Field, HasPrefix, Key, Range, Value, build_key, read_value, update_existing_value, update_value, write_value,
+    Field, HasPrefix, Key, Range, Value, build_key, overwrite_value, read_value, update_existing_value, update_value,
+    write_value,
 };
-use crate::{cbor, host};
+use crate::host;
 
 /// A stored map, ordered by key. An operation costs the same at any size, apart from a logarithm.
 #[derive(Debug)]
@@ -54,7 +55,7 @@ impl<K: Key, V: Value> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        host::put_value(&build_key(self.prefix, key), &cbor::encode(value));
+        overwrite_value(&build_key(self.prefix, key), value);
     }
 
     /// Applies `change` to the value of `key`, or to the default if it has none, stores it, and returns what `change`

@@ -23,7 +23,7 @@ pub fn reencode<T: Value>(encoded: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Returns whether `encoded` has a map at any depth. If not, it has no position for an unknown field.
-pub fn contains_map(encoded: &[u8]) -> bool {
+fn contains_map(encoded: &[u8]) -> bool {
     let mut reader = Reader::new(encoded);
     while !reader.is_at_end() {
         if !reader.skip_byte(BREAK) && matches!(reader.read_head(), Ok(Head::Map(_)) | Err(_)) {
@@ -83,9 +83,9 @@ fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) ->
         let mut merger = Merger { output: Vec::new(), unknown_keys: Vec::new(), is_selected };
         merger.merge_items(stored, known, new).map(|()| (merger.output, merger.unknown_keys))
     };
-    // Lengths are compared, because the entry order of a `HashMap` differs between two decodings.
-    let expected_length = reencode(new).map(|encoded| encoded.len());
-    let is_equivalent = |merged: &[u8]| reencode(merged).map(|encoded| encoded.len()) == expected_length;
+    let compute_digest = |encoded: &[u8]| reencode(encoded).and_then(|known| cbor::compute_digest(&known).ok());
+    let expected_digest = compute_digest(new);
+    let is_equivalent = |merged: &[u8]| compute_digest(merged) == expected_digest;
     let (merged, unknown_keys) = merge(&|_| true)?;
     if unknown_keys.is_empty() || is_equivalent(&merged) {
         return Ok((!unknown_keys.is_empty()).then_some(merged));
@@ -351,6 +351,18 @@ mod tests {
             let cleared = rewrite(&stored, |value: &mut Renamed| value.number = None);
             assert_eq!(cleared, Ok(BTreeMap::from([("extra".to_owned(), 9)])));
         }
+    }
+
+    #[test]
+    fn entry_under_a_renamed_key_does_not_replace_the_written_one() {
+        #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        enum Currency {
+            #[serde(alias = "Euro")]
+            Eur,
+        }
+        let stored = BTreeMap::from([("Euro".to_owned(), 1)]);
+        let rewritten = rewrite(&stored, |balances: &mut BTreeMap<Currency, u8>| _ = balances.insert(Currency::Eur, 2));
+        assert_eq!(rewritten, Ok(BTreeMap::from([("Eur".to_owned(), 2)])));
     }
 
     #[test]

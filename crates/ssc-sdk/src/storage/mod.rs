@@ -60,15 +60,27 @@ fn decode_value<T: DeserializeOwned>(key: &[u8], encoded: &[u8]) -> T {
     cbor::decode(encoded).unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error))
 }
 
+#[inline]
+fn encode_value<T: Value>(key: &[u8], value: &T) -> cbor::Writer {
+    cbor::encode_checked(value, cbor::MAX_STORED_DEPTH)
+        .unwrap_or_else(|error| abort_access(key, "cannot store the value", &error))
+}
+
+/// Writes `value` without reading the stored one.
+fn overwrite_value<T: Value>(key: &[u8], value: &T) {
+    host::put_value(key, &encode_value(key, value).into_bytes());
+}
+
 fn read_value<T: DeserializeOwned>(key: &[u8]) -> Option<T> {
     host::get_value(key).map(|encoded| decode_value(key, &encoded))
 }
 
 /// Writes `value`, and keeps the fields of the stored value that `T` does not know.
 fn write_value<T: Value>(key: &[u8], value: &T) {
-    let encoded = cbor::encode(value);
-    let stored = if merge::contains_map(&encoded) { host::get_value(key) } else { None };
-    write_merged(key, stored.as_deref(), &encoded, merge::reencode::<T>);
+    let encoded = encode_value(key, value);
+    // A value without a map has no position for an unknown field.
+    let stored = if encoded.has_map() { host::get_value(key) } else { None };
+    write_merged(key, stored.as_deref(), &encoded.into_bytes(), merge::reencode::<T>);
 }
 
 fn update_value<T: Value + Default, R>(key: &[u8], change: impl FnOnce(&mut T) -> R) -> R {
@@ -84,7 +96,8 @@ fn update_existing_value<T: Value, R>(key: &[u8], change: impl FnOnce(&mut T) ->
 
 fn write_changed<T: Value, R>(key: &[u8], stored: Option<&[u8]>, mut value: T, change: impl FnOnce(&mut T) -> R) -> R {
     let result = change(&mut value);
-    write_merged(key, stored, &cbor::encode(&value), merge::reencode::<T>);
+    let encoded = encode_value(key, &value);
+    write_merged(key, stored.filter(|_| encoded.has_map()), &encoded.into_bytes(), merge::reencode::<T>);
     result
 }
 

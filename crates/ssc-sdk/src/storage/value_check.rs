@@ -29,7 +29,7 @@ fn register_field(prefix: &str, reencode: Reencode) -> bool {
 pub fn check_values(describe_fields: fn(&mut Schema)) {
     let argument = get_argument();
     let mut reader = ArgumentReader::new(&argument, &["prefix", "values"]);
-    let (prefix, values): (String, Vec<Bytes>) = (reader.read_parameter(), reader.read_parameter());
+    let (prefix, values): (String, Vec<Bytes>) = (reader.read_parameter(|_| None), reader.read_parameter(|_| None));
     FIELDS.set(Some(Vec::new()));
     describe_fields(&mut Schema::default());
     let Some((_, reencode)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {

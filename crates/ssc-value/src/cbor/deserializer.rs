@@ -1,13 +1,14 @@
 //! The serde interface of [`Reader`].
 
+use std::any::type_name;
+
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor};
 
-use super::{Error, Head, NULL, Reader};
-
-const POSITIVE_BIGNUM_TAG: u64 = 2;
-const NEGATIVE_BIGNUM_TAG: u64 = 3;
-const EMPTY_ARRAY: u8 = 0x80;
+use super::{
+    ARRAY, BYTES, Error, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, Reader, SOME_HEAD, SOME_TAG, TEXT,
+    UNSIGNED, describe_f32_overflow, overflows_f32,
+};
 
 #[cold]
 #[inline(never)]
@@ -19,6 +20,7 @@ fn describe_unexpected(head: Head, expected: &dyn Expected) -> Error {
         Head::Text(_) => Unexpected::Str(""),
         Head::Array(_) => Unexpected::Seq,
         Head::Map(_) => Unexpected::Map,
+        Head::Tag(POSITIVE_BIGNUM_TAG | NEGATIVE_BIGNUM_TAG) => Unexpected::Other("an integer that is out of range"),
         Head::Tag(_) => Unexpected::Other("a tagged item"),
         Head::Bool(value) => Unexpected::Bool(value),
         Head::Null => Unexpected::Unit,
@@ -59,24 +61,94 @@ impl<'de> Reader<'de> {
         })
     }
 
-    fn visit_wide_integer<V: Visitor<'de>>(&mut self, head: Head, visitor: V) -> Result<V::Value, Error> {
-        let (is_negative, magnitude) = match head {
-            Head::Unsigned(value) => return visitor.visit_u64(value),
-            Head::Negative(value) => (true, u128::from(value)),
+    #[cold]
+    #[inline(never)]
+    fn describe_next_item(&mut self, expected: &dyn Expected) -> Error {
+        self.read_head().map_or_else(|error| error, |head| describe_unexpected(head, expected))
+    }
+
+    // The next three functions take less fuel than `read_head`, because they know the major type.
+
+    #[inline(never)]
+    fn read_unsigned(&mut self, expected: &dyn Expected) -> Result<u64, Error> {
+        self.read_argument(UNSIGNED).ok_or_else(|| self.describe_next_item(expected))
+    }
+
+    #[inline(never)]
+    fn read_string(&mut self, major_type: u8, expected: &dyn Expected) -> Result<&'de [u8], Error> {
+        let length = self.read_argument(major_type).ok_or_else(|| self.describe_next_item(expected))?;
+        self.read_slice(length)
+    }
+
+    #[inline(never)]
+    fn read_count(&mut self, major_type: u8, expected: &dyn Expected) -> Result<Option<usize>, Error> {
+        match self.read_argument(major_type) {
+            Some(count) => self.check_count(count).map(Some),
+            None if self.skip_byte(major_type | 31) => Ok(None),
+            None => Err(self.describe_next_item(expected)),
+        }
+    }
+
+    /// Returns whether the integer that starts with `head` is `-1 - n`, and `n`.
+    fn read_wide_integer(&mut self, head: Head, expected: &dyn Expected) -> Result<(bool, u128), Error> {
+        match head {
+            Head::Unsigned(value) => Ok((false, value.into())),
+            Head::Negative(value) => Ok((true, value.into())),
             Head::Tag(tag @ (POSITIVE_BIGNUM_TAG | NEGATIVE_BIGNUM_TAG)) => match self.read_head()? {
                 Head::Bytes(bytes) if bytes.len() <= 16 => {
-                    (tag == NEGATIVE_BIGNUM_TAG, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte)))
+                    Ok((tag == NEGATIVE_BIGNUM_TAG, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte))))
                 }
-                _ => return Err(describe_unexpected(head, &visitor)),
+                _ => Err(describe_unexpected(head, expected)),
             },
-            _ => return Err(describe_unexpected(head, &visitor)),
-        };
+            _ => Err(describe_unexpected(head, expected)),
+        }
+    }
+
+    /// Returns the float that is nearest to the number that starts with `head`.
+    #[inline(never)]
+    fn read_float(&mut self, head: Head, expected: &dyn Expected) -> Result<f64, Error> {
+        if let Head::Float(value) = head {
+            return Ok(value);
+        }
+        let (is_negative, magnitude) = self.read_wide_integer(head, expected)?;
+        Ok(if is_negative { -(magnitude.saturating_add(1) as f64) } else { magnitude as f64 })
+    }
+
+    fn visit_wide_integer<V: Visitor<'de>>(&mut self, head: Head, visitor: V) -> Result<V::Value, Error> {
+        if let Head::Unsigned(value) = head {
+            return visitor.visit_u64(value);
+        }
+        let (is_negative, magnitude) = self.read_wide_integer(head, &visitor)?;
         match i128::try_from(magnitude) {
             _ if !is_negative => visitor.visit_u128(magnitude),
             Ok(magnitude) => visitor.visit_i128(!magnitude),
             Err(_) => Err(describe_unexpected(head, &visitor)),
         }
     }
+
+    /// Visits an option at the start of a `SOME_TAG`.
+    #[cold]
+    fn visit_tagged_option<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value, Error> {
+        let (option_type, type_count) = (type_name::<V::Value>(), self.flat_option_types.len());
+        if self.flat_option_types.contains(&option_type) {
+            return match self.read_untagged_head()? {
+                Head::Null => visitor.visit_none(),
+                _ => Err(describe_unexpected(Head::Tag(SOME_TAG), &visitor)),
+            };
+        }
+        self.read_head()?;
+        let result = self.read_nested(|reader| visitor.visit_some(reader));
+        if result.is_err() && self.flat_option_types.len() == type_count {
+            self.flat_option_types.push(option_type);
+        }
+        result
+    }
+}
+
+/// Returns whether `T` is serde's buffer or a JSON value. They hold no 128-bit integers, so they get a float for one.
+fn is_limited_to_64_bits<T>() -> bool {
+    let name = type_name::<T>();
+    name.starts_with("serde::") || name.starts_with("serde_core::") || name.starts_with("serde_json::")
 }
 
 macro_rules! forward_methods {
@@ -95,13 +167,18 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     forward_methods!(deserialize_u8 deserialize_u16 deserialize_u32 => deserialize_u64);
     forward_methods!(deserialize_i8 deserialize_i16 deserialize_i32 => deserialize_i64);
     forward_methods!(deserialize_u128 => deserialize_i128);
-    forward_methods!(deserialize_f32 => deserialize_f64);
     forward_methods!(deserialize_string deserialize_identifier => deserialize_str);
     forward_methods!(deserialize_byte_buf => deserialize_bytes);
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.observations.has_untyped_item = true;
         match self.read_head()? {
             Head::Negative(value) if value <= i64::MAX as u64 => visitor.visit_i64(!(value as i64)),
+            Head::Tag(SOME_TAG) => self.read_nested(|reader| visitor.visit_some(reader)),
+            head @ (Head::Negative(_) | Head::Tag(_)) if is_limited_to_64_bits::<V::Value>() => {
+                let value = self.read_float(head, &visitor)?;
+                visitor.visit_f64(value)
+            }
             head @ (Head::Unsigned(_) | Head::Negative(_) | Head::Tag(_)) => self.visit_wide_integer(head, visitor),
             Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
             Head::Text(bytes) => visitor.visit_borrowed_str(validate_text(bytes)?),
@@ -121,10 +198,8 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Unsigned(value) => visitor.visit_u64(value),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let value = self.read_unsigned(&visitor)?;
+        visitor.visit_u64(value)
     }
 
     fn deserialize_i64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -141,12 +216,15 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Float(value) => visitor.visit_f64(value),
-            Head::Unsigned(value) => visitor.visit_f64(value as f64),
-            Head::Negative(value) => visitor.visit_f64(!i128::from(value) as f64),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let head = self.read_head()?;
+        let value = self.read_float(head, &visitor)?;
+        visitor.visit_f64(value)
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        let head = self.read_head()?;
+        let value = self.read_float(head, &visitor)?;
+        if overflows_f32(value) { Err(describe_f32_overflow()) } else { visitor.visit_f64(value) }
     }
 
     fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -161,25 +239,27 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Text(bytes) => visitor.visit_borrowed_str(validate_text(bytes)?),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let bytes = self.read_string(TEXT, &visitor)?;
+        visitor.visit_borrowed_str(validate_text(bytes)?)
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let bytes = self.read_string(BYTES, &visitor)?;
+        visitor.visit_borrowed_bytes(bytes)
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        if self.skip_byte(NULL[0]) { visitor.visit_none() } else { visitor.visit_some(self) }
+        if self.skip_byte(NULL[0]) {
+            visitor.visit_none()
+        } else if self.input.starts_with(&SOME_HEAD) {
+            self.visit_tagged_option(visitor)
+        } else {
+            visitor.visit_some(self)
+        }
     }
 
     fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        if self.skip_byte(NULL[0]) || self.skip_byte(EMPTY_ARRAY) {
+        if self.skip_byte(NULL[0]) || self.skip_byte(ARRAY) {
             return visitor.visit_unit();
         }
         Err(describe_unexpected(self.read_head()?, &visitor))
@@ -194,10 +274,8 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Array(count) => self.visit_container(count, false, |elements| visitor.visit_seq(elements)),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let count = self.read_count(ARRAY, &visitor)?;
+        self.visit_container(count, false, |elements| visitor.visit_seq(elements))
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
@@ -214,10 +292,9 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Map(count) => self.visit_container(count, false, |entries| visitor.visit_map(entries)),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let count = self.read_count(MAP, &visitor)?;
+        self.observations.has_map = true;
+        self.visit_container(count, false, |entries| visitor.visit_map(entries))
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -226,10 +303,8 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
         _: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Map(count) => self.visit_container(count, true, |entries| visitor.visit_map(entries)),
-            head => Err(describe_unexpected(head, &visitor)),
-        }
+        let count = self.read_count(MAP, &visitor)?;
+        self.visit_container(count, true, |entries| visitor.visit_map(entries))
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -238,14 +313,18 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
         _: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        match self.read_head()? {
-            Head::Text(name) => visitor.visit_enum(BorrowedStrDeserializer::new(validate_text(name)?)),
-            Head::Map(Some(1)) => self.read_nested(|reader| visitor.visit_enum(reader)),
-            head => Err(describe_unexpected(head, &visitor)),
+        if self.input.first().is_some_and(|byte| byte & 0xe0 == TEXT) {
+            let name = self.read_string(TEXT, &visitor)?;
+            return visitor.visit_enum(BorrowedStrDeserializer::new(validate_text(name)?));
         }
+        if !self.skip_byte(MAP | 1) && self.read_count(MAP, &visitor)? != Some(1) {
+            return Err(describe_unexpected(Head::Map(None), &visitor));
+        }
+        self.read_nested(|reader| visitor.visit_enum(reader))
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.observations.skipped_position = self.input.len();
         self.read_item()?;
         visitor.visit_unit()
     }
@@ -318,6 +397,11 @@ impl<'de> de::EnumAccess<'de> for &mut Reader<'de> {
     type Variant = Self;
 
     fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Self), Error> {
+        // Most replies are this variant, and UTF-8 validation is a large part of their cost.
+        if let Some(remainder) = self.input.strip_prefix(b"\x62Ok") {
+            self.input = remainder;
+            return Ok((seed.deserialize(BorrowedStrDeserializer::new("Ok"))?, self));
+        }
         Ok((seed.deserialize(&mut *self)?, self))
     }
 }

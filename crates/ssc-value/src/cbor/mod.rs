@@ -1,22 +1,75 @@
 //! The CBOR encoding of arguments, replies and stored values.
 //!
 //! A struct is a map by field name, an enum variant is its name or a map with one entry, and `()` and `None` are null.
-//! `minicbor-serde` encodes. The decoder is this crate's own, because it has to accept what a JSON client sends without a
-//! schema: null for `()`, and an integer for a float.
+//! A `Some` whose content would read as `None` has the tag [`SOME_TAG`]. The decoder also accepts what a JSON client
+//! sends without a schema, such as an integer for a float.
 
 mod deserializer;
+mod digest;
+mod exact;
 mod reader;
+mod round_trip;
+mod serializer;
+mod strict;
+mod writer;
 
+use std::cell::Cell;
 use std::fmt;
 
+pub use digest::compute_digest;
+use reader::Observations;
 pub use reader::{Head, Reader};
+pub use round_trip::{Fingerprint, check_decoding, encode_checked};
 use serde::de::{self, Expected, Unexpected};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, ser};
+pub use strict::Reencode;
+pub use writer::Writer;
 
 /// The encoding of `()` and `None`.
 pub const NULL: &[u8] = &[0xf6];
+/// Marks a `Some` whose content is null or has this tag itself, such as `Some(None)` and `Some(())`.
+pub const SOME_TAG: u64 = 122;
+/// The levels of arrays, maps and [`SOME_TAG`] in any value. It bounds the recursion on a guest stack of 64 KiB.
+pub const MAX_DEPTH: u32 = 128;
+/// The levels of a stored value. It is less than [`MAX_DEPTH`], so that a reply or an argument can contain any.
+pub const MAX_STORED_DEPTH: u32 = 64;
 
-/// Bytes that are not the CBOR encoding of the expected type.
+const UNSIGNED: u8 = 0x00;
+const NEGATIVE: u8 = 0x20;
+const BYTES: u8 = 0x40;
+const TEXT: u8 = 0x60;
+const ARRAY: u8 = 0x80;
+const MAP: u8 = 0xa0;
+const TAG: u8 = 0xc0;
+const SIMPLE: u8 = 0xe0;
+const FALSE: u8 = 0xf4;
+const FLOAT32: u8 = 0xfa;
+const FLOAT64: u8 = 0xfb;
+const BREAK: u8 = 0xff;
+const POSITIVE_BIGNUM_TAG: u64 = 2;
+const NEGATIVE_BIGNUM_TAG: u64 = 3;
+const SOME_HEAD: [u8; 2] = [TAG | 24, SOME_TAG as u8];
+
+thread_local! {
+    static CREATED_ERROR_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+#[cold]
+fn describe_excess_depth(max_depth: u32) -> Error {
+    Error::new(format_args!("the value is nested more than {max_depth} levels deep"))
+}
+
+/// Returns whether `value` is finite, but infinite as an `f32`.
+fn overflows_f32(value: f64) -> bool {
+    value.is_finite() && (value as f32).is_infinite()
+}
+
+#[cold]
+fn describe_f32_overflow() -> Error {
+    Error::new(format_args!("a number is out of range for f32"))
+}
+
+/// A value that has no CBOR encoding, or bytes that are not the encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 #[expect(clippy::box_collection, reason = "one word keeps every Result of the decoder small")]
@@ -27,7 +80,15 @@ impl Error {
     #[cold]
     #[inline(never)]
     pub fn new(message: fmt::Arguments) -> Self {
+        CREATED_ERROR_COUNT.set(CREATED_ERROR_COUNT.get().wrapping_add(1));
         Self(Box::new(fmt::format(message)))
+    }
+
+    /// Returns the number of errors that `operation` creates, including those that it discards, and its result.
+    fn count_instances<T>(operation: impl FnOnce() -> T) -> (u32, T) {
+        let start_count = CREATED_ERROR_COUNT.get();
+        let result = operation();
+        (CREATED_ERROR_COUNT.get().wrapping_sub(start_count), result)
     }
 
     /// Returns the description of the cause.
@@ -70,17 +131,27 @@ impl de::Error for Error {
     }
 }
 
+impl ser::Error for Error {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        de::Error::custom(message)
+    }
+}
+
+/// Returns the encoding of `value`, unless it exceeds [`MAX_DEPTH`] or its `Serialize` implementation fails.
+#[inline]
+pub fn try_encode<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>, Error> {
+    let mut writer = Writer::default();
+    value.serialize(&mut writer)?;
+    Ok(writer.output)
+}
+
 /// Returns the encoding of `value`.
 ///
 /// # Panics
 ///
-/// If the `Serialize` implementation of `value` returns an error.
+/// If [`try_encode`] fails.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut serializer = minicbor_serde::Serializer::new(Vec::with_capacity(128));
-    if let Err(error) = value.serialize(serializer.serialize_unit_as_null(true)) {
-        panic!("cannot encode a value as CBOR: {error}");
-    }
-    serializer.into_encoder().into_writer()
+    try_encode(value).unwrap_or_else(|error| panic!("cannot encode a value as CBOR: {error}"))
 }
 
 /// Decodes one value that spans all of `bytes`.

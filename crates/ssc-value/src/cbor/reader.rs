@@ -2,11 +2,7 @@
 
 use serde::Deserialize;
 
-use super::Error;
-
-const BREAK: u8 = 0xff;
-/// Bounds the recursion, because a service has a stack of 64 KiB.
-const MAX_DEPTH: u32 = 64;
+use super::{BREAK, Error, MAX_DEPTH, describe_excess_depth};
 
 /// The start of an item. A count of `None` means that a break ends the container.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,13 +32,72 @@ pub enum Head<'a> {
 /// A position in CBOR input.
 #[derive(Clone)]
 pub struct Reader<'a> {
-    input: &'a [u8],
+    pub(super) input: &'a [u8],
     depth: u32,
+    pub(super) observations: Observations,
+    /// The option types whose content has refused the null within a `SOME_TAG`. They read such an item as `None`, which
+    /// is what a `deserialize_with` function expects that wraps its result in `Some`.
+    pub(super) flat_option_types: Vec<&'static str>,
+}
+
+/// The requests of a type after which the decoded value may differ from the input.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Observations {
+    /// The length of the input from the last skipped item on, or 0.
+    pub skipped_position: usize,
+    /// The type took an item of any kind, as the buffer of a tagged, untagged or flattened type does.
+    pub has_untyped_item: bool,
+    /// The type took a map other than a struct, of whose duplicate keys it may keep one.
+    pub has_map: bool,
+}
+
+impl Observations {
+    #[inline]
+    pub fn may_discard_input(self) -> bool {
+        (self.skipped_position != 0) | self.has_untyped_item | self.has_map
+    }
 }
 
 #[cold]
+#[inline(never)]
+fn describe_surplus(length: usize) -> Error {
+    Error::new(format_args!("{length} bytes follow the CBOR value"))
+}
+
+#[cold]
+#[inline(never)]
 fn describe_truncation() -> Error {
     Error::new(format_args!("the CBOR input ends within an item"))
+}
+
+#[cold]
+#[inline(never)]
+fn describe_unsupported(initial_byte: u8) -> Error {
+    Error::new(format_args!("unsupported CBOR initial byte {initial_byte}"))
+}
+
+/// Splits the argument of a head from `input`, which follows an initial byte with this `additional_information`.
+#[inline(always)]
+pub(super) fn split_argument(additional_information: u8, input: &[u8]) -> Option<(u64, &[u8])> {
+    if additional_information < 24 {
+        return Some((additional_information.into(), input));
+    }
+    if additional_information > 27 {
+        return None;
+    }
+    let (bytes, remainder) = input.split_at_checked(1 << (additional_information & 3))?;
+    Some((if let [byte] = bytes { u64::from(*byte) } else { convert_big_endian(bytes) }, remainder))
+}
+
+/// The wider cases are not inlined, because fuel is also charged for branches that are not taken.
+#[inline(never)]
+fn convert_big_endian(bytes: &[u8]) -> u64 {
+    bytes.try_into().map_or_else(|_| convert_wide_big_endian(bytes), |bytes| u16::from_be_bytes(bytes).into())
+}
+
+#[inline(never)]
+fn convert_wide_big_endian(bytes: &[u8]) -> u64 {
+    bytes.as_chunks().0.iter().fold(0, |value, word| value << 32 | u64::from(u32::from_be_bytes(*word)))
 }
 
 fn convert_half_float(bits: u16) -> f64 {
@@ -58,8 +113,9 @@ fn convert_half_float(bits: u16) -> f64 {
 
 impl<'a> Reader<'a> {
     /// Starts at the first byte of `input`.
+    #[inline]
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, depth: 0 }
+        Self { input, depth: 0, observations: Observations::default(), flat_option_types: Vec::new() }
     }
 
     /// Returns whether all input is consumed.
@@ -68,16 +124,33 @@ impl<'a> Reader<'a> {
     }
 
     /// Fails unless all input is consumed.
+    #[inline]
     pub fn check_end(&self) -> Result<(), Error> {
         match self.input.len() {
             0 => Ok(()),
-            length => Err(Error::new(format_args!("{length} bytes follow the CBOR value"))),
+            length => Err(describe_surplus(length)),
         }
     }
 
     /// Decodes the next item.
+    #[inline]
     pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, Error> {
-        T::deserialize(self)
+        let input = self.input;
+        T::deserialize(&mut *self).or_else(|_| self.read_value_again(input))
+    }
+
+    /// Decodes from `input` on, and repeats that whenever a failure has extended `flat_option_types`.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn read_value_again<T: Deserialize<'a>>(&mut self, input: &'a [u8]) -> Result<T, Error> {
+        loop {
+            let type_count = self.flat_option_types.len();
+            self.input = input;
+            match T::deserialize(&mut *self) {
+                Err(_) if self.flat_option_types.len() > type_count => {}
+                result => return result,
+            }
+        }
     }
 
     /// Consumes the next byte if it is `expected`.
@@ -110,30 +183,33 @@ impl<'a> Reader<'a> {
     /// Runs `read` one level deeper.
     #[inline]
     pub fn read_nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
-        if self.depth == MAX_DEPTH {
-            return Err(Error::new(format_args!("the CBOR value is nested more than {MAX_DEPTH} levels deep")));
+        let depth = self.depth;
+        if depth >= MAX_DEPTH {
+            return Err(describe_excess_depth(MAX_DEPTH));
         }
-        self.depth += 1;
+        self.depth = depth + 1;
         let result = read(self);
-        self.depth -= 1;
+        self.depth = depth;
         result
     }
 
-    #[inline]
-    fn read_array<const N: usize>(&mut self) -> Result<[u8; N], Error> {
-        let (bytes, remainder) = self.input.split_first_chunk().ok_or_else(describe_truncation)?;
-        self.input = remainder;
-        Ok(*bytes)
+    /// Reads a head of `major_type` with a definite argument. It consumes nothing if the input starts otherwise.
+    #[inline(always)]
+    pub(super) fn read_argument(&mut self, major_type: u8) -> Option<u64> {
+        let (initial_byte, remainder) = self.input.split_first()?;
+        let argument;
+        (argument, self.input) = split_argument(initial_byte ^ major_type, remainder)?;
+        Some(argument)
     }
 
     /// Every byte, element or entry takes at least one byte, so a larger count is a truncation.
     #[inline]
-    fn check_count(&self, count: u64) -> Result<usize, Error> {
+    pub(super) fn check_count(&self, count: u64) -> Result<usize, Error> {
         if count <= self.input.len() as u64 { Ok(count as usize) } else { Err(describe_truncation()) }
     }
 
     #[inline]
-    fn read_slice(&mut self, length: u64) -> Result<&'a [u8], Error> {
+    pub(super) fn read_slice(&mut self, length: u64) -> Result<&'a [u8], Error> {
         let slice;
         (slice, self.input) = self.input.split_at(self.check_count(length)?);
         Ok(slice)
@@ -142,18 +218,17 @@ impl<'a> Reader<'a> {
     /// Reads the start of the next item, which includes the content of a string.
     #[inline(never)]
     pub fn read_head(&mut self) -> Result<Head<'a>, Error> {
-        let [initial_byte] = self.read_array()?;
-        let describe_unsupported = || Error::new(format_args!("unsupported CBOR initial byte {initial_byte}"));
-        let argument = match initial_byte & 0x1f {
-            small @ 0..24 => small.into(),
-            24 => u8::from_be_bytes(self.read_array()?).into(),
-            25 => u16::from_be_bytes(self.read_array()?).into(),
-            26 => u32::from_be_bytes(self.read_array()?).into(),
-            27 => u64::from_be_bytes(self.read_array()?),
-            _ if initial_byte == 0x9f => return Ok(Head::Array(None)),
-            _ if initial_byte == 0xbf => return Ok(Head::Map(None)),
-            _ => return Err(describe_unsupported()),
+        let (&initial_byte, remainder) = self.input.split_first().ok_or_else(describe_truncation)?;
+        let Some((argument, remainder)) = split_argument(initial_byte & 0x1f, remainder) else {
+            self.input = remainder;
+            return match initial_byte {
+                0x9f => Ok(Head::Array(None)),
+                0xbf => Ok(Head::Map(None)),
+                _ if initial_byte & 0x1f < 28 => Err(describe_truncation()),
+                _ => Err(describe_unsupported(initial_byte)),
+            };
         };
+        self.input = remainder;
         Ok(match initial_byte >> 5 {
             0 => Head::Unsigned(argument),
             1 => Head::Negative(argument),
@@ -168,18 +243,27 @@ impl<'a> Reader<'a> {
                 0xf9 => Head::Float(convert_half_float(argument as u16)),
                 0xfa => Head::Float(f32::from_bits(argument as u32).into()),
                 0xfb => Head::Float(f64::from_bits(argument)),
-                _ => return Err(describe_unsupported()),
+                _ => return Err(describe_unsupported(initial_byte)),
             },
         })
+    }
+
+    /// Reads the first head that is not a tag.
+    pub(super) fn read_untagged_head(&mut self) -> Result<Head<'a>, Error> {
+        loop {
+            match self.read_head()? {
+                Head::Tag(_) => {}
+                head => return Ok(head),
+            }
+        }
     }
 
     /// Skips one item with all that it contains, and returns its encoding.
     pub fn read_item(&mut self) -> Result<&'a [u8], Error> {
         let start = self.input;
-        let mut remaining_count = match self.read_head()? {
+        let mut remaining_count = match self.read_untagged_head()? {
             Head::Array(count) => count,
             Head::Map(count) => count.map(|count| 2 * count),
-            Head::Tag(_) => Some(1),
             _ => Some(0),
         };
         while self.has_next(&mut remaining_count) {

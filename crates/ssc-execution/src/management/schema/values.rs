@@ -47,7 +47,12 @@ impl Checker<'_> {
             Node::Text => decoder.str().ok().map(drop),
             Node::Bytes(length) => check_condition([0, decoder.bytes().ok()?.len()].contains(length)),
             Node::Option(_) if decoder.datatype().ok()? == Type::Null => decoder.null().ok(),
-            Node::Option(content) => self.check_item(*content, depth),
+            Node::Option(content) => {
+                if decoder.probe().tag().is_ok_and(|tag| tag.as_u64() == ssc_value::cbor::SOME_TAG) {
+                    decoder.tag().ok()?;
+                }
+                self.check_item(*content, depth)
+            }
             Node::List(element) => {
                 let count = decoder.array().ok()?;
                 self.check_each(count, |this| this.check_item(*element, depth))

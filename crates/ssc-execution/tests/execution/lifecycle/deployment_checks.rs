@@ -23,7 +23,8 @@ fn assert_conflict(outcome: RequestOutcome, expected: &str) {
 }
 
 fn set_payments(cluster: &mut Cluster, ids: std::ops::Range<u64>, variant: &str) {
-    let payment = BTreeMap::from([("type", variant), ("number", "4111")]);
+    let mut payment = BTreeMap::from([("type", variant)]);
+    payment.extend((variant == "Card").then_some(("number", "4111")));
     cluster.call_update(SERVICE, "set_payments", (ids.start, ids.end, payment))
 }
 

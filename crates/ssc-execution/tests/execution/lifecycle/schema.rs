@@ -111,6 +111,7 @@ fn upgrade_is_refused_exactly_if_a_stored_value_does_not_decode() {
     let cluster = &mut Cluster::new(1, build_limits());
     upgrade_value::<_, Option<i64>>(cluster, u32::MAX).unwrap();
     upgrade_value::<_, u8>(cluster, 255u64).unwrap();
+    upgrade_value::<_, Option<Option<u8>>>(cluster, Some(None::<u64>)).unwrap();
     upgrade_value::<_, i8>(cluster, -128i128).unwrap();
     upgrade_value::<_, i128>(cluster, u128::MAX >> 1).unwrap();
     upgrade_value::<_, Vec<u16>>(cluster, (1u8, 2u16)).unwrap();

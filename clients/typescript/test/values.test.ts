@@ -1,0 +1,79 @@
+/** Values of every serde type round-trip through the bindings, a call and storage. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { type Value, ValueCodec, ValueServiceCalls } from "./bindings/value-service.js";
+import { Cluster, ROOT } from "./harness.js";
+
+const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=1");
+after(() => cluster.stopCluster());
+await cluster.runCommand("deploy", "dev/values", `${ROOT}/examples/modules/value-service.wasm`);
+const service = new ValueServiceCalls("dev/values");
+const client = new ssc.Client({
+  clusterKeys: await cluster.exportKeys(),
+  gateways: [cluster.ready.gateway],
+  signer: await ssc.SigningKey.generateKey(),
+});
+
+let randomState = 1;
+
+function chooseOne<const T>(...choices: T[]): T {
+  randomState = (randomState * 48_271) % 2_147_483_647;
+  return choices[randomState % choices.length] as T;
+}
+
+function generateValue(depth: number): Value {
+  const some = new ssc.Some(null);
+  const generateFloat = () => chooseOne(0, -0, 2, -1.5, 2 ** 70, NaN, Infinity, -Infinity);
+  const generateText = () => chooseOne("", "\0", "\ufeffé🙂", "__proto__", "$some");
+  const generateChild = () => (depth === 0 ? "UnitVariant" : generateValue(depth - 1));
+  const buildTagged = (fields: Record<string, ssc.CborValue>) => ({ Buffered: new Map(Object.entries(fields)) });
+  return chooseOne<() => Value>(
+    () => ({ Bool: chooseOne(false, true) }),
+    () => ({ Narrow: [255, 65_535, chooseOne(23, 24, 2 ** 32 - 1), -128, -257, chooseOne(-1, -(2 ** 31))] }),
+    () => ({ Long: [chooseOne(0n, 2n ** 53n + 1n, 2n ** 64n - 1n), chooseOne(-(2n ** 53n), -(2n ** 63n))] }),
+    () => ({ Wide: [chooseOne(1n, 2n ** 64n, 2n ** 128n - 1n), chooseOne(-(2n ** 64n), -(2n ** 127n))] }),
+    () => ({ Float: [generateFloat(), generateFloat()] }),
+    () => ({ Char: chooseOne(0n, 0x10ffffn) }),
+    () => ({ Text: generateText() }),
+    () => ({ Bytes: new Uint8Array(chooseOne(0, 300)).fill(255) }),
+    () => ({ Units: [chooseOne(null, some), chooseOne(null, some)] }),
+    () => ({
+      Options: [
+        chooseOne<null | number | ssc.Some<null | typeof some>>(null, some, new ssc.Some(some), 1),
+        chooseOne(null, some),
+      ],
+    }),
+    () => ({ List: [generateChild(), generateChild(), generateChild()] }),
+    () => ({ ByText: new Map([[generateText(), generateChild()]]) }),
+    () => ({ ByTuple: new Map([null, some].map((option) => [[-1n, option], generateChild()])) }),
+    () => ({ Record: { content: generateChild(), note: chooseOne(null, generateText()) } }),
+    () => buildTagged({ kind: "Untagged", number: chooseOne<number | bigint>(2n, 256n, generateFloat()) }),
+    () => buildTagged({ kind: "Flattened", content: "UnitVariant", note: some }),
+  )();
+}
+
+test("generated values round-trip through a call and storage", async () => {
+  for (let index = 0; index < 40; index++) {
+    const value = { List: Array.from({ length: 20 }, () => generateValue(3)) };
+    assert.deepEqual(await client.update(service.forwardValue("dev/values", value)), { Ok: value });
+    assert.deepEqual(await client.query(service.getValue()), value);
+  }
+});
+
+test("a value that would lose a part is refused", async () => {
+  const misspelled = { Record: { content: "UnitVariant", nte: "x" } };
+  for (const [value, message] of [
+    [misspelled, /unknown field "nte"/],
+    [{ Long: [1n, 2n, 3n] }, /expected 2 elements, found 3/],
+    [{ Text: "🙂".slice(1) }, /lone surrogate/],
+  ] as const) {
+    assert.throws(() => ssc.encodeCbor(ValueCodec.encode(value as unknown as Value)), { name: "TypeError", message });
+  }
+  const call = ssc.buildCall("update", "dev/values", "set_value", [misspelled]);
+  await assert.rejects(client.update(call), { message: /unknown field `nte`/ });
+  assert.throws(() => ssc.decodeCbor(ssc.decodeHex("a201020103")), { message: /duplicate key/ });
+});

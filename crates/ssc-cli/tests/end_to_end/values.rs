@@ -1,0 +1,208 @@
+//! A value either round-trips through storage, calls, JSON and the client, or its write fails and commits nothing.
+
+#[path = "../../../../examples/value-service/src/model.rs"]
+mod model;
+
+use proptest::prelude::*;
+use proptest::test_runner::TestRunner;
+use serde::Serialize;
+use serde_json::json;
+use ssc_client::json::{convert_to_cbor, convert_to_json};
+use ssc_client::{Client, build_call, decode_cbor};
+use ssc_crypto::SigningKey;
+use ssc_types::Bytes;
+use tokio::runtime::Runtime;
+
+use self::model::{Fields, Marker, Newtype, Number, Tagged, Value};
+use crate::harness::Cluster;
+
+const VALUE_MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/value-service.wasm");
+
+#[derive(Serialize)]
+enum Source<'a> {
+    Flattened(&'a Value),
+}
+
+fn generate_value() -> impl Strategy<Value = Value> {
+    use prop::{collection, num, option};
+    let generate_f64 = || prop_oneof![num::f64::ANY, Just(2.0), Just(1e20)];
+    let generate_text = || prop_oneof![any::<String>(), "\\$(bytes|map|some)", "[a\0\u{feff}]?"];
+    let number = prop_oneof![
+        any::<u8>().prop_map(Number::Small),
+        (256u64..).prop_map(Number::Large),
+        generate_f64().prop_map(Number::Real),
+    ];
+    let leaf = prop_oneof![
+        Just(Value::UnitVariant),
+        any::<bool>().prop_map(Value::Bool),
+        any::<(u8, u16, u32, i8, i16, i32)>().prop_map(|(a, b, c, d, e, f)| Value::Narrow(a, b, c, d, e, f)),
+        (any::<(u64, i64)>(), 0..64).prop_map(|((a, b), shift)| Value::Long(a >> shift, b >> shift)),
+        (any::<(u128, i128)>(), 0..128).prop_map(|((a, b), shift)| Value::Wide(a >> shift, b >> shift)),
+        (num::f32::ANY, generate_f64()).prop_map(|(a, b)| Value::Float(a, b)),
+        any::<char>().prop_map(Value::Char),
+        generate_text().prop_map(Value::Text),
+        any::<Vec<u8>>().prop_map(|bytes| Value::Bytes(bytes.into())),
+        (any::<Option<()>>(), option::of(Just(Marker))).prop_map(|(a, b)| Value::Units(a, b)),
+        any::<(Option<Option<Option<u8>>>, Option<Option<u8>>)>().prop_map(|(a, b)| Value::Options(a, b.map(Newtype))),
+        number.prop_map(|number| Value::Buffered(Box::new(Tagged::Untagged { number }))),
+    ];
+    leaf.prop_recursive(4, 16, 3, move |value| {
+        prop_oneof![
+            collection::vec(value.clone(), 0..4).prop_map(Value::List),
+            collection::btree_map(generate_text(), value.clone(), 0..3).prop_map(Value::ByText),
+            collection::btree_map((-1..2i64, any::<Option<()>>()), value.clone(), 0..3).prop_map(Value::ByTuple),
+            (value.clone(), any::<Option<String>>())
+                .prop_map(|(content, note)| Value::Record { content: Box::new(content), note }),
+            (value, any::<Option<Option<String>>>()).prop_map(|(content, note)| {
+                Value::Buffered(Box::new(Tagged::Flattened { fields: Fields { content, note } }))
+            }),
+        ]
+    })
+}
+
+/// Returns whether serde can decode `value`, which is within a tagged enum if `is_buffered`.
+fn is_decodable(value: &Value, is_buffered: bool) -> bool {
+    let check_child = |child| is_decodable(child, is_buffered);
+    match value {
+        Value::Wide(..) | Value::Char(_) => !is_buffered,
+        Value::List(elements) => elements.iter().all(check_child),
+        Value::ByText(entries) => entries.values().all(check_child),
+        Value::ByTuple(entries) => entries.values().all(check_child),
+        Value::Record { content, .. } => check_child(content),
+        Value::Buffered(tagged) if let Tagged::Flattened { fields } = &**tagged => is_decodable(&fields.content, true),
+        _ => true,
+    }
+}
+
+struct User {
+    runtime: Runtime,
+    client: Client,
+    key: SigningKey,
+}
+
+impl User {
+    /// Runs an update. With `uses_json`, the argument and the reply are converted as by the command line.
+    fn run_update(
+        &self,
+        service: &str,
+        method: &str,
+        arguments: impl Serialize,
+        uses_json: bool,
+    ) -> Result<Bytes, String> {
+        let convert = |cbor: &[u8]| {
+            Bytes::from(if uses_json { convert_to_cbor(convert_to_json(cbor).get()).unwrap() } else { cbor.to_vec() })
+        };
+        let mut call = build_call(service, method, &arguments).unwrap();
+        call.argument = convert(&call.argument);
+        let outcome = self.runtime.block_on(self.client.update(&self.key, call)).unwrap();
+        outcome.get_reply().map(|reply| convert(reply)).map_err(|error| error.to_string())
+    }
+}
+
+#[test]
+fn every_value_round_trips_or_its_write_fails() {
+    let cluster = Cluster::start(2, 1);
+    let [caller, callee] = [0, 1].map(|group| cluster.deploy("values", group, VALUE_MODULE).name);
+    let user = User { runtime: Runtime::new().unwrap(), client: cluster.create_client(), key: cluster.load_key() };
+    // The `Debug` text tells -0.0 from 0.0, and equates two NaNs.
+    let read_stored = || {
+        format!(
+            "{:?}",
+            decode_cbor::<Option<Value>>(&user.run_update(&callee, "get_value", (), false).unwrap()).unwrap()
+        )
+    };
+    let result = TestRunner::deterministic().run(&(generate_value(), any::<bool>()), |(value, uses_json)| {
+        let mut expected = read_stored();
+        let reply = user.run_update(&caller, "forward_value", (&callee, &value), uses_json);
+        prop_assert_eq!(reply.is_ok(), is_decodable(&value, false), "{:?}", reply);
+        if let Ok(reply) = reply {
+            expected = format!("Some({value:?})");
+            let reply: Result<Option<Value>, ssc_sdk::CallError> = decode_cbor(&reply).unwrap();
+            prop_assert_eq!(&format!("{:?}", reply.unwrap()), &expected);
+        }
+        prop_assert_eq!(&read_stored(), &expected);
+
+        let reply = user.run_update(&callee, "write_value", (Source::Flattened(&value), "Cell"), uses_json);
+        prop_assert_eq!(reply.is_ok(), is_decodable(&value, true), "{:?}", reply);
+        if reply.is_ok() {
+            expected =
+                format!("Some(Buffered({:?}))", Tagged::Flattened { fields: Fields { content: value, note: None } });
+        }
+        prop_assert_eq!(read_stored(), expected);
+        Ok(())
+    });
+    result.unwrap();
+}
+
+#[test]
+fn unreadable_value_fails_its_write_with_the_cause() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("values", 0, VALUE_MODULE);
+    let assert_failure = |source: &serde_json::Value, destination: &str, causes: [&str; 2]| {
+        let outcome = service.run("call", "write_value", json!([source, destination])).parse_json(5);
+        assert!(causes.iter().all(|cause| outcome["message"].as_str().unwrap().contains(cause)), "{outcome}");
+    };
+    for (destination, subject) in [
+        ("Cell", "storage field `cell`"),
+        ("Map", "storage field `map`"),
+        ("Log", "storage field `log`"),
+        ("Call", "parameter `value`"),
+        ("Timer", "parameter `value`"),
+        ("Reply", "the reply"),
+    ] {
+        assert_failure(&json!({"Flattened": {"Wide": [1, 1]}}), destination, [subject, "u128 is not supported"]);
+        assert_failure(&json!({"Large": 5}), destination, [subject, "would decode as a different value"]);
+        assert_failure(&json!({"NestedLists": 65}), destination, [subject, "levels deep"]);
+    }
+    assert_failure(&json!({"NestedLists": 65}), "Event", ["cannot encode", "more than 128 levels deep"]);
+    assert_failure(&json!({"NestedLists": 33}), "Cell", ["cannot store", "more than 64 levels deep"]);
+    assert_eq!(service.query("get_write_count", json!([])), 0);
+
+    service.call("write_value", json!([{"NestedLists": 32}, "Cell"]));
+    let deepest = cluster.run(&["call", &service.name, "write_value", r#"[{"NestedLists":64},"Reply"]"#]);
+    assert_eq!(deepest.stdout.matches("List").count(), 64, "{}", deepest.stderr);
+}
+
+#[test]
+fn growing_value_stays_readable_at_the_depth_limit() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("values", 0, VALUE_MODULE);
+    (0..31).for_each(|_| _ = service.call("nest_comment", json!([])));
+    let outcome = service.run("call", "nest_comment", json!([])).parse_json(5);
+    assert!(outcome["message"].as_str().unwrap().contains("nested more than 64 levels"), "{outcome}");
+    assert_eq!(service.query("list_comments", json!([])).to_string().matches("replies").count(), 32);
+}
+
+#[test]
+fn unknown_field_from_a_service_is_skipped() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("values", 0, VALUE_MODULE);
+    assert_eq!(service.call("send_newer_comment", json!([])), json!({"Ok": null}));
+    assert_eq!(service.query("list_comments", json!([])), json!([{"replies": []}]));
+}
+
+#[test]
+fn json_argument_is_stored_as_written_or_refused() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("values", 0, VALUE_MODULE);
+    let set_value = |value: &str| cluster.run(&["call", &service.name, "set_value", &format!("[{value}]"), "--json"]);
+    for (value, expected) in [
+        (r#"{"Float":[-0,100000000000000000000]}"#, r#"{"Float":[-0.0,1e20]}"#),
+        (r#"{"Float":[1,-10000000000000000000000000000000000000000]}"#, r#"{"Float":[1.0,-1e40]}"#),
+        (r#"{"Buffered":{"kind":"Untagged","number":100000000000000000000}}"#, r#""number":1e20}"#),
+        (r#"{"Units":[{"$some":null},null]}"#, r#"{"Units":[{"$some":null},null]}"#),
+    ] {
+        let output = set_value(value).stdout;
+        assert!(output.contains(expected), "{value}: {output}");
+    }
+    for (value, expected) in [
+        (r#"{"List":[{"Record":{"content":"UnitVariant","nte":"x"}}]}"#, "unknown field `nte`"),
+        (r#"{"Buffered":{"kind":"Flattened","content":"UnitVariant","nte":"x"}}"#, "unknown field `nte`"),
+        (r#"{"ByText":{"$map":[["a",{"Bool":true}],["a",{"Bool":false}]]}}"#, "duplicate key `a`"),
+        (r#"{"Float":[1e39,0]}"#, "out of range for f32"),
+    ] {
+        let outcome = set_value(value).parse_json(5);
+        assert!(outcome["message"].as_str().unwrap().contains(expected), "{value}: {outcome}");
+    }
+    assert_eq!(service.query("get_value", json!([])), json!({"Units": [{"$some": null}, null]}));
+}

@@ -1,0 +1,63 @@
+//! Selects the checks of a parameter or a reply by the traits of its type.
+//!
+//! A method needs only one direction of serde for each. If the type has both, an inherent function of [`TypeProbe`] has
+//! priority over that of [`OneDirection`].
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+
+use crate::cbor::{self, Error, Fingerprint};
+use crate::storage::Value;
+
+/// The checks of a type that implements both `Serialize` and `Deserialize`.
+pub struct TypeProbe<T>(PhantomData<T>);
+
+impl<T> TypeProbe<T> {
+    /// Infers `T` from a value.
+    pub fn new(_: &T) -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<T: Value> TypeProbe<T> {
+    /// Returns the encoding of a decoded parameter.
+    pub fn reencode_parameter(value: &T) -> Option<Vec<u8>> {
+        cbor::try_encode(value).ok()
+    }
+
+    /// Decodes an encoded parameter.
+    #[inline]
+    pub fn check_decoding(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
+        cbor::check_decoding::<T>(encoded)
+    }
+
+    /// Encodes a reply if it round-trips.
+    #[inline]
+    pub fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error> {
+        cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
+    }
+}
+
+/// The fallback of [`TypeProbe`].
+pub trait OneDirection<T> {
+    /// Returns `None`.
+    fn reencode_parameter(_: &T) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Accepts any encoding.
+    fn check_decoding(_: &[u8]) -> Result<Option<Fingerprint>, Error> {
+        Ok(None)
+    }
+
+    /// Encodes a reply.
+    fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error>
+    where
+        T: Serialize,
+    {
+        cbor::try_encode(value)
+    }
+}
+
+impl<T> OneDirection<T> for TypeProbe<T> {}

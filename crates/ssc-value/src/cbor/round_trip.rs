@@ -1,0 +1,97 @@
+//! Checks before a write that the value will decode to itself.
+//!
+//! A serializer cannot see whether a type is untagged, internally tagged or validated on input, so the encoding is
+//! decoded. Unless that shows that the type reads exactly what was written, both values are compared by [`Fingerprint`].
+
+use std::any::type_name;
+use std::mem::discriminant;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::exact::is_decoded_exactly;
+use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest};
+
+/// All that serde shows of a value.
+pub struct Fingerprint {
+    encoded: Vec<u8>,
+    type_digest: u64,
+}
+
+impl Fingerprint {
+    #[cold]
+    fn new<T: Serialize + ?Sized>(value: &T) -> Result<Self, Error> {
+        let mut writer = Writer::<true>::new(MAX_DEPTH);
+        writer.write_value(value)?;
+        Ok(Self { type_digest: writer.type_digest, encoded: writer.output })
+    }
+
+    /// Fails unless `value` has this fingerprint.
+    pub fn check_value<T: Serialize + ?Sized>(&self, value: &T) -> Result<(), Error> {
+        self.check_equality(&Self::new(value)?)
+    }
+
+    #[cold]
+    fn check_equality(&self, other: &Self) -> Result<(), Error> {
+        let is_equal = self.type_digest == other.type_digest
+            && (self.encoded == other.encoded || compute_digest(&self.encoded)? == compute_digest(&other.encoded)?);
+        if is_equal { Ok(()) } else { Err(describe_change()) }
+    }
+}
+
+#[cold]
+fn describe_change() -> Error {
+    Error::new(format_args!(
+        "it would decode as a different value; look for an earlier variant of an untagged enum that also matches, a key \
+         that two flattened fields share, or a skipped field that differs from its default"
+    ))
+}
+
+#[cold]
+fn describe_undecodable(cause: Error, is_buffered: bool) -> Error {
+    let hint =
+        if is_buffered { "; serde cannot decode u128, i128 or char within tag, untagged or flatten" } else { "" };
+    Error::new(format_args!("it would not decode: {cause}{hint}"))
+}
+
+#[cold]
+#[inline(never)]
+fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
+    let mut reader = Reader::new(encoded);
+    let result = reader.read_value_again(encoded).and_then(|value| reader.check_end().map(|()| value));
+    result.map_err(|error| describe_undecodable(error, reader.observations.has_untyped_item))
+}
+
+/// Fails unless `encoded` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
+#[inline]
+pub fn check_decoding<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
+    if is_decoded_exactly::<T>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded) }
+}
+
+#[cold]
+#[inline(never)]
+fn decode_fingerprint<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
+    Fingerprint::new(&decode_again::<T>(encoded)?).map(Some)
+}
+
+/// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
+#[inline]
+pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, max_depth: u32) -> Result<Writer, Error> {
+    let mut writer = Writer::new(max_depth);
+    value.serialize(&mut writer)?;
+    if !is_decoded_exactly::<T>(&writer.output) {
+        compare_decoded(value, &writer.output)?;
+    }
+    Ok(writer)
+}
+
+#[cold]
+#[inline(never)]
+fn compare_decoded<T: Serialize + DeserializeOwned>(value: &T, encoded: &[u8]) -> Result<(), Error> {
+    let decoded: T = decode_again(encoded)?;
+    // Serde shows nothing of an untagged newtype variant. A borrowed `Cow` decodes as an equal owned one.
+    if discriminant(&decoded) != discriminant(value) && !type_name::<T>().starts_with("alloc::borrow::Cow<") {
+        return Err(describe_change());
+    }
+    Fingerprint::new(&decoded)?.check_value(value)
+}

@@ -1,0 +1,162 @@
+//! What is encoded decodes to an equal value, or the encoding fails.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt::Debug;
+use std::net::Ipv4Addr;
+
+use proptest::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use ssc_value::Bytes;
+use ssc_value::cbor::{MAX_DEPTH, Reader, decode, encode, encode_checked, try_encode};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Tagged<T> {
+    Only { content: T },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Untagged<A, B> {
+    First(A),
+    Second(B),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Flattened<T> {
+    id: u8,
+    #[serde(flatten)]
+    others: BTreeMap<String, T>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Transparent(Option<u8>);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Chain(Option<Box<Chain>>);
+
+#[track_caller]
+fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+    assert_eq!(decode(&encode_checked(&value, MAX_DEPTH).unwrap().into_bytes()), Ok(value));
+}
+
+#[track_caller]
+fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
+    let message = encode_checked(&value, MAX_DEPTH).map(drop).unwrap_err().into_message();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn nested_options_round_trip_in_any_position() {
+    for value in [None, Some(None), Some(Some(None)), Some(Some(Some(())))] {
+        assert_round_trip((value, BTreeMap::from([(value, [value])]), Ok::<_, ()>(value)));
+        assert_round_trip(Tagged::Only { content: value });
+        assert_round_trip(Untagged::<u8, _>::Second(value));
+        assert_round_trip(Flattened { id: 1, others: [("a".into(), value)].into() });
+    }
+    assert_round_trip([None, Some(Transparent(None)), Some(Transparent(Some(1)))]);
+    assert_eq!(encode(&(Some(Some(())), Some(Some(1)))), b"\x82\xd8\x7a\xd8\x7a\xf6\x01");
+}
+
+#[test]
+fn field_that_tells_null_from_absent_round_trips() {
+    fn wrap_in_some<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Option<u8>>, D::Error> {
+        Deserialize::deserialize(input).map(Some)
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Patch {
+        #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "wrap_in_some")]
+        wrapped: Option<Option<u8>>,
+        plain: Option<Option<u8>>,
+    }
+    for value in [None, Some(None), Some(Some(1))] {
+        assert_round_trip(Patch { wrapped: value, plain: value });
+    }
+}
+
+#[test]
+fn value_that_would_not_decode_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct Required {
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        tags: Vec<u8>,
+    }
+    assert_refusal(Tagged::Only { content: 1u128 }, "u128 is not supported");
+    assert_refusal([Untagged::<bool, _>::Second(i128::MIN)], "did not match any variant");
+    assert_refusal(Flattened { id: 1, others: [("a".into(), -1i128)].into() }, "i128 is not supported");
+    assert_refusal(Tagged::Only { content: 'a' }, "expected a character");
+    assert_refusal(Tagged::Only { content: Ipv4Addr::LOCALHOST }, "expected IPv4 address");
+    assert_refusal(Flattened { id: 1, others: [("id".into(), 2)].into() }, "duplicate field `id`");
+    assert_refusal(Required { tags: Vec::new() }, "missing field `tags`");
+}
+
+#[test]
+fn value_that_would_change_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Short {
+        #[serde(default, skip_serializing_if = "Clone::clone")]
+        is_set: bool,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Email(String);
+    assert_round_trip(Short { is_set: false });
+    assert_refusal(Short { is_set: true }, "different value");
+    assert_refusal([Untagged::<u8, u64>::Second(5)], "different value");
+    assert_refusal([Untagged::<f64, u128>::Second(u128::MAX)], "different value");
+    assert_refusal([Untagged::<String, _>::Second(Email("a".into()))], "different value");
+    assert_refusal([Untagged::<String, _>::Second(Bytes(b"a".into()))], "different value");
+    assert_refusal([Untagged::<Short, _>::Second(Tagged::Only { content: 1 })], "different value");
+    assert_refusal(Untagged::<u8, u8>::Second(5), "different value");
+}
+
+#[test]
+fn hash_tables_and_nan_are_not_mistaken_for_changes() {
+    let content = (HashSet::<u32>::from_iter(0..50), HashMap::<u8, u8>::from_iter((0..50).zip(1..)));
+    assert_round_trip(Tagged::Only { content });
+    assert!(encode_checked(&Tagged::Only { content: f32::from_bits(0x7f80_0001) }, MAX_DEPTH).is_ok());
+}
+
+#[test]
+fn encoder_and_decoder_have_the_same_depth_limit() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Tree {
+        Leaf(u128),
+        Branch(Box<Tree>),
+    }
+    let build_chain = |depth| (0..depth).fold(Chain(None), |chain, _| Chain(Some(chain.into())));
+    let build_tree = |depth| (1..depth).fold(Tree::Leaf(u128::MAX), |tree, _| Tree::Branch(tree.into()));
+    assert_round_trip(build_chain(MAX_DEPTH));
+    assert_round_trip(build_tree(MAX_DEPTH));
+    assert!(Reader::new(&encode(&build_tree(MAX_DEPTH))).read_item().is_ok());
+    assert!(try_encode(&build_chain(MAX_DEPTH + 1)).is_err() && try_encode(&build_tree(MAX_DEPTH + 1)).is_err());
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Variant {
+    Unit,
+    Tuple(u128, i128, i64),
+    Struct { bytes: Bytes },
+}
+
+proptest! {
+    /// Version 1 of the SDK encoded with `minicbor-serde`.
+    #[test]
+    fn encoding_equals_that_of_version_1(
+        scalars: (bool, u8, u16, u32, u64, (i8, i16, i32), f32, f64, char, ()),
+        containers: (Option<String>, Vec<Result<(), u8>>, BTreeMap<(u8, char), [u16; 2]>),
+        wide: (u128, i128),
+        shift in 0..128,
+        bytes: Vec<u8>,
+    ) {
+        let tuple = Variant::Tuple(wide.0 >> shift, wide.1 >> shift, (wide.1 >> shift) as i64);
+        let variants = [Variant::Unit, tuple, Variant::Struct { bytes: bytes.into() }];
+        let flattened = Flattened { id: 1, others: [("a".into(), Tagged::Only { content: scalars.4 })].into() };
+        let value = (scalars, containers, variants, flattened);
+        let mut serializer = minicbor_serde::Serializer::new(Vec::new());
+        value.serialize(serializer.serialize_unit_as_null(true)).unwrap();
+        prop_assert_eq!(encode(&value), serializer.into_encoder().into_writer());
+        assert_round_trip(value);
+    }
+}

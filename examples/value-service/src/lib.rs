@@ -1,0 +1,121 @@
+//! Stores and forwards values of every serde type, for the round-trip tests. It has no authorization.
+
+mod model;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::{CallError, Cell, Log, Map, ServiceName, emit_event, get_service_name};
+
+use crate::model::{Fields, Number, Tagged, Value};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Comment {
+    replies: Vec<Comment>,
+}
+
+/// A way in which a value leaves an invocation.
+#[derive(Serialize, Deserialize)]
+pub enum Destination {
+    Cell,
+    Map,
+    Log,
+    Call,
+    Timer,
+    Event,
+    Reply,
+}
+
+/// Builds a value that an argument may be unable to carry.
+#[derive(Serialize, Deserialize)]
+pub enum Source {
+    Flattened(Value),
+    Large(u64),
+    /// Each list takes two levels.
+    NestedLists(u32),
+}
+
+impl Source {
+    fn build_value(self) -> Value {
+        match self {
+            Self::Flattened(content) => {
+                Value::Buffered(Box::new(Tagged::Flattened { fields: Fields { content, note: None } }))
+            }
+            Self::Large(number) => Value::Buffered(Box::new(Tagged::Untagged { number: Number::Large(number) })),
+            Self::NestedLists(count) => (0..count).fold(Value::UnitVariant, |value, _| Value::List(vec![value])),
+        }
+    }
+}
+
+#[ssc_sdk::service]
+pub struct ValueService {
+    write_count: Cell<u64>,
+    cell: Cell<Value>,
+    map: Map<u8, Value>,
+    log: Log<Value>,
+    comment: Cell<Comment>,
+}
+
+#[ssc_sdk::service]
+impl ValueService {
+    #[update]
+    fn set_value(&mut self, value: Value) -> Option<Value> {
+        self.cell.set(&value);
+        self.cell.get()
+    }
+
+    #[query]
+    fn get_value(&self) -> Option<Value> {
+        self.cell.get()
+    }
+
+    #[update]
+    async fn forward_value(&self, peer: ServiceName, value: Value) -> Result<Option<Value>, CallError> {
+        ValueServiceClient::new(peer).set_value(value).await
+    }
+
+    /// Increments the write count, and then sends the value of `source` to `destination`.
+    #[update]
+    fn write_value(&mut self, source: Source, destination: Destination) -> Option<Value> {
+        self.write_count.update(|count| *count += 1);
+        let value = source.build_value();
+        match destination {
+            Destination::Cell => self.cell.set(&value),
+            Destination::Map => self.map.overwrite(&0, &value),
+            Destination::Log => _ = self.log.append(&value),
+            Destination::Call => ValueServiceClient::new(get_service_name()).into_one_way().set_value(value).unwrap(),
+            Destination::Timer => assert!(ValueServiceClient::schedule_after_ms(0).set_value(value).is_ok()),
+            Destination::Event => _ = emit_event(&value),
+            Destination::Reply => return Some(value),
+        }
+        None
+    }
+
+    #[query]
+    fn get_write_count(&self) -> u64 {
+        self.write_count.get().unwrap_or(0)
+    }
+
+    /// Makes the stored comment the reply to a new one.
+    #[update]
+    fn nest_comment(&mut self) {
+        self.comment.update(|comment| comment.replies = vec![std::mem::take(comment)]);
+    }
+
+    #[update]
+    fn set_comment(&mut self, comment: Comment) {
+        self.comment.set(&comment);
+    }
+
+    /// Calls `set_comment` as a version of the service would whose `Comment` has another field.
+    #[update]
+    async fn send_newer_comment(&self) -> Result<(), CallError> {
+        let comment = BTreeMap::<_, [u8; 0]>::from([("replies", []), ("likes", [])]);
+        ssc_sdk::call(get_service_name(), "set_comment", (comment,)).await
+    }
+
+    #[query]
+    fn list_comments(&self) -> Vec<Comment> {
+        self.comment.get().into_iter().collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! Types that cover serde's data model. The Rust tests include this file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_sdk::Bytes;
+
+#[ssc_sdk::describe]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Value {
+    UnitVariant,
+    Bool(bool),
+    Narrow(u8, u16, u32, i8, i16, i32),
+    Long(u64, i64),
+    Wide(u128, i128),
+    Float(f32, f64),
+    Char(char),
+    Text(String),
+    Bytes(Bytes),
+    Units(Option<()>, Option<Marker>),
+    Options(Option<Option<Option<u8>>>, Option<Newtype>),
+    List(Vec<Value>),
+    ByText(BTreeMap<String, Value>),
+    ByTuple(BTreeMap<(i64, Option<()>), Value>),
+    Record { content: Box<Value>, note: Option<String> },
+    Buffered(Box<Tagged>),
+}
+
+#[ssc_sdk::describe]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marker;
+
+#[ssc_sdk::describe]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Newtype(pub Option<u8>);
+
+/// Serde decodes it through a buffer, which cannot hold every value.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+pub enum Tagged {
+    Flattened {
+        #[serde(flatten)]
+        fields: Fields,
+    },
+    Untagged {
+        number: Number,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fields {
+    pub content: Value,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<Option<String>>,
+}
+
+/// A `Large` below 256 would decode as `Small`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Number {
+    Small(u8),
+    Large(u64),
+    Real(f64),
+}
