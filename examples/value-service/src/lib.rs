@@ -15,7 +15,7 @@ pub struct Comment {
 }
 
 /// A way in which a value leaves an invocation.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub enum Destination {
     Cell,
     Map,
@@ -27,7 +27,7 @@ pub enum Destination {
 }
 
 /// Builds a value that an argument may be unable to carry.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub enum Source {
     Flattened(Value),
     Large(u64),

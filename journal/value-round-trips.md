@@ -1,0 +1,47 @@
+# Values that round-trip
+
+## Problem
+
+A write was acknowledged, and its value then changed or could not be read. `Some(None)` read as `None`. A `u128` in a
+`#[serde(tag)]` enum did not decode, because serde's buffer has no 128-bit integers. Only the decoder limited the depth.
+A misspelled optional field of an argument was skipped. The same kind includes `char` and `IpAddr` in that buffer,
+overlapping untagged variants, and `skip_serializing_if` without a matching default.
+
+## Checking a write
+
+A serializer cannot see that a type is untagged or internally tagged, so the only general check is to decode what was
+encoded. Fuel of `cargo bench -p ssc-runtime --bench beryl`; each row includes the rows above it:
+
+| Variant | `send_message` | `transfer` | `post`, 75 calls |
+|---|---|---|---|
+| No check, `minicbor-serde` | 12,305 | 32,190 | 518,901 |
+| Own encoder, and the normal decoder as the check | 15,451 | 38,646 | 669,675 |
+| A second deserializer without error data as the check | 13,797 | 37,555 | 614,349 |
+| Small hot functions; no merge scan for a value without a map | 12,181 | 32,766 | 580,646 |
+| One caller of that deserializer; cheaper heads and variants | 12,266 | 31,906 | 522,391 |
+| Forced inlining, which removes the copy of a `Bytes`; cold code moved out | 11,969 | 31,033 | 483,073 |
+
+The first guess was that one capacity check per head would make the encoder cheaper. It made it dearer, because fuel is
+charged in advance for branches that are not taken. The totals also hid a regression: with the fifth row, the first
+transaction of a post to 10,000 feeds took 52.6 million fuel instead of 47.3, above the limit. It now takes 47.2.
+
+The price is code. Beryl's modules grew by 20 to 29%, and loading a module costs in proportion.
+
+## Other choices
+
+- `Some(None)` could have been refused. A tag is as cheap, and leaves the encoding of every other value as it was. It broke
+  fields whose `deserialize_with` wraps its result in `Some`, so the decoder reads the tag as null where its content fails.
+- `char` as text would pass through serde's buffer, but stored map keys would then have two encodings. The write fails instead.
+- With one depth limit, a value stored at the limit could not be returned in a `Result`. So storage has half the limit of messages.
+- Unknown fields are refused only from clients. Refusing them from services would fail calls between the two versions
+  of a rollout, in any order of deployment.
+- Serde drops an unknown field of a buffered type unobserved. Comparing the argument with its encoding after decoding
+  reports aliases too, so each difference is confirmed by a probe; `strict.rs` describes it. Probes have a budget, because
+  one per field is quadratic.
+- The merge of unknown fields compared lengths to detect a harmful copy. With an aliased variant as a map key, it let the
+  old entry replace the written one. It now compares digests.
+
+## Not detected
+
+Two untagged newtype variants with the same content make the same serializer calls. `mem::discriminant` tells them apart
+at the top of a value, but serde passes nested values as `?Sized`.
