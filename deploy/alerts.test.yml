@@ -215,6 +215,20 @@ tests:
               summary: Group 0 uses 90% of its storage capacity
               runbook: docs/runbooks.md#sscstoragefilling
 
+  - name: a full disk fires until the replica has resumed
+    interval: 15s
+    input_series:
+      - { series: 'ssc_phase{group="0",member="1",phase="disk_full"}', values: '0 1 0 1 0x20' }
+    alert_rule_test:
+      - eval_time: 30s
+        alertname: SscDiskFull
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "0", member: "1", phase: disk_full }
+            exp_annotations:
+              summary: Replica 0.1 has halted on a full disk
+              runbook: docs/runbooks.md#sscdiskfull
+      - { eval_time: 4m, alertname: SscDiskFull }
+
   - name: a divergence that one scrape saw fires until the replica is repaired
     interval: 15s
     input_series:

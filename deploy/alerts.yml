@@ -141,6 +141,13 @@ groups:
           summary: The disk of replica {{ $labels.group }}.{{ $labels.member }} has {{ $value | humanizePercentage }} left
           runbook: docs/runbooks.md#sscdiskalmostfull
 
+      - alert: SscDiskFull
+        expr: max_over_time(ssc_phase{phase="disk_full"}[2m]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Replica {{ $labels.group }}.{{ $labels.member }} has halted on a full disk
+          runbook: docs/runbooks.md#sscdiskfull
+
       - alert: SscStorageFilling
         expr: quantile by (cluster_id, group) (0.5, ssc_storage_bytes / ssc_storage_limit_bytes) > 0.8
         for: 15m

@@ -196,7 +196,7 @@ impl Recovery<'_> {
             let (mut assessment, mut lagging) = (Assessment { height, ..Default::default() }, Vec::new());
             for (id, status) in statuses {
                 let replicas = match status.map(|status| (status.phase, status.height)) {
-                    None | Some((ReplicaPhase::Diverged, _)) => &mut assessment.unavailable,
+                    None | Some((ReplicaPhase::Diverged | ReplicaPhase::DiskFull, _)) => &mut assessment.unavailable,
                     Some((ReplicaPhase::Serving | ReplicaPhase::Draining | ReplicaPhase::NoQuorum, _)) => {
                         &mut assessment.survivors
                     }

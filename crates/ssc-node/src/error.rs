@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ssc_client::{ClientError, FileError};
 use ssc_replica::ReplicaError;
+use ssc_store::StoreError;
 use ssc_transport::TransportError;
 use ssc_types::{RegistryError, ReplicaId};
 
@@ -114,6 +115,9 @@ pub enum NodeError {
     /// The replica must not continue.
     #[error("the replica stopped: {0}")]
     Replica(ReplicaError),
+    /// A write needs more space than the disk has. A running process waits for space instead of ending.
+    #[error("the disk is full, and the replica waits for space: {0}")]
+    DiskFull(String),
     /// A thread panicked.
     #[error("thread {thread} panicked: {message}")]
     Panic {
@@ -132,8 +136,23 @@ impl NodeError {
         Self::System { action: action.into(), cause }
     }
 
+    /// Returns [`Self::DiskFull`] if that is the cause of `error`, and otherwise the result of `convert`.
+    pub(crate) fn from_replica(error: ReplicaError, convert: impl FnOnce(ReplicaError) -> Self) -> Self {
+        match &error {
+            ReplicaError::Store(StoreError::Io { cause, .. }) if is_out_of_space(cause) => {
+                Self::DiskFull(error.to_string())
+            }
+            _ => convert(error),
+        }
+    }
+
     pub(crate) fn from_panic(thread: &str, payload: &(dyn Any + Send)) -> Self {
         let message = payload.downcast_ref::<&str>().copied().or(payload.downcast_ref::<String>().map(String::as_str));
         Self::Panic { thread: thread.into(), message: message.unwrap_or("no message").into() }
     }
+}
+
+/// Returns whether `error` is caused by a full file system, a quota or the limit of the file size.
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
 }

@@ -4,23 +4,24 @@
 //! threads, and all messages of a round share one write per connection.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ssc_replica::{Action, ClientId, Replica, ReplicaError};
+use ssc_replica::{Action, ClientId, Lane, Replica, ReplicaError};
 use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
 use ssc_types::{
     AdminCommand, AdminError, AdminReply, Bytes, ClientMessage, DurationHistogram, Now, QueueStatus, ReplicaDetails,
-    ReplicaId, ServerMessage, codec,
+    ReplicaId, ReplicaPhase, ReplicaStatus, ServerMessage, codec,
 };
 
 use crate::NodeError;
 use crate::contention::ContentionMeter;
+use crate::full_disk::check_available_space;
+use crate::halt::HaltedNode;
 use crate::idle_detector::IdleDetector;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
-use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_halted};
+use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_diverged};
 use crate::peers::{PeerChange, Peers};
 use crate::process::{measure_process, measure_thread_cpu_time};
 use crate::registry::RegistryFollower;
@@ -68,7 +69,7 @@ pub(crate) struct EventLoop {
     follower: RegistryFollower,
     key_path: PathBuf,
     /// Why the key file could not be replaced. No later action is performed.
-    key_error: Option<ssc_client::FileError>,
+    key_error: Option<NodeError>,
     contention: ContentionMeter,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
@@ -128,35 +129,47 @@ impl EventLoop {
     }
 
     /// Runs until `is_stopping` is set, the waker of the endpoint fires and the replica is drained, or until an error.
-    pub(crate) fn run(mut self, is_stopping: Arc<AtomicBool>) -> Result<(), NodeError> {
+    /// Returns the halted node if the disk is full.
+    pub(crate) fn run(mut self, is_stopping: &AtomicBool) -> Result<Option<HaltedNode>, NodeError> {
         if has_diverged(&self.data_path) {
-            return self.halt_replica(&is_stopping);
+            return self.report_divergence(is_stopping).map(|()| None);
         }
-        while !self.is_stop_due(&is_stopping) {
-            match self.run_round() {
-                Err(NodeError::Replica(error @ ReplicaError::Diverged { .. })) => {
-                    record_divergence(&self.data_path, &error);
-                    return self.halt_replica(&is_stopping);
-                }
-                result => result?,
+        let mut result = check_available_space(&self.data_path);
+        while result.is_ok() && !self.is_stop_due(is_stopping) {
+            result = self.run_round();
+        }
+        match result {
+            Err(NodeError::Replica(error @ ReplicaError::Diverged { .. })) => {
+                record_divergence(&self.data_path, &error);
+                self.report_divergence(is_stopping).map(|()| None)
+            }
+            Err(error @ NodeError::DiskFull(_)) => {
+                tracing::error!("{error}");
+                Ok(Some(self.halt_replica(ReplicaPhase::DiskFull)))
+            }
+            Err(error) => Err(error),
+            Ok(()) => {
+                // Peers and clients fail over as soon as the connections close.
+                drop(self.endpoint);
+                // The log then has no torn tail. Any other job is safe to interrupt.
+                self.lanes.stop(|lane| lane == Lane::Log);
+                Ok(None)
             }
         }
-        // Peers and clients fail over as soon as the connections close.
-        drop(self.endpoint);
-        self.lanes.stop();
-        Ok(())
     }
 
-    /// Ends the replica, which releases its data directory, and keeps reporting why.
-    fn halt_replica(mut self, is_stopping: &AtomicBool) -> Result<(), NodeError> {
-        let status = self.replica.get_status(self.clock.read_time());
-        for member in 0..=u8::MAX {
-            let connection = self.peers.get_connection(ReplicaId { member, ..status.replica });
-            connection.into_iter().for_each(|connection| self.endpoint.close(connection));
-        }
-        self.lanes.stop();
+    fn report_divergence(self, is_stopping: &AtomicBool) -> Result<(), NodeError> {
+        let data_path = self.data_path.clone();
+        serve_diverged(self.halt_replica(ReplicaPhase::Diverged), &data_path, is_stopping)
+    }
+
+    /// Ends the replica and its connections, and releases its data directory.
+    fn halt_replica(mut self, phase: ReplicaPhase) -> HaltedNode {
+        let status = ReplicaStatus { phase, ..self.replica.get_status(self.clock.read_time()) };
+        self.endpoint.close_all_connections();
         drop(self.replica);
-        serve_halted(self.endpoint, self.details_requests, status, &self.data_path, is_stopping)
+        self.lanes.stop(|lane| lane != Lane::Compile);
+        HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {
@@ -194,7 +207,7 @@ impl EventLoop {
             if self.clock.poll_suspension() {
                 self.replica.handle_suspension();
             }
-            self.replica.advance(now).map_err(NodeError::Replica)?;
+            self.replica.advance(now).map_err(|error| NodeError::from_replica(error, NodeError::Replica))?;
         }
         self.perform_actions(now);
         self.key_error.take().map_or(Ok(()), Err)?;

@@ -8,10 +8,12 @@ use std::path::Path;
 use ssc_client::{FileError, sync_parent_directory};
 use ssc_replica::MemberKeys;
 
+use crate::error::{NodeError, is_out_of_space};
+
 /// Durably and atomically replaces the key file at `path`, or the target of that link, with mode 0600.
 ///
 /// The temporary file has a fixed name, so that the next call also erases the secrets that a crash has left in it.
-pub(crate) fn replace_key_file(path: &Path, keys: &MemberKeys) -> Result<(), FileError> {
+pub(crate) fn replace_key_file(path: &Path, keys: &MemberKeys) -> Result<(), NodeError> {
     let write_file = || {
         let (path, text) = (fs::canonicalize(path)?, toml::to_string(keys).map_err(io::Error::other)?);
         let temporary_path = path.with_added_extension("tmp");
@@ -22,5 +24,8 @@ pub(crate) fn replace_key_file(path: &Path, keys: &MemberKeys) -> Result<(), Fil
         fs::rename(&temporary_path, &path)?;
         sync_parent_directory(&path)
     };
-    write_file().map_err(|error| FileError::new(path, format_args!("cannot replace the key file: {error}")))
+    write_file().map_err(|cause: io::Error| {
+        let error = FileError::new(path, format_args!("cannot replace the key file: {cause}"));
+        if is_out_of_space(&cause) { NodeError::DiskFull(error.to_string()) } else { error.into() }
+    })
 }

@@ -143,11 +143,14 @@ impl Lanes {
         Some(result)
     }
 
-    /// Waits for the running log write, so that the log has no torn tail. Any other job is safe to interrupt.
-    pub(crate) fn stop(mut self) {
+    /// Discards the queued jobs, and waits for the running ones of the lanes that `is_awaited` selects.
+    pub(crate) fn stop(self, is_awaited: impl Fn(Lane) -> bool) {
         drop(self.results);
-        let (job_sender, thread) = self.lanes.swap_remove(Lane::Log as usize);
-        drop(job_sender);
-        let _ = thread.join();
+        for (lane, (job_sender, thread)) in Lane::ALL.into_iter().zip(self.lanes) {
+            drop(job_sender);
+            if is_awaited(lane) {
+                let _ = thread.join();
+            }
+        }
     }
 }

@@ -11,6 +11,8 @@ mod contention;
 mod data_directory;
 mod error;
 mod event_loop;
+mod full_disk;
+mod halt;
 mod host_directory;
 mod idle_detector;
 mod initialization;

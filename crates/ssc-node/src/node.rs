@@ -16,11 +16,16 @@ use ssc_types::{Registry, ReplicaId};
 
 use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::data_directory::open_data_directory;
+use crate::error::is_out_of_space;
 use crate::event_loop::{Clock, EventLoop};
+use crate::full_disk::{SpaceWaiter, build_unopened_status};
+use crate::halt::HaltedNode;
 use crate::host_directory::ensure_initialized;
 use crate::lanes::Lanes;
 use crate::memory::size_caches;
-use crate::monitoring::{BearerToken, initialize_logging, is_log_format_json, start_monitoring_server};
+use crate::monitoring::{
+    BearerToken, DetailsRequests, initialize_logging, is_log_format_json, start_monitoring_server,
+};
 use crate::partition::start_partition_listener;
 use crate::process::{STACK_BYTES, exit_with_parent};
 use crate::registry::{RegistryFollower, load_replica_history};
@@ -70,7 +75,7 @@ fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
     let thread = std::thread::Builder::new().name("ssc-event-loop".into()).stack_size(STACK_BYTES).spawn(move || {
         let _signal_guard = signal_guard;
         let _allocation_cache = ssc_allocator::ThreadCache::enable();
-        create_event_loop(&arguments, config, &history, endpoint)?.run(stop_flag)
+        run_replica(&arguments, &config, &history, endpoint, &stop_flag)
     });
     let thread = thread.map_err(|cause| NodeError::from_system("start the event loop", cause))?;
     for signal in &mut signals {
@@ -149,30 +154,84 @@ fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
         .map_err(NodeError::Transport)
 }
 
-fn create_event_loop(
+/// Runs the replica until `is_stopping` is set, and opens it again whenever its disk has been full.
+fn run_replica(
     arguments: &NodeArguments,
-    mut config: ReplicaConfig,
+    config: &ReplicaConfig,
     history: &RegistryHistory,
     mut endpoint: Endpoint,
-) -> Result<EventLoop, NodeError> {
-    let (registry, id, clock) = (config.registry.clone(), config.id, Clock::start());
+    is_stopping: &AtomicBool,
+) -> Result<(), NodeError> {
+    let (id, clock) = (config.id, Clock::start());
     let (key, key_path) = (config.keys.identity.get_public_key(), arguments.get_key_path(id));
     let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
-    let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(&data_path))
-        .map_err(NodeError::DataDirectory)?;
-    // The process that held the directory may have stored a secret or a share since the key file was first read.
-    config.keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
-    let replica =
-        Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time());
-    let mut replica = replica.map_err(|error| FileError::new(&data_path, error))?;
-    replica.merge_history(clock.read_time(), history);
-    endpoint.merge_history(replica.get_history());
-    let follower = RegistryFollower::new(id, key, &key_path, replica.get_history().get_registry().clone());
+    let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
+    let mut history = history.clone();
+    loop {
+        let replica = match open_replica(arguments, config.clone(), &data_path, clock) {
+            Ok(mut replica) => {
+                replica.merge_history(clock.read_time(), &history);
+                history = replica.get_history().clone();
+                Some(replica)
+            }
+            Err(error @ NodeError::DiskFull(_)) => {
+                tracing::error!("{error}");
+                None
+            }
+            Err(error) => return Err(error),
+        };
+        endpoint.merge_history(&history);
+        let follower = RegistryFollower::new(id, key, &key_path, history.get_registry().clone());
+        // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
+        if !std::mem::replace(&mut is_listening, true) {
+            details_requests = start_listeners(arguments, config, &follower, &mut endpoint)?;
+        }
+        let mut node = if let Some(replica) = replica {
+            let lanes = Lanes::start(&endpoint.get_waker())
+                .map_err(|cause| NodeError::from_system("start a job lane", cause))?;
+            let paths = [data_path.clone(), key_path.clone()];
+            match EventLoop::new(clock, endpoint, lanes, replica, follower, paths, details_requests).run(is_stopping)? {
+                Some(node) => node,
+                None => return Ok(()),
+            }
+        } else {
+            HaltedNode { endpoint, details_requests, status: build_unopened_status(id, history.get_registry()) }
+        };
+        space_waiter.wait_for_space(&mut node, &data_path, is_stopping)?;
+        if is_stopping.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        HaltedNode { endpoint, details_requests, .. } = node;
+        history = endpoint.get_history().clone();
+    }
+}
 
-    // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
+fn open_replica(
+    arguments: &NodeArguments,
+    mut config: ReplicaConfig,
+    data_path: &Path,
+    clock: Clock,
+) -> Result<Replica, NodeError> {
+    let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(data_path)).map_err(|error| {
+        if is_out_of_space(&error) { NodeError::DiskFull(error.to_string()) } else { NodeError::DataDirectory(error) }
+    })?;
+    // The process that held the directory may have stored a secret or a share since the key file was first read.
+    config.keys =
+        load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;
+    Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time())
+        .map_err(|error| NodeError::from_replica(error, |error| FileError::new(data_path, error).into()))
+}
+
+/// Accepts replicas and clients, starts the monitoring server if there is one, and returns its requests.
+fn start_listeners(
+    arguments: &NodeArguments,
+    ReplicaConfig { registry, id, .. }: &ReplicaConfig,
+    follower: &RegistryFollower,
+    endpoint: &mut Endpoint,
+) -> Result<Option<DetailsRequests>, NodeError> {
     if let Some(public_address) = follower.find_own_address() {
         let address = &choose_listen_address(arguments.listen.as_deref(), arguments.listen_ip, public_address);
-        let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(&mut endpoint, address))
+        let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(endpoint, address))
             .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
         tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);
     }
@@ -185,10 +244,7 @@ fn create_event_loop(
         retry_while_held(ErrorKind::AddrInUse, start)
             .map_err(|cause| NodeError::from_system(format!("serve metrics at {address}"), cause))
     };
-    let details_requests = arguments.metrics_port.map(start_server).transpose()?;
-    let lanes =
-        Lanes::start(&endpoint.get_waker()).map_err(|cause| NodeError::from_system("start a job lane", cause))?;
-    Ok(EventLoop::new(clock, endpoint, lanes, replica, follower, [data_path, key_path], details_requests))
+    arguments.metrics_port.map(start_server).transpose()
 }
 
 /// Returns the address at which a replica listens, from the options `--listen` and `--listen-ip`.

@@ -106,10 +106,15 @@ pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
 pub(crate) fn measure_process(data_path: &Path) -> ProcessUsage {
     let cpu_time: Duration = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     let [rss_bytes, max_rss_bytes] = measure_rss_bytes();
-    let [disk_total_bytes, disk_available_bytes] = rustix::fs::statvfs(data_path)
-        .map_or([0; 2], |disk| [disk.f_blocks, disk.f_bavail].map(|count| count.saturating_mul(disk.f_frsize)));
+    let [disk_total_bytes, disk_available_bytes] = measure_disk(data_path);
     let cpu_time_us = cpu_time.as_micros() as u64;
     ProcessUsage { rss_bytes, max_rss_bytes, cpu_time_us, disk_total_bytes, disk_available_bytes }
+}
+
+/// Returns the size and the available space of the file system of `path`, or zeros if they are unknown.
+pub(crate) fn measure_disk(path: &Path) -> [u64; 2] {
+    rustix::fs::statvfs(path)
+        .map_or([0; 2], |disk| [disk.f_blocks, disk.f_bavail].map(|count| count.saturating_mul(disk.f_frsize)))
 }
 
 /// Returns the current and the peak resident memory of this process, or 0 without `/proc`. Unlike `getrusage`, the peak

@@ -283,6 +283,12 @@ impl Endpoint {
         self.context.probes.retain(|probe| probe.connection != id);
     }
 
+    /// Applies [`Self::close`] to all connections and dials.
+    pub fn close_all_connections(&mut self) {
+        let ids = self.connections.keys().chain(self.unresolved_dials.iter().map(|(id, _)| id));
+        Vec::from_iter(ids.copied()).into_iter().for_each(|id| self.close(id));
+    }
+
     fn handle_readiness(&mut self, id: ConnectionId, event: &mio::event::Event) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.dial.is_some() {

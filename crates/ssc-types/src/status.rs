@@ -31,11 +31,13 @@ pub enum ReplicaPhase {
     Joining,
     /// A handover has replaced it. Its group refuses its key.
     Removed,
+    /// Its disk is full. It neither votes nor answers requests, and resumes by itself when space is free.
+    DiskFull,
 }
 
 impl ReplicaPhase {
     /// All phases.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Starting,
         Self::Syncing,
         Self::CatchingUp,
@@ -46,7 +48,13 @@ impl ReplicaPhase {
         Self::Diverged,
         Self::Joining,
         Self::Removed,
+        Self::DiskFull,
     ];
+
+    /// Returns whether the process only reports its status.
+    pub fn is_halted(self) -> bool {
+        matches!(self, Self::Diverged | Self::DiskFull)
+    }
 
     /// Returns whether the replica takes part in certifying blocks.
     pub fn counts_for_quorum(self) -> bool {
@@ -67,6 +75,7 @@ impl fmt::Display for ReplicaPhase {
             Self::Diverged => "diverged",
             Self::Joining => "joining",
             Self::Removed => "removed",
+            Self::DiskFull => "disk_full",
         })
     }
 }
@@ -111,6 +120,8 @@ pub struct ReplicaCounters {
     pub synced_bytes: u64,
     /// How often blocks were trimmed from the log.
     pub log_trim_count: u64,
+    /// Blocks whose execution waited for the disk.
+    pub throttled_block_count: u64,
 }
 
 /// The occupancy of one queue. `docs/monitoring.md` lists the queues and their bounds.
@@ -276,6 +287,12 @@ pub struct ReplicaDetails {
     pub admission_percent: u8,
     /// What its group counts against `group_storage_bytes`.
     pub storage_bytes: u64,
+    /// The current `group_storage_bytes`.
+    pub storage_limit_bytes: u64,
+    /// The disk space that each replica of its group needs for the state, the log and merges.
+    pub disk_required_bytes: u64,
+    /// The disk space that the members have reported. Beyond it, the group refuses growth.
+    pub disk_capacity_bytes: u64,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
     /// The streams of its group that have ever carried a message, by peer group.
@@ -295,6 +312,9 @@ impl From<ReplicaStatus> for ReplicaDetails {
             durations: ReplicaDurations::default(),
             admission_percent: 100,
             storage_bytes: 0,
+            storage_limit_bytes: 0,
+            disk_required_bytes: 0,
+            disk_capacity_bytes: 0,
             queues: Vec::new(),
             streams: Vec::new(),
             hot_services: Vec::new(),

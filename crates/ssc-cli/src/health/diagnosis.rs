@@ -82,7 +82,7 @@ fn list_disconnected_peers<'a>(group: &'a GroupReport, status: &ReplicaStatus) -
     let peers = (0..).zip(&group.replicas).filter(|(member, peer)| {
         *member != status.replica.member
             && !status.connected_peers.contains(member)
-            && peer.status.as_ref().is_some_and(|status| status.phase != ReplicaPhase::Diverged)
+            && peer.status.as_ref().is_some_and(|status| !status.phase.is_halted())
     });
     peers.map(|(_, peer)| peer.replica.as_str()).collect()
 }
@@ -90,12 +90,11 @@ fn list_disconnected_peers<'a>(group: &'a GroupReport, status: &ReplicaStatus) -
 fn explain_lost_quorum(report: &GroupReport) -> String {
     let GroupReport { replicas, quorum_size, .. } = report;
     let count_phase = |phase| iter_statuses(report).filter(|status| status.phase == phase).count();
-    let (size, running_count) = (replicas.len(), iter_statuses(report).count() - count_phase(ReplicaPhase::Diverged));
+    let (size, running_count) =
+        (replicas.len(), iter_statuses(report).filter(|status| !status.phase.is_halted()).count());
     let current_count = report.serving_count + count_phase(ReplicaPhase::NoQuorum);
     if running_count < *quorum_size {
-        let is_down = |replica: &&ReplicaReport| {
-            replica.status.as_ref().is_none_or(|status| status.phase == ReplicaPhase::Diverged)
-        };
+        let is_down = |replica: &&ReplicaReport| replica.status.as_ref().is_none_or(|status| status.phase.is_halted());
         let names = format_list("replica", replicas.iter().filter(is_down).map(|replica| &replica.replica));
         let missing_count = quorum_size - running_count;
         let choice = if missing_count == size - running_count { String::new() } else { format!("{missing_count} of ") };
@@ -169,6 +168,21 @@ fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, Strin
             format!("group {group} uses {percent:.0}% of group_storage_bytes; at 100%, writes that grow fail");
         findings.push((Severity::Warning, message));
     }
+    if let Some(details) = report.find_details().filter(|details| details.disk_required_bytes > 0)
+        && let used_fraction @ MAX_USED_FRACTION.. =
+            details.disk_required_bytes as f64 / details.disk_capacity_bytes.max(1) as f64
+    {
+        let (severity, effect) = if used_fraction >= 1.0 {
+            (Severity::Critical, "and refuses")
+        } else {
+            (Severity::Warning, "and at 100% refuses")
+        };
+        let percent = 100.0 * used_fraction;
+        findings.push((
+            severity,
+            format!("group {group} needs {percent:.0}% of its disk space, {effect} writes that grow"),
+        ));
+    }
     findings
 }
 
@@ -186,6 +200,10 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
                  block; keep its data directory for `ssc replay`"
             );
             return vec![(Severity::Critical, message)];
+        }
+        ReplicaPhase::DiskFull => {
+            let message = format!("replica {replica} has a full disk, and resumes by itself when space is free");
+            return vec![(Severity::Warning, message)];
         }
         ReplicaPhase::Starting => predicates.push("has started and waits for the state of 2f peers".into()),
         ReplicaPhase::Syncing => predicates.push("fetches the state from its peers, and does not vote yet".into()),
@@ -212,7 +230,7 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
         && let used_fraction @ MAX_USED_FRACTION.. =
             1.0 - process.disk_available_bytes as f64 / process.disk_total_bytes as f64
     {
-        predicates.push(format!("has a disk that is {:.0}% full, and stops at 100%", 100.0 * used_fraction));
+        predicates.push(format!("has a disk that is {:.0}% full, and halts at 100%", 100.0 * used_fraction));
     }
     predicates.into_iter().map(|predicate| (Severity::Warning, format!("replica {replica} {predicate}"))).collect()
 }
@@ -272,7 +290,7 @@ fn diagnose_streams(groups: &[GroupReport], streams: &[StreamReport]) -> Vec<Pro
 
 fn diagnose_missing_details(groups: &[GroupReport]) -> Option<Problem> {
     let replicas = Vec::from_iter(groups.iter().flat_map(|group| &group.replicas).filter(|replica| {
-        replica.error.is_some() && replica.status.as_ref().is_some_and(|status| status.phase != ReplicaPhase::Diverged)
+        replica.error.is_some() && replica.status.as_ref().is_some_and(|status| !status.phase.is_halted())
     }));
     let cause = replicas.first()?.error.as_ref()?;
     let names = format_list("replica", replicas.iter().map(|replica| &replica.replica));

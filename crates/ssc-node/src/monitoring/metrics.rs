@@ -74,7 +74,9 @@ impl DetailsCollector {
             ),
             ("state_bytes", "The size of the state files", status.state_bytes),
             ("storage_bytes", "The storage, timers and modules of all services", *storage_bytes),
-            ("storage_limit_bytes", "Their limit", self.registry.limits.group_storage_bytes),
+            ("storage_limit_bytes", "Their limit", self.details.storage_limit_bytes),
+            ("disk_required_bytes", "The space for the state, the log and merges", self.details.disk_required_bytes),
+            ("disk_capacity_bytes", "Its limit, from the reports of the members", self.details.disk_capacity_bytes),
             ("sync_total_bytes", "The checkpoint of a state sync", status.sync.map_or(0, |sync| sync.total_bytes)),
             ("sync_missing_bytes", "What a state sync lacks", status.sync.map_or(0, |sync| sync.missing_bytes)),
             ("disk_total_bytes", "The file system of the data directory", process.disk_total_bytes),
@@ -108,6 +110,7 @@ impl DetailsCollector {
             ("declined_requests", "Requests that this replica declined", counters.declined_request_count),
             ("shed_requests", "Those that it declined for lack of capacity", counters.shed_request_count),
             ("overloaded_requests", "Requests that blocks answered as overloaded", counters.overloaded_request_count),
+            ("throttled_blocks", "Blocks whose execution waited for the disk", counters.throttled_block_count),
             ("synced_bytes", "State files fetched from peers", counters.synced_bytes),
         ] {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;

@@ -210,7 +210,7 @@ pub async fn state_sync_reports_progress_and_resumes_after_a_kill() {
 }
 
 #[cfg(target_os = "linux")]
-pub async fn full_disk_stops_the_replica_without_a_wrong_answer() {
+pub async fn full_disk_halts_the_replica_without_a_wrong_answer_until_space_returns() {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
     let mut group = LineGroup::start(None).await;
@@ -224,18 +224,14 @@ pub async fn full_disk_stops_the_replica_without_a_wrong_answer() {
     let (client, key) = (group.fixture.client.clone(), group.fixture.key.clone());
     let call = build_call(SERVICE, "append", &(build_line(group.line_count),)).unwrap();
     let update = tokio::spawn(async move { client.update(&key, call).await });
-    let deadline = Instant::now() + TIMEOUT;
-    while cluster.check_processes().is_ok() {
-        assert!(Instant::now() < deadline, "the replica is still running");
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    }
-    let error = cluster.check_processes().unwrap_err().to_string();
-    assert!(error.contains("exit status: 1") && error.contains("in the data directory: File too large"), "{error}");
+    group.fixture.wait_for_status(group.target, |status| status.phase == ReplicaPhase::DiskFull).await;
+    assert!(group.read_target_log().contains("in the data directory: File too large"));
     group.fixture.wait_for_status(build_member_id(0), |status| status.phase == ReplicaPhase::NoQuorum).await;
     assert!(!update.is_finished(), "the update ended although only two replicas stored it");
 
-    cluster.restart(group.target).unwrap();
+    prlimit(pid, Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
     update.await.unwrap().unwrap().get_reply().unwrap();
+    cluster.check_processes().unwrap();
     cluster.restart(build_member_id(3)).unwrap();
     group.line_count += 1;
     group.verify_target().await;

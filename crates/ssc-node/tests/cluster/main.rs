@@ -42,7 +42,7 @@ fn main() -> ExitCode {
         disks::old_disk_rejoins_before_it_votes,
         disks::state_sync_reports_progress_and_resumes_after_a_kill,
         #[cfg(target_os = "linux")]
-        disks::full_disk_stops_the_replica_without_a_wrong_answer,
+        disks::full_disk_halts_the_replica_without_a_wrong_answer_until_space_returns,
         disks::idle_group_returns_the_space_of_a_deleted_service,
         disks::disk_memory_and_replay_stay_flat_at_a_constant_state_size,
         faults::partition_silences_a_replica_until_it_heals,
