@@ -318,6 +318,12 @@ impl Consensus {
         self.is_blocked = true;
     }
 
+    /// States that execution has taken or waited for `duration`, which counts against neither the leader nor the signers.
+    pub fn exclude_wait(&mut self, duration: Duration) {
+        self.view_timer.exclude_execution(duration);
+        self.coordinator.exclude_execution(duration);
+    }
+
     /// Draws the nonces of the next shares, which takes that work off the critical path of a block. Calling it is
     /// optional. It is cheap when there is nothing to draw, and best called while the replica waits for I/O.
     pub fn precompute_nonces(&mut self) {
@@ -401,9 +407,7 @@ impl Consensus {
 
     fn set_time(&mut self, now: Now) {
         if std::mem::take(&mut self.is_blocked) {
-            let duration = now.monotonic.saturating_sub(self.now.monotonic);
-            self.view_timer.exclude_execution(duration);
-            self.coordinator.exclude_execution(duration);
+            self.exclude_wait(now.monotonic.saturating_sub(self.now.monotonic));
         }
         let previous = std::mem::replace(&mut self.now, now);
         for attempt_id in self.signer.discard_nonces_after_gap(previous, now) {

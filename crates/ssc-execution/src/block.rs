@@ -17,6 +17,8 @@ pub struct Payload {
     pub records: Vec<Arc<ssc_types::RegistryRecord>>,
     /// A message of the key generation. Execution verifies it too.
     pub key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
+    /// The disk space of a member. Execution verifies it too.
+    pub disk_report: Option<Box<crate::DiskReport>>,
 }
 
 /// What is known about the wall clock reading of a block.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::context::BlockContext;
+use crate::disk_space::DiskDemand;
 use crate::services::Service;
 
 /// An upper bound of the size of a ring of records, which needs no read of the record that a write replaces.
@@ -44,11 +45,16 @@ impl BlockContext<'_> {
         let used_bytes = service.storage_bytes + service.events.usage.get_bytes();
         let limit_bytes = self.limits.service_storage_bytes;
         check_limit("the storage quota of the service", used_bytes, limit_bytes, growth_bytes, has_committed)?;
-        self.check_capacity(growth_bytes, has_committed)
+        self.check_group_limit(growth_bytes, has_committed)
     }
 
-    /// Checks the capacity only, which is an eighth higher with `has_headroom`.
+    /// Checks the capacity, which is an eighth higher with `has_headroom`, and the disks.
     pub fn check_capacity(&self, growth_bytes: i64, has_headroom: bool) -> Result<(), String> {
+        self.check_group_limit(growth_bytes, has_headroom)?;
+        self.check_disk_demand(DiskDemand { growth_bytes, ..DiskDemand::default() }, has_headroom)
+    }
+
+    fn check_group_limit(&self, growth_bytes: i64, has_headroom: bool) -> Result<(), String> {
         let (used_bytes, limit_bytes) = (self.state.counters.storage_bytes, self.limits.group_storage_bytes);
         check_limit("the storage capacity of the group", used_bytes, limit_bytes, growth_bytes, has_headroom)
     }

@@ -39,6 +39,8 @@ impl BlockContext<'_> {
     /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
     /// depends on the budget that the other reads leave.
     pub fn execute_payloads(&mut self, payloads: &[&Payload], needs_replies: bool) -> Result<(), ExecutionError> {
+        self.state.outcomes.remove_expired(self.state.clock.served_time);
+        self.apply_disk_reports(payloads);
         self.repair_streams(payloads)?;
         for slice in payloads.iter().flat_map(|payload| &payload.slices) {
             self.induct_slice(slice)?;
@@ -62,6 +64,7 @@ impl BlockContext<'_> {
         self.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
         self.state.write_changes(self.tree, self.limits);
         self.answer_diagnostic_queries(admission.diagnostic_queries)?;
+        self.state.outcomes.finish_block(self.tree);
 
         let (statistics, state) = (&mut self.output.statistics, &self.state);
         statistics.backlogged_service_count = state.scheduler.get_active_count();

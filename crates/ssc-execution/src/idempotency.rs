@@ -18,6 +18,7 @@ use ssc_types::{
 };
 
 use self::device::build_withheld_outcome;
+pub use self::quota::RECORD_OVERHEAD_BYTES;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
@@ -175,7 +176,11 @@ impl BlockContext<'_> {
                 build_withheld_outcome()
             }
             Some(mut record) => match record.state {
-                KeyState::Completed { outcome, .. } => outcome,
+                KeyState::Completed { outcome, .. } if self.has_retry_capacity(measure_outcome(&outcome)) => outcome,
+                KeyState::Completed { .. } => {
+                    self.withdraw_request(&origin);
+                    return Ok(());
+                }
                 KeyState::Running(ref mut retries) => {
                     if retries.len() < MAX_WAITING_REQUEST_COUNT {
                         retries.push((origin, device));

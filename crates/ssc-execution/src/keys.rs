@@ -39,6 +39,10 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// The times of the group.
     Clock = 0x71,
+    /// The disk space that the members have reported.
+    Disk = 0x7a,
+    /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
+    OutcomeUsage = 0x7b,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

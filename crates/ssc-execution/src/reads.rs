@@ -95,7 +95,7 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Returns the answer to a query or lookup that has expired or has been answered before.
+    /// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.
     pub fn check_freshness(
         &self,
         origin: &RequestOrigin,
@@ -110,6 +110,9 @@ impl BlockContext<'_> {
         };
         if self.time > origin.expiry {
             return Ok(Some(expired_outcome));
+        }
+        if request.authentication.is_some() && !self.has_outcome_capacity(true) {
+            return Ok(Some(RequestOutcome::Unknown(UnknownReason::Overloaded)));
         }
         let is_replayed = request.authentication.is_some()
             && self.tree.get(&Table::AnsweredRead.build_request_key(origin.expiry, &origin.id))?.is_some();
@@ -170,7 +173,9 @@ impl BlockContext<'_> {
     /// Makes [`Self::check_freshness`] refuse a replay of the signed read `origin`.
     pub fn record_answered_read(&mut self, origin: &RequestOrigin) {
         let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
-        self.tree.put_expiring(&key, Bytes::new(), self.state.clock.compute_served_expiry(origin.expiry));
+        let expiry = self.state.clock.compute_served_expiry(origin.expiry);
+        self.tree.put_expiring(&key, Bytes::new(), expiry);
+        self.count_outcome(0, expiry);
     }
 
     /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the

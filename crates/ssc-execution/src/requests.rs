@@ -23,7 +23,7 @@ use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
 use crate::{Payload, RequestError};
 
 /// The size above which an outcome has its own key, so that deduplication never reads much.
-const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
+pub const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
 
 /// Checks all that does not depend on state or time, except for the signature itself.
 pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) -> Result<(), RequestError> {
@@ -219,6 +219,11 @@ impl BlockContext<'_> {
         sender: &PublicKey,
         request: &Request,
     ) -> Result<bool, StateError> {
+        // Owners can still delete and repair their services.
+        if !self.has_outcome_capacity(!matches!(request.action, Action::Update(_)) && self.owns_any_namespace(sender)) {
+            self.answer_overloaded(&origin);
+            return Ok(false);
+        }
         let (service, operation, argument) = match &request.action {
             Action::Update(call) => {
                 let operation = match request.get_idempotency_key() {
@@ -293,6 +298,7 @@ impl BlockContext<'_> {
     /// Records the outcome of a request and adds its leaf.
     pub fn complete_request(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
         let retention_end = self.compute_retention_end(origin.expiry);
+        self.count_outcome(measure_outcome(&outcome), retention_end);
         let record = if measure_outcome(&outcome) > MAX_INLINE_OUTCOME_BYTES {
             let key = Table::LargeOutcome.build_request_key(origin.expiry, &origin.id);
             self.tree.put_expiring(&key, codec::encode(&outcome), retention_end);
@@ -332,7 +338,7 @@ impl BlockContext<'_> {
         read_record(self.tree, &Table::Request.build_request_key(expiry, id))
     }
 
-    fn compute_retention_end(&self, expiry: Timestamp) -> Timestamp {
+    pub fn compute_retention_end(&self, expiry: Timestamp) -> Timestamp {
         self.state.clock.compute_served_expiry(expiry).add_ms(self.limits.outcome_retention_ms)
     }
 
@@ -340,7 +346,12 @@ impl BlockContext<'_> {
     fn record_absence(&mut self, expiry: Timestamp, id: &RequestId) -> RequestOutcome {
         if (self.state.clock.confirmed_time..self.time).contains(&expiry) {
             let key = Table::Request.build_request_key(expiry, id);
-            self.tree.put_expiring(&key, codec::encode(&RequestRecord::Expired), self.compute_retention_end(expiry));
+            if !self.has_outcome_capacity(false) {
+                return RequestOutcome::Unknown(UnknownReason::Overloaded);
+            }
+            let retention_end = self.compute_retention_end(expiry);
+            self.tree.put_expiring(&key, codec::encode(&RequestRecord::Expired), retention_end);
+            self.count_outcome(0, retention_end);
         }
         self.explain_absence(expiry)
     }

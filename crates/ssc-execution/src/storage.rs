@@ -51,6 +51,11 @@ impl StorageBuffer {
         self.growth_bytes
     }
 
+    /// Returns the size of the written values.
+    pub fn compute_written_bytes(&self) -> u64 {
+        self.writes.values().map(|write| write.value.as_ref().map_or(0, Bytes::len) as u64).sum()
+    }
+
     /// Iterates over the written keys, as they are in the state tree.
     pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
         self.writes.keys().map(|key| self.space.build_key(key))

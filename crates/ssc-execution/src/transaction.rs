@@ -8,6 +8,8 @@
 //! | Suspension | committed | later |
 //! | Trap, or an exceeded limit or quota | discarded | `Failed` |
 
+mod space;
+
 use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
@@ -218,6 +220,7 @@ impl BlockContext<'_> {
                 verdict = Verdict::Discard(refusal);
             }
         }
+        let verdict = self.limit_space(&transaction, &frame, verdict)?;
         let is_committed = !matches!(verdict, Verdict::Discard(_));
         let is_ended = !matches!(verdict, Verdict::Suspend { .. });
         if let Verdict::Discard(CallOutcome::Failed(failure)) = &verdict {

@@ -1,9 +1,12 @@
 //! The effects that a replica asks its driver to perform.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ssc_execution::{CompileJob, CompileResult};
-use ssc_store::{LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult};
+use ssc_store::{
+    DiskSpace, FileSystem, LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult,
+};
 use ssc_types::{Bytes, MemberIndex, ReplicaId, ServerMessage, codec};
 
 use crate::member_keys::MemberKeys;
@@ -80,6 +83,8 @@ pub(crate) enum Work {
     Compile(CompileJob),
     Sync(SyncJob),
     Serve(MemberIndex, ServeJob),
+    /// Measures the space of a directory that requires the given number of bytes.
+    MeasureDisk(Arc<dyn FileSystem>, u64),
 }
 
 /// The result of a [`Job`].
@@ -92,6 +97,7 @@ pub(crate) enum WorkResult {
     Compile(CompileResult),
     Sync(SyncJobResult),
     Serve(MemberIndex, SyncResponse),
+    MeasureDisk(u64, std::io::Result<Option<DiskSpace>>),
 }
 
 impl Job {
@@ -104,7 +110,7 @@ impl Job {
             Work::Tree(_) => Lane::Background,
             Work::Compile(job) if job.is_preload() => Lane::Background,
             Work::Compile(_) => Lane::Compile,
-            Work::Sync(_) | Work::Serve(..) => Lane::Sync,
+            Work::Sync(_) | Work::Serve(..) | Work::MeasureDisk(..) => Lane::Sync,
         }
     }
 
@@ -117,6 +123,7 @@ impl Job {
             Work::Compile(job) => WorkResult::Compile(job.run()),
             Work::Sync(job) => WorkResult::Sync(job.run()),
             Work::Serve(peer, job) => WorkResult::Serve(peer, job.run()),
+            Work::MeasureDisk(file_system, bytes) => WorkResult::MeasureDisk(bytes, file_system.measure_space(bytes)),
         })
     }
 }

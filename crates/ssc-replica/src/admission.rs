@@ -76,6 +76,8 @@ struct UncertifiedBatch {
 
 pub(crate) struct Admission {
     batch_cost_us: u64,
+    /// The limit that the speed of the disk sets.
+    max_batch_cost_us: u64,
     queue_cost_us: u64,
     queueing_delay: Duration,
     scale: u64,
@@ -93,6 +95,7 @@ impl Admission {
     pub fn new(settings: &ReplicaSettings, member_count: usize) -> Self {
         Self {
             batch_cost_us: settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2),
+            max_batch_cost_us: u64::MAX,
             queue_cost_us: settings.queue_cost_us,
             queueing_delay: settings.queueing_delay,
             scale: INITIAL_SCALE,
@@ -118,7 +121,11 @@ impl Admission {
 
     /// Returns the cost at which an own batch is full.
     pub fn get_batch_cost_us(&self) -> u64 {
-        self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE)
+        self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE).min(self.max_batch_cost_us)
+    }
+
+    pub fn set_max_batch_cost_us(&mut self, cost_us: u64) {
+        self.max_batch_cost_us = cost_us;
     }
 
     fn get_window_cost_us(&self) -> u64 {

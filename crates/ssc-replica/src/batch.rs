@@ -29,9 +29,11 @@ const _: () = assert!(MAX_BATCH_RECORD_COUNT * ssc_types::MAX_RECORD_BYTES <= FU
 const RECORD_COST_US: u64 = 64 * ssc_types::MAX_OPERATOR_COUNT as u64;
 /// Execution checks the points of a dealing, or decrypts the shares of the complaints.
 const KEY_GENERATION_COST_US: u64 = 5000;
+/// Execution verifies one signature.
+const DISK_REPORT_COST_US: u64 = 64;
 const SIGNED_ENTRY_COST_US: u64 = 24;
 const UNSIGNED_ENTRY_COST_US: u64 = 5;
-const BYTES_PER_COST_US: u64 = 256;
+pub(crate) const BYTES_PER_COST_US: u64 = 256;
 /// What a block adds to the log and to a replay beside its batches.
 const BLOCK_OVERHEAD_BYTES: u64 = 2048;
 
@@ -71,6 +73,7 @@ struct BatchContent {
     slices: Vec<Slice>,
     records: Vec<Arc<RegistryRecord>>,
     key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
+    disk_report: Option<Box<ssc_execution::DiskReport>>,
 }
 
 /// A decoded batch with its bytes.
@@ -91,8 +94,8 @@ impl Batch {
     /// Encodes an own batch.
     pub fn encode(serial_number: u64, payload: Payload) -> Self {
         let requests: Vec<&Request> = payload.requests.iter().map(|(_, request)| request).collect();
-        let encoded =
-            codec::encode(&(serial_number, requests, &payload.slices, &payload.records, &payload.key_generation));
+        let Payload { slices, records, key_generation, disk_report, .. } = &payload;
+        let encoded = codec::encode(&(serial_number, requests, slices, records, key_generation, disk_report));
         Self::assemble(Self::compute_digest(&encoded), encoded, payload)
     }
 
@@ -102,10 +105,10 @@ impl Batch {
         if encoded.len() > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { size, count: 1 });
         }
-        let BatchContent { requests, slices, records, key_generation, .. } = codec::decode(&encoded)?;
+        let BatchContent { requests, slices, records, key_generation, disk_report, .. } = codec::decode(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
         let requests = requests.into_iter().map(|request| (request.compute_id(cluster, group), request)).collect();
-        let batch = Self::assemble(digest, encoded, Payload { requests, slices, records, key_generation });
+        let batch = Self::assemble(digest, encoded, Payload { requests, slices, records, key_generation, disk_report });
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
     }
 
@@ -116,6 +119,7 @@ impl Batch {
             + slice_cost_us
             + payload.records.len() as u64 * RECORD_COST_US
             + u64::from(payload.key_generation.is_some()) * KEY_GENERATION_COST_US
+            + u64::from(payload.disk_report.is_some()) * DISK_REPORT_COST_US
             + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
         Self { digest, encoded, payload, cost_us, slice_bytes }

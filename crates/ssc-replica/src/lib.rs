@@ -33,6 +33,7 @@ mod serve_budget;
 mod step_detector;
 mod subscribers;
 mod waiters;
+mod write_throttle;
 
 pub use action::{Action, ClientId, Job, JobResult, Lane, Priority};
 pub use batch::{BatchError, BatchList, BatchReference};
@@ -43,4 +44,5 @@ pub use member_keys::{MemberKeys, PendingSecret};
 pub use message::PeerMessage;
 pub use replay::{LogReplay, ReplayedBlock};
 pub use replica::Replica;
+pub use ssc_execution::DiskReport;
 pub use ssc_execution::KeyOwner;

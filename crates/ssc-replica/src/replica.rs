@@ -4,6 +4,7 @@ mod admin;
 mod availability;
 mod balancing;
 mod batching;
+mod disk_space;
 mod drain;
 mod epochs;
 mod fetching;
@@ -17,6 +18,7 @@ mod share_recovery;
 mod syncing;
 #[cfg(test)]
 mod tests;
+mod throttling;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -49,6 +51,7 @@ use crate::request_queue::RequestQueue;
 use crate::serve_budget::ServeBudget;
 use crate::subscribers::Subscribers;
 use crate::waiters::Waiters;
+use crate::write_throttle::WriteThrottle;
 use syncing::State;
 
 /// The period of the checks that run only while the replica has work or waiters.
@@ -106,6 +109,9 @@ pub struct Replica {
     verification_deadline: Option<MonotonicTime>,
     pool: BatchPool,
     pacer: Pacer,
+    write_throttle: WriteThrottle,
+    /// Since when the next block has waited for the disk, and when that was last checked.
+    disk_wait: Option<(MonotonicTime, MonotonicTime)>,
     load_balancer: LoadBalancer,
     leader_monitor: LeaderMonitor,
 
@@ -117,8 +123,8 @@ pub struct Replica {
     catch_up: CatchUp,
 
     log: BlockLog,
-    /// When the running log job started.
-    log_job_time: Option<MonotonicTime>,
+    /// When the running log job started, and how many bytes it writes.
+    log_job: Option<(MonotonicTime, usize)>,
     /// When the buffered records are written at the latest.
     log_write_deadline: Option<MonotonicTime>,
     /// The height up to which the log was last trimmed.
@@ -127,6 +133,7 @@ pub struct Replica {
     checkpoint_certificate_end: LogPosition,
 
     state: State,
+    disk_monitor: disk_space::DiskMonitor,
     /// The number of running jobs that serve a state sync, by member.
     serve_job_counts: Vec<usize>,
     /// By member.
@@ -206,6 +213,8 @@ impl Replica {
             verification_deadline: None,
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
+            write_throttle: WriteThrottle::new(now.monotonic),
+            disk_wait: None,
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
             leader_monitor: LeaderMonitor::default(),
             consensus,
@@ -214,11 +223,12 @@ impl Replica {
             window: BlockWindow::default(),
             catch_up: CatchUp::default(),
             log,
-            log_job_time: None,
+            log_job: None,
             log_write_deadline: None,
             trimmed_height: 0,
             checkpoint_certificate_end: LogPosition::default(),
             state,
+            disk_monitor: Default::default(),
             serve_job_counts: vec![0; peer_count],
             serve_budgets: vec![ServeBudget::default(); peer_count],
             config,
@@ -232,7 +242,8 @@ impl Replica {
         let result = match result.0 {
             WorkResult::LogMaintenance(result) => self.log.log.handle_job_result(result).map_err(ReplicaError::from),
             WorkResult::LogWrite(result) => {
-                if let Some(start_time) = self.log_job_time.take() {
+                if let Some((start_time, size)) = self.log_job.take() {
+                    self.write_throttle.observe_log_write(size, now.monotonic - start_time);
                     self.durations.log_write.record_duration(now.monotonic - start_time);
                     self.leader_monitor.observe_log_write(now.monotonic - start_time);
                 }
@@ -246,6 +257,10 @@ impl Replica {
                 Ok(())
             }
             WorkResult::Sync(result) => self.handle_sync_result(now, result),
+            WorkResult::MeasureDisk(required_bytes, space) => {
+                self.handle_disk_measurement(now, required_bytes, space);
+                Ok(())
+            }
             WorkResult::Serve(peer, response) => {
                 self.serve_job_counts[usize::from(peer)] -= 1;
                 self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
@@ -283,6 +298,7 @@ impl Replica {
         self.submit_registry_records(now);
         self.run_key_generation(now);
         self.run_share_recovery(now)?;
+        self.monitor_disk(now);
         self.send_own_batch(now);
         self.send_ready(now);
         if self.unverified_batches.is_empty() || self.has_just_verified {
@@ -299,7 +315,7 @@ impl Replica {
     /// Verifies batches or executes a block, alternately if both wait. Votes, replies and batches are on the path of
     /// other replicas, so the driver first gets one chance to send them.
     fn run_slow_step(&mut self, now: Now, has_new_actions: bool) -> Result<(), ReplicaError> {
-        let (can_verify, executable_block) = (self.is_verification_due(now), self.find_executable_block());
+        let (can_verify, executable_block) = (self.is_verification_due(now), self.poll_executable_block(now));
         let is_busy = can_verify || executable_block.is_some();
         if is_busy || self.has_block_to_apply() {
             self.wake_at(now.monotonic);
@@ -352,14 +368,15 @@ impl Replica {
         if let Some(job) = self.log.log.take_maintenance_job() {
             self.outbox.run_job(Work::LogMaintenance(job));
         }
-        if self.log_job_time.is_some() || self.log.log.get_synced_end() == self.log.log.get_end() {
+        if self.log_job.is_some() || self.log.log.get_synced_end() == self.log.log.get_end() {
             return;
         }
         let deadline = *self.log_write_deadline.get_or_insert(now.monotonic + MAX_LOG_DELAY);
         if (!self.held_messages.is_empty() || self.log.is_buffer_full() || self.check_due(now, deadline))
+            && let size = self.log.log.get_buffered_bytes()
             && let Some(job) = self.log.log.take_write_job(true)
         {
-            (self.log_job_time, self.log_write_deadline) = (Some(now.monotonic), None);
+            (self.log_job, self.log_write_deadline) = (Some((now.monotonic, size)), None);
             self.outbox.run_job(Work::LogWrite(job));
             // The wait for the disk is the time to draw nonces.
             self.wake_at(now.monotonic);

@@ -247,7 +247,8 @@ impl Adversary {
 
     /// Alters each slice so that its signature is valid and only induction can refuse it.
     fn forge_batch(&self, batch: &[u8]) -> Bytes {
-        type ControlMessages = (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>);
+        type ControlMessages =
+            (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>, Option<ssc_replica::DiskReport>);
         let (serial_number, requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
             codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
         for slice in &mut slices {

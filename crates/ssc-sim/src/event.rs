@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ssc_replica::{ClientId, Job};
+use ssc_replica::{ClientId, Job, JobResult};
 use ssc_types::{Bytes, ClientMessage, Timestamp};
 
 use crate::fault::{Fault, Repair};
@@ -23,6 +23,12 @@ pub enum Event {
         process: ProcessIndex,
         incarnation: u32,
         job: Job,
+    },
+    /// The disk has finished the writes of a job.
+    FinishJob {
+        process: ProcessIndex,
+        incarnation: u32,
+        result: Box<JobResult>,
     },
     DeliverPeerMessage {
         connection: ConnectionId,

@@ -8,6 +8,7 @@ mod checker;
 mod client;
 mod clock_fault;
 mod command;
+mod disk_cases;
 mod event;
 mod fault;
 mod guest;
@@ -27,6 +28,7 @@ use serde::Serialize;
 
 pub use crate::checker::{Property, Violation};
 pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
+pub use crate::disk_cases::DiskCase;
 pub use crate::overload::OverloadCase;
 use crate::simulation::Simulation;
 
@@ -60,6 +62,11 @@ pub fn run_overload_seed(case: OverloadCase, seed: u64) -> SeedReport {
         case.configure_simulation(simulation);
         simulation.run_overload(case)
     })
+}
+
+/// Runs `case` with the delays of `seed`.
+pub fn run_disk_seed(case: DiskCase, seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| simulation.run_disk_case(case))
 }
 
 fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {

@@ -52,11 +52,7 @@ pub enum OverloadCase {
 impl OverloadCase {
     /// Replaces the cluster of `simulation`. Only the order and the delays of its events still depend on the seed.
     pub(crate) fn configure_simulation(self, simulation: &mut Simulation) {
-        let (mut registry, keys) =
-            deal_cluster(&GROUP_SIZES, |replica| replica.to_string(), simulation.random.draw_bytes());
-        let scenario = &mut simulation.scenario;
-        registry.namespaces = scenario.registry.namespaces.clone();
-        registry.limits = Limits {
+        let limits = Limits {
             max_block_fuel: if matches!(self, Self::LargeCalls | Self::LostQuorum) { 10_000_000 } else { 60_000 },
             max_transaction_fuel: if self == Self::FuelBurner { 150_000 } else { 1_000_000 },
             max_block_bytes: 1 << 20,
@@ -69,7 +65,24 @@ impl OverloadCase {
         if self == Self::ClientFlood {
             (settings.batch_cost_us, settings.queue_cost_us) = (50, 200);
         }
-        let services = choose_services(&registry, 2);
+        simulation.replace_cluster(&GROUP_SIZES, 2, limits, &settings);
+    }
+}
+
+impl Simulation {
+    /// Replaces the cluster by honest groups with `service_count` services each, and removes all faults.
+    pub(crate) fn replace_cluster(
+        &mut self,
+        group_sizes: &[usize],
+        service_count: usize,
+        limits: Limits,
+        settings: &ReplicaSettings,
+    ) {
+        let (mut registry, keys) = deal_cluster(group_sizes, |replica| replica.to_string(), self.random.draw_bytes());
+        let scenario = &mut self.scenario;
+        registry.namespaces = scenario.registry.namespaces.clone();
+        registry.limits = limits;
+        let services = choose_services(&registry, service_count);
         *scenario = Scenario {
             registry: Arc::new(registry),
             user_key: scenario.user_key.clone(),
@@ -96,14 +109,12 @@ impl OverloadCase {
                 None,
             )
         };
-        simulation.processes = registry.iter_replicas().zip(keys.into_iter().flatten()).map(create_process).collect();
-        simulation.operator.history = registry.clone().into();
-        simulation.clients.avoids_stopped_replicas = true;
-        simulation.replica_checker = ReplicaChecker::new(GROUP_COUNT);
+        self.processes = registry.iter_replicas().zip(keys.into_iter().flatten()).map(create_process).collect();
+        self.operator.history = registry.clone().into();
+        self.clients.avoids_stopped_replicas = true;
+        self.replica_checker = ReplicaChecker::new(group_sizes.len());
     }
-}
 
-impl Simulation {
     pub(crate) fn run_overload(&mut self, case: OverloadCase) -> Result<(), Violation> {
         self.repair_all()?;
         self.deploy_services()?;

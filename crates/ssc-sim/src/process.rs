@@ -24,6 +24,8 @@ use crate::simulation::Simulation;
 
 /// The number of consecutive steps without input, action, applied block or waiting at which a replica counts as spinning.
 const MAX_BUSY_STEP_COUNT: u32 = 500;
+/// The size that a disk reports. Only the disk cases come near theirs.
+const DEFAULT_DISK_BYTES: u64 = 4 << 30;
 
 pub enum Input {
     Connected { connection: ConnectionId, peer: ReplicaId },
@@ -42,6 +44,8 @@ pub struct Running {
     dialed_peers: BTreeSet<ReplicaId>,
     /// When the last job of each lane runs.
     lane_times: [Duration; Lane::ALL.len()],
+    /// When the disk has finished the writes of each lane.
+    write_end_times: [Duration; Lane::ALL.len()],
     step_time: Option<Duration>,
     busy_step_count: u32,
     phase: ReplicaPhase,
@@ -84,6 +88,8 @@ pub struct Process {
     monotonic_offset: Duration,
     pub extra_network_delay: Duration,
     pub extra_disk_delay: Duration,
+    /// The speed of its disk. Without one, the duration of a job does not depend on its writes.
+    pub disk_bytes_per_s: Option<u64>,
 }
 
 impl Process {
@@ -96,12 +102,14 @@ impl Process {
 
     /// Returns a process with an empty disk.
     pub fn new(config: ReplicaConfig, adversary: Option<Adversary>) -> Self {
+        let disk = MemoryFileSystem::new();
+        disk.set_reported_size(Some(DEFAULT_DISK_BYTES));
         Self {
             history: config.registry.clone().into(),
             is_destroyed: false,
             config,
             adversary,
-            disk: MemoryFileSystem::new(),
+            disk,
             disk_damage: DiskDamage::None,
             backup: None,
             is_disk_failing: false,
@@ -114,6 +122,7 @@ impl Process {
             monotonic_offset: Duration::ZERO,
             extra_network_delay: Duration::ZERO,
             extra_disk_delay: Duration::ZERO,
+            disk_bytes_per_s: None,
         }
     }
 
@@ -181,6 +190,7 @@ impl Simulation {
                     connections: BTreeMap::new(),
                     dialed_peers: BTreeSet::new(),
                     lane_times: Default::default(),
+                    write_end_times: Default::default(),
                     step_time: None,
                     busy_step_count: 0,
                     phase: ReplicaPhase::Starting,
@@ -241,8 +251,22 @@ impl Simulation {
     }
 
     pub fn run_job(&mut self, index: ProcessIndex, incarnation: u32, job: Job) {
+        let process = &mut self.processes[index];
+        let Some(running) = process.running.as_mut().filter(|_| process.incarnation == incarnation) else { return };
+        let (lane, start_bytes) = (job.get_lane() as usize, process.disk.get_written_bytes());
+        let result = Box::new(job.run());
+        let Some(bytes_per_s) = process.disk_bytes_per_s else { return self.finish_job(index, incarnation, result) };
+        // The lanes that write at the same time share the speed.
+        let start_time = self.queue.get_time().max(running.write_end_times[lane]);
+        let writer_count = 1 + running.write_end_times.iter().filter(|time| **time > start_time).count() as u64;
+        let duration_us = (process.disk.get_written_bytes() - start_bytes) * writer_count * 1_000_000 / bytes_per_s;
+        running.write_end_times[lane] = start_time + Duration::from_micros(duration_us);
+        self.queue.schedule_at(running.write_end_times[lane], Event::FinishJob { process: index, incarnation, result });
+    }
+
+    pub fn finish_job(&mut self, index: ProcessIndex, incarnation: u32, result: Box<JobResult>) {
         if self.processes[index].incarnation == incarnation {
-            self.push_input(index, Input::JobResult(Box::new(job.run())));
+            self.push_input(index, Input::JobResult(result));
         }
     }
 

@@ -297,6 +297,7 @@ impl Simulation {
             match event {
                 Event::Step(process) => self.step_process(process)?,
                 Event::RunJob { process, incarnation, job } => self.run_job(process, incarnation, job),
+                Event::FinishJob { process, incarnation, result } => self.finish_job(process, incarnation, result),
                 Event::DeliverPeerMessage { connection, recipient, message } => {
                     self.deliver_peer_message(connection, recipient, message)
                 }

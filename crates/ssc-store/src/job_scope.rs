@@ -1,6 +1,6 @@
 //! Keeps the jobs of a discarded tree or sync from changing the files of its successor.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use crate::StoreError;
@@ -18,6 +18,29 @@ struct ScopeState {
     is_cancelled: AtomicBool,
     /// Each running job holds a read lock.
     running_jobs: RwLock<()>,
+    /// The bytes that all jobs have processed, and the part of the running ones.
+    finished_bytes: AtomicU64,
+    running_bytes: AtomicU64,
+}
+
+/// Counts the bytes that one running job has processed.
+pub(crate) struct JobProgress<'a> {
+    scope: &'a ScopeState,
+    bytes: u64,
+}
+
+impl JobProgress<'_> {
+    pub fn add_bytes(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.scope.finished_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.scope.running_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for JobProgress<'_> {
+    fn drop(&mut self) {
+        self.scope.running_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
 }
 
 /// The result of a job, which only the job's scope can unwrap.
@@ -29,6 +52,11 @@ pub(crate) struct ScopedResult<T> {
 impl JobScope {
     pub fn create_token(&self) -> JobToken {
         self.0.clone()
+    }
+
+    /// Returns the bytes that all jobs have processed, and the part of the running ones.
+    pub fn get_progress(&self) -> (u64, u64) {
+        (self.0.0.finished_bytes.load(Ordering::Relaxed), self.0.0.running_bytes.load(Ordering::Relaxed))
     }
 
     /// Waits until the running jobs have noticed the cancellation, and turns the others into no-ops.
@@ -54,6 +82,10 @@ impl Drop for JobScope {
 }
 
 impl JobToken {
+    pub fn track_progress(&self) -> JobProgress<'_> {
+        JobProgress { scope: &self.0, bytes: 0 }
+    }
+
     /// A long job polls this, because the thread that cancels it waits. It may then return any result.
     pub fn is_cancelled(&self) -> bool {
         self.0.is_cancelled.load(Ordering::Relaxed)

@@ -14,10 +14,10 @@ mod table;
 mod tree;
 
 pub use error::StoreError;
-pub use file_system::{File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};
+pub use file_system::{DiskSpace, File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
-    BlockInfo, BlockSummary, DiskUsage, RecordedWrite, StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings,
-    TreeStatistics, read_state_file,
+    BlockInfo, BlockSummary, CheckpointBacklog, DiskUsage, RecordedWrite, StateEntry, StateTree, TreeJob,
+    TreeJobResult, TreeSettings, TreeStatistics, read_state_file,
 };

@@ -60,6 +60,8 @@ pub enum Domain {
     Export = 56,
     /// An update of the registry.
     RegistryUpdate = 24,
+    /// The disk space that a member reports.
+    DiskReport = 28,
     /// The session, the transcript or a message of a key generation.
     KeyGeneration = 32,
 }

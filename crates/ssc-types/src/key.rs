@@ -75,6 +75,8 @@ pub enum Purpose {
     RegistryUpdate = 8,
     /// A member takes part in a key generation.
     KeyGeneration = 16,
+    /// A member reports its disk space.
+    DiskReport = 24,
 }
 
 /// The cluster, group and epoch in which a statement is valid.

@@ -88,6 +88,8 @@ pub struct Limits {
     pub group_storage_bytes: u64,
     /// How long an unused module or an import without progress is kept.
     pub reclaim_delay_ms: u64,
+    /// The size of the retained outcomes of a group. Large replies may use half of it, and those of one service a quarter.
+    pub max_outcome_bytes: u64,
 }
 
 impl Default for Limits {
@@ -127,6 +129,7 @@ impl Default for Limits {
             service_storage_bytes: 64 << 30,
             group_storage_bytes: 1 << 40,
             reclaim_delay_ms: 3_600_000,
+            max_outcome_bytes: 16 << 30,
         }
     }
 }
@@ -268,6 +271,7 @@ define_limits! {
     service_storage_bytes: 1, 1 << 56, Mutable;
     group_storage_bytes: 1, 1 << 56, Mutable;
     reclaim_delay_ms: 1, 1 << 40, Mutable;
+    max_outcome_bytes: 1, 1 << 56, Mutable;
 }
 
 impl Limits {

@@ -75,6 +75,10 @@ impl Process {
         Self(Some(command.stdout(Stdio::piped()).spawn().unwrap()))
     }
 
+    pub fn get_id(&self) -> u32 {
+        self.0.as_ref().unwrap().id()
+    }
+
     pub fn take_stdout(&mut self) -> BufReader<ChildStdout> {
         BufReader::new(self.0.as_mut().unwrap().stdout.take().unwrap())
     }

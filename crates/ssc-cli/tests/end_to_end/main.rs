@@ -22,6 +22,7 @@ mod replacement;
 mod replay;
 mod restart;
 mod rollback;
+mod small_disk;
 mod storage;
 mod stored_cluster;
 mod systemd;

@@ -1,6 +1,6 @@
 //! Figures about the state after the newest executed block. They are computed on request.
 
-use ssc_types::{BrokenStream, QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
+use ssc_types::{BrokenStream, PublicKey, QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
 
 use super::Executor;
 use crate::group_state::GroupState;
@@ -11,7 +11,9 @@ const MAX_HOT_SERVICE_COUNT: usize = 10;
 impl Executor {
     /// Measures the queues.
     pub fn list_queues(&self) -> Vec<QueueStatus> {
-        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, .. }) = &self.state else {
+        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, outcomes, .. }) =
+            &self.state
+        else {
             return Vec::new();
         };
         let response_bytes =
@@ -27,6 +29,7 @@ impl Executor {
             QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
             QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
             QueueStatus::from_count("deleted_services", counters.deleted_service_count),
+            QueueStatus::from_bytes("retained_outcomes", outcomes.get_bytes()),
             QueueStatus::from_bytes("memtables", self.tree.get_statistics().memtable_bytes),
             QueueStatus::from_bytes("state_cache", self.tree.get_statistics().cached_bytes),
         ]
@@ -70,6 +73,22 @@ impl Executor {
             .take(MAX_HOT_SERVICE_COUNT)
             .map(|load| ServiceLoad { queued_call_count: scheduler.get_call_count(&load.service), ..load })
             .collect()
+    }
+
+    /// Returns the disk space that each replica needs for the group to accept growth.
+    pub fn compute_required_disk_bytes(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.compute_required_disk_bytes(&self.tree, 0))
+    }
+
+    /// Returns the disk space that the group assumes for each replica.
+    pub fn compute_disk_capacity_bytes(&self) -> u64 {
+        let group = &self.get_registry().groups[self.group.to_index()];
+        self.state.as_ref().map_or(0, |state| state.disk.capacities.compute_group_bytes(group))
+    }
+
+    /// Returns the disk space that the member `key` has reported.
+    pub fn get_reported_capacity_bytes(&self, key: &PublicKey) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.disk.capacities.get_member_bytes(key))
     }
 
     /// Returns what counts against `group_storage_bytes`.

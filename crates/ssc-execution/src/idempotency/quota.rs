@@ -9,11 +9,11 @@
 //!
 //! Records expire in the state tree without a write, so they are counted in buckets that expire with them.
 
-use serde::{Deserialize, Serialize};
 use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, StateError, StateWrite, Timestamp, codec};
 
 use super::{GROUP_ID, KeyReference, Section};
 use crate::context::BlockContext;
+use crate::expiring_usage::ExpiringUsage;
 use crate::keys::{Key, read_record};
 use crate::requests::measure_outcome;
 use crate::transaction::build_failure;
@@ -22,7 +22,6 @@ use crate::transaction::build_failure;
 pub const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// An outcome of at most this size is always kept.
 const MAX_SMALL_OUTCOME_BYTES: u64 = 1 << 10;
-const BUCKET_COUNT: u64 = 24;
 /// The reserve is `max_idempotency_bytes` divided by this.
 const RESERVE_DIVISOR: u64 = 8;
 /// Bounds the number of known accounts.
@@ -33,19 +32,12 @@ const KNOWN_PERIOD_COUNT: u64 = 60;
 /// A sum of amounts that expire.
 struct Counter {
     key: Key,
-    /// In increasing order of time.
-    buckets: Vec<Bucket>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Bucket {
-    end_time: Timestamp,
-    amount: u64,
+    usage: ExpiringUsage,
 }
 
 impl Counter {
     fn get_total(&self) -> u64 {
-        self.buckets.iter().map(|bucket| bucket.amount).sum()
+        self.usage.get_total()
     }
 }
 
@@ -148,14 +140,10 @@ impl BlockContext<'_> {
     pub(super) fn release_counters(&mut self, service_id: u64) -> Result<(), StateError> {
         for section in [Section::KeyBytes, Section::KnownAccountCount] {
             let [service, mut group] = self.read_counters(section, service_id)?;
-            if service.buckets.is_empty() {
+            if service.usage.get_end_time().is_none() {
                 continue;
             }
-            for released in &service.buckets {
-                if let Some(bucket) = group.buckets.iter_mut().find(|bucket| bucket.end_time >= released.end_time) {
-                    bucket.amount = bucket.amount.saturating_sub(released.amount);
-                }
-            }
+            group.usage.subtract_usage(&service.usage);
             self.tree.delete(&service.key);
             self.write_counter(&group);
         }
@@ -216,24 +204,20 @@ impl BlockContext<'_> {
     }
 
     fn read_counter(&self, key: Key) -> Result<Counter, StateError> {
-        let mut buckets: Vec<Bucket> = read_record(self.tree, &key)?.unwrap_or_default();
-        buckets.retain(|bucket| bucket.end_time >= self.get_retention_time());
-        Ok(Counter { key, buckets })
+        let mut usage: ExpiringUsage = read_record(self.tree, &key)?.unwrap_or_default();
+        usage.remove_expired(self.get_retention_time());
+        Ok(Counter { key, usage })
     }
 
     fn increase_counter(&mut self, mut counter: Counter, amount: u64, lifetime_ms: u64) {
         let expiry = self.get_retention_time().add_ms(lifetime_ms);
-        let end_time = Timestamp(expiry.0.next_multiple_of(lifetime_ms.div_ceil(BUCKET_COUNT)));
-        match counter.buckets.last_mut() {
-            Some(last) if last.end_time >= end_time => last.amount += amount,
-            _ => counter.buckets.push(Bucket { end_time, amount }),
-        }
+        counter.usage.add_amount(amount, expiry, lifetime_ms);
         self.write_counter(&counter);
     }
 
-    fn write_counter(&mut self, Counter { key, buckets }: &Counter) {
-        if let Some(last) = buckets.last() {
-            self.tree.put_expiring(key, codec::encode(buckets), last.end_time);
+    fn write_counter(&mut self, Counter { key, usage }: &Counter) {
+        if let Some(end_time) = usage.get_end_time() {
+            self.tree.put_expiring(key, codec::encode(usage), end_time);
         }
     }
 }

@@ -190,6 +190,7 @@ impl BlockContext<'_> {
         // An exported service may have used the headroom of suspended invocations.
         let event_bytes = import.service.events.usage.compute_growth_bytes(&old_service.events.usage);
         self.check_growth(&old_service, growth_bytes as i64 + event_bytes, true).map_err(fail_storage_full)?;
+        self.check_disk_growth((growth_bytes + key_bytes) as i64 + event_bytes).map_err(fail_storage_full)?;
         if key_bytes > 0 {
             self.charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;
         }

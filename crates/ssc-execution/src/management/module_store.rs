@@ -55,11 +55,10 @@ impl BlockContext<'_> {
         if let Err(error) = validate_module(wasm) {
             return Ok(build_rejection(RejectionReason::InvalidModule, error.to_string()));
         }
-        let (counters, capacity_bytes) = (&mut self.state.counters, self.limits.group_storage_bytes);
-        if counters.storage_bytes + bytes > capacity_bytes {
-            let message = format!("the module exceeds the group's storage capacity of {capacity_bytes} bytes");
+        if let Err(message) = self.check_capacity(bytes as i64, false) {
             return Ok(build_failure(FailureReason::StorageFull, false, message));
         }
+        let counters = &mut self.state.counters;
         counters.storage_bytes += bytes;
         counters.last_module_id += 1;
         let id = counters.last_module_id;

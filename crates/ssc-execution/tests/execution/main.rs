@@ -5,6 +5,7 @@ mod capacity;
 mod clock;
 mod credits;
 mod diagnostics;
+mod disk_space;
 mod events;
 mod harness;
 mod identity;

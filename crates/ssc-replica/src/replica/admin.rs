@@ -118,6 +118,9 @@ impl Replica {
             durations: self.durations,
             admission_percent: self.admission.get_queue_percent(now.monotonic),
             storage_bytes: executor.map_or(0, |executor| executor.get_storage_bytes()),
+            storage_limit_bytes: self.get_applied_registry().limits.group_storage_bytes,
+            disk_required_bytes: executor.map_or(0, |executor| executor.compute_required_disk_bytes()),
+            disk_capacity_bytes: executor.map_or(0, |executor| executor.compute_disk_capacity_bytes()),
             queues: self.list_queues(),
             streams: executor.map(|executor| executor.list_streams(now.wall)).unwrap_or_default(),
             ..ReplicaDetails::from(self.get_status(now))

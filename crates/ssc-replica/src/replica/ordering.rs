@@ -180,7 +180,8 @@ impl Replica {
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
             self.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
             self.pacer.observe_block_cost(cost_us);
-            let has_room = 2 * cost_us < MAX_BLOCK_COST_US
+            let has_room = self.write_throttle.find_max_block_bytes().is_none()
+                && 2 * cost_us < MAX_BLOCK_COST_US
                 && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
             self.leader_monitor.observe_commit(now.monotonic, has_room, &arrivals);
         }
@@ -228,7 +229,9 @@ impl Replica {
             if !is_due {
                 return;
             }
-            list.batches = self.pool.select_batches(&proposed, self.config.registry.limits.max_block_bytes);
+            let max_bytes = self.write_throttle.find_max_block_bytes().unwrap_or(u64::MAX);
+            list.batches =
+                self.pool.select_batches(&proposed, max_bytes.min(self.config.registry.limits.max_block_bytes));
         }
         self.consensus.propose(now, list.encode());
     }

@@ -45,16 +45,15 @@ impl Replica {
         self.check_due(now, now.monotonic + delay)
     }
 
-    pub(super) fn find_executable_block(&self) -> Option<BlockKey> {
-        let executor = &self.state.get_pipeline()?.executor;
-        let parent = executor.get_header();
+    /// Returns the child of the newest executed block, if it is stored and either locked or certified.
+    pub(super) fn find_next_block(&self) -> Option<BlockKey> {
+        let parent = self.state.get_pipeline()?.executor.get_header();
         let key = (parent.height + 1, find_target_digest(&self.log, &self.locked_chain, parent.height + 1)?);
         let entry = self.window.blocks.get(&key)?;
-        let is_ready = entry.block.executes_nothing || executor.is_ready_for_block();
-        (entry.is_stored && entry.block.parent_digest == parent.block_digest && is_ready).then_some(key)
+        (entry.is_stored && entry.block.parent_digest == parent.block_digest).then_some(key)
     }
 
-    /// Executes the block of [`Self::find_executable_block`].
+    /// Executes the block of [`Self::poll_executable_block`].
     pub(super) fn execute_block(&mut self, now: Now, key: BlockKey) -> Result<(), ReplicaError> {
         // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
         let certificate = if self.is_serving { None } else { self.log.read_certificate(key)? };
@@ -65,6 +64,14 @@ impl Replica {
                 self.consensus.handle_executed(now, header);
             }
         });
+        let (cost_us, backlog) =
+            (self.window.blocks[&key].compute_cost_us(), pipeline.executor.get_tree().measure_backlog());
+        self.write_throttle.observe_execution(
+            now.monotonic,
+            cost_us,
+            key.0 <= self.log.get_certified_height(),
+            backlog,
+        );
         self.consensus.begin_blocking_execution(now);
         self.execution_start_time = Some(now.monotonic);
         self.handle_execution_result(now, result)

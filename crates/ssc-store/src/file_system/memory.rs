@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{File, FileSystem};
+use super::{DiskSpace, File, FileSystem};
 
 /// The unit in which a power loss tears a write.
 const SECTOR_BYTES: usize = 512;
@@ -106,6 +106,8 @@ struct Disk {
     /// Handles that were opened before the last power loss or restore fail.
     generation: u64,
     capacity_bytes: Option<u64>,
+    reported_size_bytes: Option<u64>,
+    written_bytes: u64,
     lacks_page_cache: bool,
     is_sync_failing: bool,
     remaining_operations: Option<u64>,
@@ -214,6 +216,16 @@ impl MemoryFileSystem {
         lock(&self.0).capacity_bytes = capacity_bytes;
     }
 
+    /// Sets the size that [`FileSystem::measure_space`] reports. Like a quota, [`Self::set_capacity`] can differ from it.
+    pub fn set_reported_size(&self, size_bytes: Option<u64>) {
+        lock(&self.0).reported_size_bytes = size_bytes;
+    }
+
+    /// Returns the total size of all writes so far.
+    pub fn get_written_bytes(&self) -> u64 {
+        lock(&self.0).written_bytes
+    }
+
     /// Without a page cache, [`File::try_read_at`] reports that every read needs the disk.
     pub fn set_page_cache(&self, has_page_cache: bool) {
         lock(&self.0).lacks_page_cache = !has_page_cache;
@@ -280,6 +292,18 @@ impl FileSystem for MemoryFileSystem {
         }
         Ok(())
     }
+
+    fn measure_space(&self, _: u64) -> io::Result<Option<DiskSpace>> {
+        let disk = lock(&self.0);
+        let (used_bytes, file_count) = (disk.get_used_bytes(), disk.names.len() as u64);
+        let available_bytes = disk.reported_size_bytes.map(|size_bytes| size_bytes.saturating_sub(used_bytes));
+        Ok(available_bytes.map(|available_bytes| DiskSpace {
+            used_bytes,
+            file_count,
+            available_bytes,
+            other_claims: Vec::new(),
+        }))
+    }
 }
 
 struct MemoryFile {
@@ -326,6 +350,7 @@ impl File for MemoryFile {
         if growth > 0 && disk.capacity_bytes.is_some_and(|capacity| disk.get_used_bytes() + growth > capacity) {
             return Err(ErrorKind::StorageFull.into());
         }
+        disk.written_bytes += data.len() as u64;
         lock(&self.inode).write(offset as usize, data);
         Ok(())
     }

@@ -3,10 +3,13 @@
 //! The store assumes only this much about a power loss: data is durable after [`File::sync`], names are durable
 //! after [`FileSystem::sync_directory`], a rename is atomic, and a write never damages bytes outside its range.
 
+#[cfg(target_os = "linux")]
+mod claims;
 mod directory;
 mod memory;
 mod os;
 mod scratch;
+mod space;
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ pub(crate) use directory::{Directory, NamedFile};
 pub use memory::{MemoryFileSystem, MemorySnapshot};
 pub use os::OsFileSystem;
 pub use scratch::ScratchFileSystem;
+pub use space::DiskSpace;
 
 /// A background writer syncs after this many bytes, so that a sync of the log never queues behind a large one.
 pub(crate) const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
@@ -38,6 +42,12 @@ pub trait FileSystem: Send + Sync {
 
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// Measures the space, and tells the other replicas on the file system that the directory needs `required_bytes`.
+    /// Returns `None` if the file system has no size. The cost is linear in the number of files and of those replicas.
+    fn measure_space(&self, _required_bytes: u64) -> io::Result<Option<DiskSpace>> {
+        Ok(None)
+    }
 }
 
 /// An open file.

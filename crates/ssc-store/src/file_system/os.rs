@@ -2,17 +2,27 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{File, FileSystem};
+#[cfg(target_os = "linux")]
+use super::claims::SpaceClaim;
+use super::{DiskSpace, File, FileSystem};
+
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
+/// A directory is scanned until two results differ by at most this, or this many times.
+const MAX_SCAN_DIFFERENCE_BYTES: u64 = 1 << 20;
+const MAX_SCAN_COUNT: usize = 4;
 
 /// A real directory, locked against other processes for as long as this value exists.
 #[derive(Debug)]
 pub struct OsFileSystem {
     path: PathBuf,
     directory: fs::File,
+    #[cfg(target_os = "linux")]
+    claim: SpaceClaim,
 }
 
 impl OsFileSystem {
@@ -24,7 +34,26 @@ impl OsFileSystem {
         };
         create_directory_durably(&path).map_err(add_path)?;
         let directory = lock_directory(&path).map_err(add_path)?;
-        Ok(Self { path, directory })
+        Ok(Self {
+            #[cfg(target_os = "linux")]
+            claim: SpaceClaim::open(&path).map_err(add_path)?,
+            path,
+            directory,
+        })
+    }
+
+    fn scan_space(&self) -> io::Result<Option<DiskSpace>> {
+        let mut space = DiskSpace::default();
+        for entry in fs::read_dir(&self.path)? {
+            match entry?.metadata() {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                metadata => space.used_bytes += metadata?.blocks() * STAT_BLOCK_BYTES,
+            }
+            space.file_count += 1;
+        }
+        let disk = rustix::fs::fstatvfs(&self.directory)?;
+        space.available_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        Ok((disk.f_blocks > 0).then_some(space))
     }
 }
 
@@ -73,6 +102,25 @@ impl FileSystem for OsFileSystem {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn measure_space(&self, required_bytes: u64) -> io::Result<Option<DiskSpace>> {
+        // A scan that overlaps a write, a rename or a deletion can be off by the size of that file.
+        let get_sum = |space: &DiskSpace| space.used_bytes.saturating_add(space.available_bytes);
+        let Some(mut space) = self.scan_space()? else { return Ok(None) };
+        for _ in 1..MAX_SCAN_COUNT {
+            let previous_sum = get_sum(&space);
+            space = self.scan_space()?.unwrap_or(space);
+            if get_sum(&space).abs_diff(previous_sum) <= MAX_SCAN_DIFFERENCE_BYTES {
+                break;
+            }
+        }
+        // On a file system without locks, each replica counts as the only one.
+        #[cfg(target_os = "linux")]
+        if let Ok(claims) = self.claim.exchange_claims(required_bytes.saturating_sub(space.used_bytes)) {
+            space.other_claims = claims;
+        }
+        Ok(Some(space))
     }
 }
 

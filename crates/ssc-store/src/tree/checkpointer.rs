@@ -93,6 +93,21 @@ impl Checkpointer {
         self.frozen.as_ref().map(|frozen| &*frozen.memtable)
     }
 
+    /// Returns an estimate of the input of the flush and the merge steps that have not finished.
+    pub fn estimate_job_bytes(&self) -> u64 {
+        let manifest = &self.newest.manifest;
+        let steps = self.steps.iter().filter(|(_, step)| step.get_result().is_none());
+        let step_sizes =
+            steps.filter_map(|(level_index, _)| manifest.levels[*level_index].merge.as_ref()).map(|merge| {
+                let mut lengths = merge.inputs.iter().flatten().map(|table| table.get_length());
+                let input_bytes =
+                    lengths.try_fold(0, |sum, length| Some(sum + length).filter(|sum| *sum < manifest.step_bytes));
+                input_bytes.unwrap_or(manifest.step_bytes)
+            });
+        let flush = self.frozen.as_ref().filter(|frozen| frozen.flush.get_result().is_none());
+        step_sizes.sum::<u64>() + flush.map_or(0, |frozen| frozen.memtable.get_size())
+    }
+
     pub fn freeze(&mut self, memtable: Memtable, chain: ChainState, forecast: Forecast, log_bytes: u64) {
         assert!(self.frozen.is_none(), "height {} freezes before the previous checkpoint is sealed", chain.height);
         self.frozen = Some(Frozen {

@@ -94,6 +94,10 @@ impl<'a> RunWriter<'a> {
     }
 }
 
+fn measure_entry(key: &[u8], entry: Entry) -> usize {
+    key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES
+}
+
 /// Writes `memtable`, which holds the writes after `manifest` up to block time `time`.
 pub(super) fn flush_memtable(
     directory: &Directory,
@@ -104,7 +108,9 @@ pub(super) fn flush_memtable(
     token: &JobToken,
 ) -> Result<RunExtension, StoreError> {
     let mut writer = RunWriter::new(directory, geometry, "flush".to_owned(), time, &manifest.levels);
+    let mut progress = token.track_progress();
     for (key, entry) in memtable.iter_entries() {
+        progress.add_bytes(measure_entry(key, entry) as u64);
         if token.is_cancelled() {
             return Ok(RunExtension::default());
         }
@@ -135,6 +141,7 @@ pub(crate) fn run_merge_step(
     let min_table_bytes = writer.get_min_table_bytes();
     let is_reusable = |table: &Table| table.get_length() >= min_table_bytes && table.earliest_garbage_time > time;
     let (mut live_bytes, mut garbage_bytes) = (0, 0);
+    let mut progress = token.track_progress();
     while !token.is_cancelled() {
         if let Some(table) = cursor.take_whole_table(is_reusable)? {
             writer.finish_table()?;
@@ -147,7 +154,8 @@ pub(crate) fn run_merge_step(
         }
         writer.add_entry(key, entry)?;
         let counter = if entry.get_live_value(time).is_some() { &mut live_bytes } else { &mut garbage_bytes };
-        *counter += key.len() + entry.value.map_or(0, <[u8]>::len) + ENTRY_OVERHEAD_BYTES;
+        *counter += measure_entry(key, entry);
+        progress.add_bytes(measure_entry(key, entry) as u64);
         garbage_bytes += cursor.advance()?;
     }
     Ok(RunExtension::default())

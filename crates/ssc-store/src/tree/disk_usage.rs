@@ -1,5 +1,7 @@
 //! The disk space of the state, as all replicas compute it.
 
+use ssc_types::Limits;
+
 use super::StateTree;
 use super::retention::LEASED_TABLE_DIVISOR;
 
@@ -19,12 +21,19 @@ pub struct DiskUsage {
     pub headroom_bytes: u64,
 }
 
+impl DiskUsage {
+    /// Returns the usage of a tree with `file_bytes`.
+    pub fn estimate(limits: &Limits, file_bytes: u64) -> Self {
+        let flush_bytes = limits.flush_bytes;
+        let step_bytes = file_bytes.min(STEP_FLUSH_COUNT * flush_bytes) + file_bytes / STEP_STATE_DIVISOR;
+        let headroom_bytes = step_bytes + file_bytes / LEASED_TABLE_DIVISOR + FIXED_FLUSH_COUNT * flush_bytes;
+        Self { file_bytes, headroom_bytes }
+    }
+}
+
 impl StateTree {
     /// Returns the disk space after the newest finished block.
     pub fn get_disk_usage(&self) -> DiskUsage {
-        let (file_bytes, flush_bytes) = (self.schedule.get_state_bytes(), self.limits.flush_bytes);
-        let step_bytes = file_bytes.min(STEP_FLUSH_COUNT * flush_bytes) + file_bytes / STEP_STATE_DIVISOR;
-        let headroom_bytes = step_bytes + file_bytes / LEASED_TABLE_DIVISOR + FIXED_FLUSH_COUNT * flush_bytes;
-        DiskUsage { file_bytes, headroom_bytes }
+        DiskUsage::estimate(&self.limits, self.schedule.get_state_bytes())
     }
 }

@@ -13,6 +13,7 @@
 //! restarts. Replay from any checkpoint reproduces all later summaries.
 
 mod access;
+mod backlog;
 mod checkpointer;
 mod compaction;
 mod disk_usage;
@@ -35,6 +36,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use backlog::CheckpointBacklog;
 use bytes::Bytes;
 use checkpointer::Checkpointer;
 pub(crate) use compaction::run_merge_step;
@@ -160,6 +162,8 @@ pub struct StateTree {
     skipped_entry_count: Cell<u64>,
     chain: ChainState,
     schedule: Schedule,
+    /// See [`CheckpointBacklog::block_fraction`].
+    block_fraction: f64,
     open_block: Option<BlockInfo>,
     write_hasher: WriteHasher,
     /// Oldest first. The last one is the open block, if there is one.
@@ -207,6 +211,7 @@ impl StateTree {
                 Schedule::at_genesis()
             },
             checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings)),
+            block_fraction: 0.0,
             open_block: None,
             write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
@@ -304,6 +309,12 @@ impl StateTree {
         let buffer = self.write_buffer.get_mut();
         buffer.apply_queued_writes();
         self.schedule.add_block(&self.limits, block, &buffer.memtable);
+        if let Some(UncommittedBlock { previous_schedule, .. }) =
+            self.uncommitted_blocks.back().filter(|_| !block.executes_nothing)
+        {
+            self.block_fraction =
+                self.schedule.compute_fraction(&self.limits) - previous_schedule.compute_fraction(&self.limits);
+        }
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time) {
             let next_memtable = buffer.memtable.create_successor();
             let memtable = std::mem::replace(&mut buffer.memtable, next_memtable);

@@ -82,9 +82,35 @@ impl Schedule {
             .filter(|time| *time != NEVER)
     }
 
+    /// Returns the writes since the last checkpoint, as a fraction of those that cause the next one. It only paces blocks.
+    pub fn compute_fraction(&self, limits: &Limits) -> f64 {
+        self.list_progress(limits)
+            .map(|(bytes, limit_bytes)| bytes as f64 / limit_bytes as f64)
+            .into_iter()
+            .fold(0.0, f64::max)
+    }
+
+    /// Returns the fraction and the least number of blocks until the last checkpoint is named if `is_frozen`, and
+    /// otherwise until the next one is.
+    pub fn measure_naming_distance(&self, limits: &Limits, is_frozen: bool) -> (f64, u64) {
+        let fraction = self.compute_fraction(limits);
+        if is_frozen {
+            ((0.5 - fraction).max(0.0), MIN_NAMING_DELAY_BLOCKS.saturating_sub(self.executing_block_count))
+        } else {
+            ((1.0 - fraction).max(0.0) + 0.5, MIN_NAMING_DELAY_BLOCKS)
+        }
+    }
+
+    /// Returns each size that causes a checkpoint, with its limit.
+    fn list_progress(&self, limits: &Limits) -> [(u64, u64); 2] {
+        [
+            (self.memtable_bytes.max(self.written_bytes / WRITTEN_BYTES_DIVISOR), limits.flush_bytes),
+            (self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE), limits.flush_log_bytes),
+        ]
+    }
+
     fn has_reached_fraction(&self, limits: &Limits, divisor: u64) -> bool {
-        self.memtable_bytes.max(self.written_bytes / WRITTEN_BYTES_DIVISOR) >= limits.flush_bytes / divisor
-            || self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE) >= limits.flush_log_bytes / divisor
+        self.list_progress(limits).iter().any(|(bytes, limit_bytes)| *bytes >= limit_bytes / divisor)
     }
 
     /// Returns whether the executing block after one with `time` names the last checkpoint: halfway to the next one.

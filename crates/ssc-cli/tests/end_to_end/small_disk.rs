@@ -1,0 +1,76 @@
+//! A group on one small file system, which is mounted in a private namespace.
+
+use std::io::BufRead;
+use std::process::Command;
+
+use serde_json::json;
+use ssc_node::ClusterDirectory;
+use ssc_types::Limits;
+
+use crate::harness::{Cluster, Process, SSC, TEST_MODULE, build_command, wait_until};
+
+/// Moves the data directories to a file system of 40 MiB, and keeps the namespace while the directory exists.
+const MOUNT_SCRIPT: &str = "mv .ssc/data initial && mkdir .ssc/data && mount -t tmpfs -o size=40m ssc .ssc/data \
+    && cp -a initial/. .ssc/data && echo mounted && while [ -d initial ]; do sleep 0.1; done";
+
+struct SmallDiskCluster {
+    namespace_holder: Process,
+    cluster: Cluster,
+}
+
+impl SmallDiskCluster {
+    /// Returns `None` if this user cannot create namespaces.
+    fn create() -> Option<Self> {
+        Command::new("unshare").args(["-rm", "true"]).output().ok().filter(|output| output.status.success())?;
+        let cluster = Cluster::prepare();
+        let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
+        ClusterDirectory::create(cluster.get_path(".ssc"), &[4], 0, limits).unwrap();
+        let mut command = build_command("unshare", &cluster.get_path(""));
+        let mut namespace_holder = Process::spawn(command.args(["-rm", "sh", "-c", MOUNT_SCRIPT]));
+        assert_eq!(namespace_holder.take_stdout().lines().next().unwrap().unwrap(), "mounted");
+        Some(Self { namespace_holder, cluster })
+    }
+
+    fn spawn_process(&self, program: &str, arguments: &str) -> Process {
+        let (directory, pid) = (self.cluster.get_path(""), self.namespace_holder.get_id().to_string());
+        let mut command = build_command("nsenter", &directory);
+        command.args(["-t", &pid, "-U", "-m", "-w", "--preserve-credentials", program]).args(arguments.split(' '));
+        Process::spawn(&mut command)
+    }
+
+    fn start_replicas(&self) -> [Process; 4] {
+        [0, 1, 2, 3].map(|member| {
+            self.spawn_process(SSC, &format!("node run --cluster .ssc/cluster.toml --replica 0.{member}"))
+        })
+    }
+
+    fn wait_for_phase(&self, phase: &str) {
+        wait_until(phase, || self.cluster.fetch_statuses(0).iter().all(|status| status["phase"] == phase));
+    }
+}
+
+#[test]
+fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
+    let Some(fixture) = SmallDiskCluster::create() else {
+        return eprintln!("skipped: this test needs unprivileged user namespaces");
+    };
+    let (cluster, replicas) = (&fixture.cluster, fixture.start_replicas());
+    fixture.wait_for_phase("serving");
+    let [large, small] = ["large", "small"].map(|name| cluster.deploy(name, 0, TEST_MODULE));
+    let line = json!(["x".repeat(100_000)]);
+    let refusal =
+        (0..100).map(|_| large.run("call", "append", line.clone())).find(|output| output.exit_code != Some(0));
+    let refusal = refusal.expect("a write is refused").parse_json(5).to_string();
+    assert!(refusal.contains("the disks of the group are full"), "{refusal}");
+    assert!(large.query("get_line_count", json!([])).as_u64() > Some(2));
+    cluster.run_line(&format!("delete {}", large.name)).parse_json(0);
+    wait_until("writes resume", || small.run("call", "append", json!(["first"])).exit_code == Some(0));
+
+    drop(replicas);
+    fixture.spawn_process("dd", "if=/dev/zero of=.ssc/data/other bs=64k status=none").wait_for_exit();
+    let _replicas = fixture.start_replicas();
+    fixture.wait_for_phase("disk_full");
+    fixture.spawn_process("rm", ".ssc/data/other").wait_for_exit();
+    fixture.wait_for_phase("serving");
+    assert_eq!(small.list_lines(), ["first"]);
+}

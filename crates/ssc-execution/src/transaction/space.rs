@@ -1,0 +1,68 @@
+//! Applies the disk capacity and the bound on large replies to the verdict of a transaction.
+
+use ssc_types::{CallOutcome, FailureReason, StateError};
+
+use super::{Verdict, build_failure};
+use crate::context::BlockContext;
+use crate::disk_space::DiskDemand;
+use crate::host::TransactionState;
+use crate::idempotency::RECORD_OVERHEAD_BYTES;
+use crate::invocation::Frame;
+use crate::requests::MAX_INLINE_OUTCOME_BYTES;
+use crate::task::{Origin, compute_task_bytes};
+
+impl BlockContext<'_> {
+    /// Returns `verdict`, or a failure with `StorageFull` if the group has no space for what it would store.
+    pub(super) fn limit_space(
+        &mut self,
+        transaction: &TransactionState,
+        frame: &Frame,
+        verdict: Verdict,
+    ) -> Result<Verdict, StateError> {
+        let has_committed = frame.await_count > 0;
+        let fail = |message| build_failure(FailureReason::StorageFull, has_committed, message);
+        let request = if let Origin::Request(request) = frame.origin { Some(request) } else { None };
+        let large_reply = match &verdict {
+            Verdict::Commit(CallOutcome::Replied(value)) | Verdict::Discard(CallOutcome::Replied(value)) => {
+                request.zip(Some(value.len() as u64).filter(|bytes| *bytes > MAX_INLINE_OUTCOME_BYTES))
+            }
+            _ => None,
+        };
+        let mut demand = self.measure_demand(transaction, &verdict);
+        if !has_committed {
+            let has_key = request.is_some_and(|request| request.holds_idempotency_key);
+            demand.retained_bytes +=
+                large_reply.map_or(0, |(_, bytes)| bytes) + u64::from(has_key) * RECORD_OVERHEAD_BYTES;
+        }
+        if let Err(message) = self.check_disk_demand(demand, has_committed || matches!(frame.origin, Origin::Timer)) {
+            return Ok(Verdict::Discard(fail(message)));
+        }
+        let Some((request, reply_bytes)) = large_reply else { return Ok(verdict) };
+        let retention_end = self.compute_retention_end(request.expiry);
+        Ok(match self.reserve_large_reply(transaction.name, reply_bytes, retention_end, has_committed)? {
+            Ok(()) => verdict,
+            // The last transaction may be a refund.
+            Err(cause) if has_committed => {
+                Verdict::Commit(fail(format!("the update ran, but its reply was not kept: {cause}")))
+            }
+            Err(message) => Verdict::Discard(fail(message)),
+        })
+    }
+
+    fn measure_demand(&self, transaction: &TransactionState, verdict: &Verdict) -> DiskDemand {
+        let TransactionState { service, effects, .. } = transaction;
+        let suspended_bytes = match verdict {
+            Verdict::Discard(_) => return DiskDemand::default(),
+            Verdict::Commit(_) => 0,
+            Verdict::Suspend { bytes, .. } => *bytes,
+        };
+        let event_bytes =
+            self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
+        let call_sizes = effects.calls.iter().map(|call| u64::from(compute_task_bytes(call.payload.argument.len())));
+        DiskDemand {
+            growth_bytes: effects.get_growth_bytes() + event_bytes,
+            written_bytes: effects.storage.compute_written_bytes(),
+            retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The capacity that the members report for their disks, and the bounds on retained outcomes.
+
+use ssc_crypto::SigningKey;
+use ssc_execution::{DiskReport, UNLIMITED_CAPACITY_BYTES};
+use ssc_types::*;
+
+use crate::harness::*;
+
+const STORAGE_FULL: (FailureReason, bool) = (FailureReason::StorageFull, false);
+const OVERLOADED: RequestOutcome = RequestOutcome::Unknown(UnknownReason::Overloaded);
+
+impl Cluster {
+    fn sign_report(&self, capacity_bytes: u64) -> DiskReport {
+        let (_, keys) = ssc_crypto::deal_cluster(&[1], |id| id.to_string(), [3; 32]);
+        let height = self.groups[0].replica.executor.get_header().height;
+        DiskReport::sign(&keys[0][0].identity, self.registry.cluster, GroupId(0), height, capacity_bytes)
+    }
+
+    /// Orders `report`, and returns the capacity of the group.
+    fn order_report(&mut self, report: DiskReport) -> u64 {
+        self.run_block(0, Some(ssc_execution::Payload { disk_report: Some(Box::new(report)), ..Default::default() }));
+        self.groups[0].replica.executor.compute_disk_capacity_bytes()
+    }
+
+    fn set_capacity(&mut self, capacity_bytes: u64) {
+        assert_eq!(self.order_report(self.sign_report(capacity_bytes)), capacity_bytes);
+    }
+}
+
+#[test]
+fn forged_foreign_and_replayed_reports_change_nothing() {
+    let (mut cluster, _) = Cluster::with_services(build_limits(), [0]);
+    let (early, mut forged) = (cluster.sign_report(1), cluster.sign_report(2));
+    forged.capacity.capacity_bytes = 3;
+    let foreign = DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4);
+    for report in [forged, foreign] {
+        assert_eq!(cluster.order_report(report), UNLIMITED_CAPACITY_BYTES);
+    }
+    cluster.set_capacity(1 << 30);
+    assert_eq!(cluster.order_report(early), 1 << 30);
+    assert_eq!(cluster.order_report(cluster.sign_report(u64::MAX)), UNLIMITED_CAPACITY_BYTES);
+    cluster.finish_test();
+}
+
+#[test]
+fn growth_is_refused_at_the_capacity_and_resumes_after_a_deletion() {
+    let (mut cluster, [large, small]) = Cluster::with_services(build_limits(), [0, 0]);
+    cluster.set_capacity(16 << 20);
+    let line = "x".repeat(50_000);
+    let mut outcomes = (0..100).map(|_| cluster.run_update(&large, "append", (&line,)));
+    let refusal =
+        outcomes.find(|outcome| !matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_)))).unwrap();
+    assert!(format!("{refusal:?}").contains("the disks of the group are full"), "{refusal:?}");
+    assert_eq!(expect_failure(&cluster.run_update(&small, "append", (&line,))), STORAGE_FULL);
+    assert!(cluster.call_query::<u64>(&large, "get_line_count", ()) > 20);
+    cluster.submit_delete(&large);
+    cluster.drain_work();
+    cluster.call_update::<u64>(&small, "append", (&line,));
+    cluster.finish_test();
+}
+
+#[test]
+fn started_work_and_deletions_finish_without_any_space() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let refund = cluster.submit_update(&service, "append_after_sleep", ("refund", 1000));
+    let large = cluster.submit_update(&service, "append_after_sleep", ("x".repeat(100_000), 1000));
+    cluster.submit_update(&service, "set_timers", (1000, false));
+    cluster.run_rounds(1);
+    cluster.set_capacity(0);
+    assert_eq!(expect_failure(&cluster.run_update(&service, "append", ("new",))), STORAGE_FULL);
+    assert_eq!(expect_failure(&cluster.run_update(&service, "append_after_sleep", ("new", 1))), STORAGE_FULL);
+    cluster.call_update::<()>(&service, "clear_count", ());
+    cluster.wait_for_reply::<u64>(refund);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(large)), (FailureReason::StorageFull, true));
+    cluster.drain_work();
+    let lines = cluster.list_lines(&service);
+    assert!(lines.contains(&"refund".into()) && lines.contains(&"timer".into()), "{lines:?}");
+    // The records of refused requests are bounded too.
+    assert!((0..1000).any(|_| cluster.run_update(&service, "append", ("new",)) == OVERLOADED));
+    cluster.finish_test();
+}
+
+#[test]
+fn large_replies_of_one_service_are_bounded_until_they_expire() {
+    let small_limits = [
+        Limits { max_outcome_bytes: 16 << 20, ..build_limits() },
+        Limits { group_storage_bytes: 16 << 20, ..build_limits() },
+        Limits { service_storage_bytes: 4 << 20, ..build_limits() },
+    ];
+    for limits in small_limits {
+        let (mut cluster, [first, second]) = Cluster::with_services(
+            Limits { outcome_retention_ms: 1000, max_request_lifetime_ms: 10_000, ..limits },
+            [0, 0],
+        );
+        // The method replies its argument as an error, so it stores nothing.
+        let is_accepted = |cluster: &mut Cluster, service: &str| {
+            let outcome = cluster.run_update(service, "append_and_fail", ("x".repeat(500_000), false, false));
+            let is_replied = matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_)));
+            assert!(is_replied || expect_failure(&outcome) == STORAGE_FULL);
+            is_replied
+        };
+        assert_eq!((0..12).filter(|_| is_accepted(&mut cluster, &first)).count(), 8);
+        assert!(is_accepted(&mut cluster, &second));
+        cluster.call_update::<u64>(&first, "append", ("small",));
+        cluster.run_rounds(20_000 / BLOCK_INTERVAL_MS);
+        assert!(is_accepted(&mut cluster, &first));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn updates_wait_at_max_outcome_bytes_and_reads_and_deletions_do_not() {
+    let (mut cluster, [service]) = Cluster::with_services(Limits { max_outcome_bytes: 4000, ..build_limits() }, [0]);
+    let count = (0..100).take_while(|_| cluster.run_update(&service, "append", ("x",)) != OVERLOADED).count();
+    assert!((50..64).contains(&count), "{count} updates ran");
+    assert_eq!(cluster.list_lines(&service).iter().filter(|line| *line == "x").count(), count);
+    let deletion = cluster.submit_delete(&service);
+    assert!(matches!(cluster.wait_for_outcome(deletion), RequestOutcome::Completed(CallOutcome::Replied(_))));
+    cluster.finish_test();
+}

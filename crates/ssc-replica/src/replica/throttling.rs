@@ -1,0 +1,36 @@
+//! Makes execution wait for the disk, and keeps that time from counting against the leader.
+
+use std::time::Duration;
+
+use ssc_types::Now;
+
+use super::Replica;
+use crate::block_log::BlockKey;
+
+/// How often a wait is added to the timeouts of consensus, and its estimate is renewed.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Replica {
+    /// Returns the next block, unless it must wait for a checkpoint or for the interval of the write throttle.
+    pub(super) fn poll_executable_block(&mut self, now: Now) -> Option<BlockKey> {
+        let wait = self.disk_wait.take();
+        if let Some((start_time, poll_time)) = wait {
+            self.consensus.exclude_wait(now.monotonic - poll_time);
+            self.leader_monitor.observe_execution(now.monotonic - start_time);
+        }
+        let executor = &self.state.get_pipeline()?.executor;
+        self.write_throttle.observe_backlog(now.monotonic, executor.get_tree().measure_backlog());
+        let key = self.find_next_block()?;
+        // A certified block has passed the throttles of a quorum.
+        let is_due = self.window.blocks[&key].block.executes_nothing
+            || (executor.is_ready_for_block()
+                && (key.0 <= self.log.get_certified_height()
+                    || self.check_due(now, self.write_throttle.compute_execution_time())));
+        if !is_due {
+            self.counters.throttled_block_count += u64::from(wait.is_none());
+            self.disk_wait = Some((wait.map_or(now.monotonic, |(start_time, _)| start_time), now.monotonic));
+            self.wake_at(now.monotonic + POLL_INTERVAL);
+        }
+        is_due.then_some(key)
+    }
+}
