@@ -3,8 +3,8 @@
 use serde::Deserialize;
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, GroupId, Height, Nonce, Request, RequestId,
-    RequestOptions, RequestReference, Signature, Timestamp,
+    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, FlowIndex, GroupId, Height, Nonce, Request,
+    RequestId, RequestOptions, RequestReference, Signature, Timestamp,
 };
 
 use crate::{ReplyError, decode_cbor};
@@ -16,6 +16,7 @@ pub struct PreparedRequest {
     request: Request,
     id: RequestId,
     action_digest: Digest,
+    pub(crate) flow: FlowIndex,
 }
 
 impl PreparedRequest {
@@ -63,7 +64,12 @@ impl PreparedRequest {
     pub fn from_request(cluster: ClusterId, group: GroupId, request: Request) -> Self {
         let reference = request.compute_reference();
         let id = reference.compute_id(cluster, group, request.get_sender());
-        Self { group, request, id, action_digest: reference.action_digest }
+        Self { group, request, id, action_digest: reference.action_digest, flow: 0 }
+    }
+
+    /// Sends the request in `flow`. Only an overload of the default, flow 0, makes the client hold back other requests.
+    pub fn with_flow(self, flow: FlowIndex) -> Self {
+        Self { flow, ..self }
     }
 
     /// Returns the group to which the request is addressed.

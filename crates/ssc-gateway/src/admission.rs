@@ -11,20 +11,59 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use ssc_types::FlowIndex;
+
 const SLOT_COUNT: usize = 1 << 18;
 /// An idle client may send the requests of this period at once.
 const BURST_NS: u64 = 1_000_000_000;
+/// The memory for the bodies of all requests in progress.
+const BODY_BUDGET_BYTES: u32 = 256 << 20;
+/// The bodies of one client may take the unused budget divided by this, so that the largest clients are refused first.
+const BODY_SHARE_DIVISOR: u32 = 4;
 
 #[derive(Default)]
-struct Slot {
+struct ClientUsage {
     /// The time at which all admitted requests are paid for, as in the generic cell rate algorithm.
     paid_time_ns: AtomicU64,
     connection_count: AtomicU32,
+    body_bytes: AtomicU32,
 }
 
 pub(crate) struct ClientTable {
     hasher: RandomState,
-    slots: Box<[Slot]>,
+    slots: Box<[ClientUsage]>,
+    body_bytes: AtomicU32,
+}
+
+/// Counts the bytes of one request body until it is dropped.
+pub(crate) struct BodyPermit {
+    table: Arc<ClientTable>,
+    address: IpAddr,
+    size_bytes: u32,
+}
+
+impl BodyPermit {
+    pub(crate) fn new(table: Arc<ClientTable>, address: IpAddr) -> Self {
+        Self { table, address, size_bytes: 0 }
+    }
+
+    /// Counts `size_bytes` more, and returns whether the client is still within its share.
+    pub(crate) fn add_bytes(&mut self, size_bytes: u32) -> bool {
+        self.size_bytes += size_bytes;
+        let [client_bytes, total_bytes] =
+            self.get_counters().map(|bytes| bytes.fetch_add(size_bytes, Relaxed) + size_bytes);
+        client_bytes <= BODY_BUDGET_BYTES.saturating_sub(total_bytes) / BODY_SHARE_DIVISOR
+    }
+
+    fn get_counters(&self) -> [&AtomicU32; 2] {
+        [&self.table.get_slot(self.address).body_bytes, &self.table.body_bytes]
+    }
+}
+
+impl Drop for BodyPermit {
+    fn drop(&mut self) {
+        self.get_counters().into_iter().for_each(|bytes| _ = bytes.fetch_sub(self.size_bytes, Relaxed));
+    }
 }
 
 /// Counts one connection until it is dropped.
@@ -38,15 +77,24 @@ impl Drop for ConnectionPermit {
 
 impl ClientTable {
     pub(crate) fn new() -> Self {
-        Self { hasher: RandomState::new(), slots: std::iter::repeat_with(Slot::default).take(SLOT_COUNT).collect() }
+        let slots = std::iter::repeat_with(ClientUsage::default).take(SLOT_COUNT).collect();
+        Self { hasher: RandomState::new(), slots, body_bytes: AtomicU32::new(0) }
     }
 
-    fn get_slot(&self, address: IpAddr) -> &Slot {
-        let hash = match address.to_canonical() {
+    fn hash_address(&self, address: IpAddr) -> u64 {
+        match address.to_canonical() {
             IpAddr::V4(address) => self.hasher.hash_one(address),
             IpAddr::V6(address) => self.hasher.hash_one(address.to_bits() >> 64),
-        };
-        &self.slots[hash as usize % SLOT_COUNT]
+        }
+    }
+
+    fn get_slot(&self, address: IpAddr) -> &ClientUsage {
+        &self.slots[self.hash_address(address) as usize % SLOT_COUNT]
+    }
+
+    /// Returns the flow in which replicas queue the requests of `address`. Flow 0 is the gateway's own.
+    pub(crate) fn compute_flow(&self, address: IpAddr) -> FlowIndex {
+        1 + (self.hash_address(address) % u64::from(FlowIndex::MAX)) as FlowIndex
     }
 
     /// Counts a request at the monotonic time `now`, or returns how long the client must wait.
@@ -113,6 +161,23 @@ mod tests {
         assert!(permit.is_some() && table.admit_connection(parse_address("::ffff:192.0.2.1"), 1).is_none());
         drop(permit);
         assert!(table.admit_connection(address, 1).is_some());
+    }
+
+    #[test]
+    fn unfinished_uploads_leave_memory_for_other_clients() {
+        let table = Arc::new(ClientTable::new());
+        let start_upload = |index: u8, size_bytes| {
+            let mut permit = BodyPermit::new(table.clone(), [192, 0, 2, index].into());
+            permit.add_bytes(size_bytes).then_some(permit)
+        };
+        // One of two addresses may share a slot with an uploader.
+        let can_upload = |size_bytes| [200, 201].into_iter().any(|index| start_upload(index, size_bytes).is_some());
+        let mut uploads = Vec::from_iter((0..128).filter_map(|_| start_upload(0, 2 << 20)));
+        assert!(uploads.len() == 25 && can_upload(2 << 20));
+        uploads.extend((0..12_800).filter_map(|index| start_upload((index % 100) as u8, 2 << 20)));
+        assert!(can_upload(100_000) && !can_upload(2 << 20));
+        drop(uploads);
+        assert_eq!(table.body_bytes.load(Relaxed), 0);
     }
 
     #[test]

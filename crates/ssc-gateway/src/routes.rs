@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use crate::admission::{ClientTable, find_client_address};
-use crate::body::{BODY_BUDGET_BYTES, read_body};
+use crate::body::read_body;
 use crate::error::{HttpError, build_json_response};
 use crate::handovers::{HandoverParameters, encode_handovers};
 use crate::subscriptions::{relay_subscription, stream_public_events};
@@ -38,11 +38,14 @@ const MAX_INLINE_CONVERSION_BYTES: usize = 16 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct PeerAddress(pub(crate) IpAddr);
 
+/// The address of the user, which differs from the [`PeerAddress`] behind a trusted proxy.
+#[derive(Clone, Copy)]
+pub(crate) struct ClientAddress(pub(crate) IpAddr);
+
 pub(crate) struct Context {
     pub(crate) settings: GatewaySettings,
     pub(crate) clients: Arc<ClientTable>,
     pub(crate) client: Client,
-    pub(crate) body_budget: Arc<Semaphore>,
     /// Subscribers leave a quarter of the connections to requests.
     pub(crate) subscriber_capacity: Arc<Semaphore>,
     start_time: Instant,
@@ -50,9 +53,9 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(client: Client, settings: GatewaySettings) -> Self {
-        let (clients, body_budget) = (Arc::new(ClientTable::new()), Arc::new(Semaphore::new(BODY_BUDGET_BYTES)));
+        let clients = Arc::new(ClientTable::new());
         let subscriber_capacity = Arc::new(Semaphore::new((3 * settings.max_connection_count).div_ceil(4)));
-        Self { settings, clients, client, body_budget, subscriber_capacity, start_time: Instant::now() }
+        Self { settings, clients, client, subscriber_capacity, start_time: Instant::now() }
     }
 }
 
@@ -75,7 +78,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .fallback(async || HttpError::NotFound)
         .method_not_allowed_fallback(async || HttpError::MethodNotAllowed)
-        .layer(middleware::from_fn_with_state(context.clone(), limit_rate))
+        .layer(middleware::from_fn_with_state(context.clone(), admit_client))
         // A load balancer's checks must not depend on the rate limit.
         .route("/v1/health", get("ok\n"))
         .layer(middleware::map_response(add_common_headers))
@@ -88,15 +91,16 @@ async fn add_common_headers(response: Response) -> impl IntoResponse {
     ([(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
 }
 
-async fn limit_rate(
+async fn admit_client(
     State(context): State<Arc<Context>>,
     Extension(PeerAddress(peer)): Extension<PeerAddress>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
+    let hops = request.headers().get_all("x-forwarded-for").iter().map(|value| value.to_str().unwrap_or_default());
+    let address = find_client_address(peer, hops, &context.settings.trusted_proxies);
+    request.extensions_mut().insert(ClientAddress(address));
     if let Some(rate) = context.settings.rate_limit {
-        let hops = request.headers().get_all("x-forwarded-for").iter().map(|value| value.to_str().unwrap_or_default());
-        let address = find_client_address(peer, hops, &context.settings.trusted_proxies);
         context.clients.admit_request(address, rate, context.start_time.elapsed()).map_err(HttpError::RateLimited)?;
     }
     Ok(next.run(request).await)
@@ -128,6 +132,7 @@ async fn run_conversion<T: Send + 'static>(input_bytes: usize, convert: impl FnO
 async fn run_query(
     State(context): State<Arc<Context>>,
     path: Result<Path<String>, PathRejection>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
     body: Body,
 ) -> Result<Response, HttpError> {
     let Path(path) = path.map_err(build_invalid_error)?;
@@ -135,13 +140,18 @@ async fn run_query(
         path.rsplit_once('/').ok_or_else(|| build_invalid_error("expected /v1/query/NAMESPACE/PATH/METHOD"))?;
     let (service, method) =
         (service.parse().map_err(build_invalid_error)?, method.parse().map_err(build_invalid_error)?);
-    let body = read_body(body, &context.settings, &context.body_budget).await?;
+    let body = read_body(body, &context, address).await?;
     let (argument, _body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
     let group = context.client.get_registry().route_service(&service);
     let action = Action::Query(MethodCall { service, method, argument: argument?.into() });
     let request = context.client.prepare_request(None, group, action);
     let encoded_request = const_hex::encode(codec::encode(request.get_request()));
-    Ok(describe_replies(group, context.client.relay(request).await?, Some(encoded_request)).await)
+    Ok(describe_replies(
+        group,
+        context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?,
+        Some(encoded_request),
+    )
+    .await)
 }
 
 fn encode_argument(json: &[u8]) -> Result<Vec<u8>, HttpError> {
@@ -161,13 +171,14 @@ async fn relay_request(
     State(context): State<Arc<Context>>,
     parameters: Result<Query<RelayParameters>, QueryRejection>,
     headers: HeaderMap,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let body = read_body(body, &context.settings, &context.body_budget).await?;
+    let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(GroupId);
     let request = decode_request(context.client.get_registry(), group, &body.bytes)?;
     let group = request.get_group();
-    let replies = context.client.relay(request).await?;
+    let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
     Ok(if headers.get(header::ACCEPT).is_some_and(|value| value == BINARY_TYPE) {
         ([(header::CONTENT_TYPE, BINARY_TYPE)], codec::encode(&replies)).into_response()
     } else {

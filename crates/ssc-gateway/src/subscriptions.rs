@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -24,7 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::read_body;
 use crate::error::HttpError;
-use crate::routes::{BINARY_TYPE, Context, build_invalid_error, decode_request};
+use crate::routes::{BINARY_TYPE, ClientAddress, Context, build_invalid_error, decode_request};
 
 /// Tells a reverse proxy not to buffer the response.
 const NO_BUFFERING: (&str, &str) = ("x-accel-buffering", "no");
@@ -37,14 +38,19 @@ fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError
 }
 
 /// Relays a subscription request, and streams its certified outcome and the certified events of its lease.
-pub(crate) async fn relay_subscription(State(context): State<Arc<Context>>, body: Body) -> Result<Response, HttpError> {
-    let body = read_body(body, &context.settings, &context.body_budget).await?;
+pub(crate) async fn relay_subscription(
+    State(context): State<Arc<Context>>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let body = read_body(body, &context, address).await?;
     let request = decode_request(context.client.get_registry(), None, &body.bytes)?;
     if !matches!(request.get_request().action, Action::Subscribe(_)) {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }
     let permit = admit_subscriber(&context)?;
-    let (replies, lease) = context.client.relay_subscription(request).await?;
+    let (replies, lease) =
+        context.client.relay_subscription(request.with_flow(context.clients.compute_flow(address))).await?;
     let batches = stream::unfold((lease, permit), |(mut lease, permit)| async move {
         let frame = lease.as_mut()?.receive_batch().await?.frame.clone();
         Some((frame, (lease, permit)))

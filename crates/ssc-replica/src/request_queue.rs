@@ -1,13 +1,14 @@
 //! Admitted requests that wait for an own batch.
 //!
 //! The queue has one FIFO per *flow*. Flows take turns by estimated cost, which includes bytes, and a flow may hold as
-//! much as is unused, so a heavy one neither delays nor displaces a light one. A flow is one client connection. During an
-//! overload, its requests for the *dominant* service, which gets most of the requests, are a second flow.
+//! much as is unused, so a heavy one neither delays nor displaces a light one. A flow is one client connection, or the
+//! part of it with one [`FlowIndex`]. During an overload,
+//! its requests for the *dominant* service, which gets most of the requests, are a second flow.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use ssc_types::{MonotonicTime, Request, RequestId, ServiceName, codec};
+use ssc_types::{FlowIndex, MonotonicTime, Request, RequestId, ServiceName, codec};
 
 use crate::action::ClientId;
 use crate::batch::estimate_cost_us;
@@ -22,6 +23,7 @@ const MAX_LEAD: u32 = 4 * DOMINANT_LEAD;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct FlowId {
     pub client: ClientId,
+    pub index: FlowIndex,
     pub is_for_dominant_service: bool,
 }
 
@@ -166,7 +168,7 @@ mod tests {
         let (service, method) = ("test/a".parse().unwrap(), "read".parse().unwrap());
         let action = Action::Query(MethodCall { service, method, argument: vec![0; argument_bytes].into() });
         let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
-        let id = FlowId { client: ClientId(client), is_for_dominant_service: false };
+        let id = FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false };
         let offer_query = |_: &usize| {
             let has_capacity = queue.has_capacity(id, MAX_FLOW_COST_US);
             if has_capacity {

@@ -13,6 +13,11 @@ use crate::{
 /// Chosen by the client to match an answer to a request on one connection.
 pub type RequestTag = u64;
 
+/// Separates the users who share a connection, so that a replica queues and sheds their requests separately.
+pub type FlowIndex = u8;
+/// The bits of a [`RequestTag`] from this one on are its [`FlowIndex`].
+pub const FLOW_INDEX_SHIFT: u32 = RequestTag::BITS - FlowIndex::BITS;
+
 /// A message from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly all messages are the large variant")]

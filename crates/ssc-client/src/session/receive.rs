@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use ssc_crypto::{split_proof, verify_signature};
 use ssc_transport::{Endpoint, EventKind};
 use ssc_types::{
-    Bytes, CallOutcome, CertifiedReplies, DeclineReason, Digest, Height, Reply, RequestOutcome, RequestTag,
-    ServerMessage, SignedStatement, Timestamp, UnknownReason, codec,
+    Bytes, CallOutcome, CertifiedReplies, DeclineReason, Digest, FLOW_INDEX_SHIFT, Height, Reply, RequestOutcome,
+    RequestTag, ServerMessage, SignedStatement, Timestamp, UnknownReason, codec,
 };
 
 use super::member::{Attempt, Member};
@@ -227,6 +227,7 @@ impl Session {
         };
         self.last_failure = format!("replica {}: {cause}", self.members[member].id);
         match reason {
+            DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded if tag >> FLOW_INDEX_SHIFT != 0 => {}
             DeclineReason::Overloaded { retry_after_ms } => {
                 self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
             }

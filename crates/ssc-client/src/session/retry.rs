@@ -16,7 +16,7 @@
 use std::time::{Duration, Instant};
 
 use ssc_transport::{Endpoint, Priority, compute_backoff};
-use ssc_types::{ClientMessage, codec};
+use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT, codec};
 
 use super::member::{Attempt, Member};
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
@@ -114,7 +114,8 @@ impl Session {
             submission.request = submission.request.renew(self.registry.cluster, signer, expiry);
         }
         let target = &mut self.members[member];
-        let (tag, request) = (target.next_tag, submission.request.get_request().clone());
+        let tag = u64::from(submission.request.flow) << FLOW_INDEX_SHIFT | target.next_tag;
+        let request = submission.request.get_request().clone();
         target.next_tag += 1;
         let attempt = Attempt { operation: id, id: submission.request.get_id(), nonce: request.nonce, send_time: now };
         target.attempts.insert(tag, attempt);

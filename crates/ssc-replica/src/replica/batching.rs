@@ -8,7 +8,8 @@ use ssc_crypto::{find_invalid_signatures, verify_signatures};
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
 use ssc_types::{
-    Action, Bytes, ClientMessage, DeclineReason, Digest, MemberIndex, MonotonicTime, Now, Request, ServerMessage,
+    Action, Bytes, ClientMessage, DeclineReason, Digest, FLOW_INDEX_SHIFT, FlowIndex, MemberIndex, MonotonicTime, Now,
+    Request, ServerMessage,
 };
 
 use super::Replica;
@@ -58,7 +59,7 @@ impl Replica {
     }
 
     fn submit_request(&mut self, now: Now, waiter: Waiter, request: Request) {
-        match self.admit_request(now.monotonic, waiter.client, &request) {
+        match self.admit_request(now.monotonic, waiter, &request) {
             Ok(_) if self.held_deployments.can_hold(&request) && self.is_preloading() => {
                 self.held_deployments.push_request(waiter, request);
             }
@@ -79,7 +80,7 @@ impl Replica {
     fn admit_request(
         &mut self,
         now: MonotonicTime,
-        client: ClientId,
+        Waiter { client, tag }: Waiter,
         request: &Request,
     ) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
@@ -97,7 +98,7 @@ impl Replica {
         let is_congested = self.admission.is_overloaded(now) || 2 * self.request_queue.get_cost_us() >= max_cost_us;
         let call = request.action.get_call().filter(|_| is_congested);
         let is_for_dominant_service = call.is_some_and(|call| self.request_queue.observe_service(&call.service));
-        let flow = FlowId { client, is_for_dominant_service };
+        let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service };
         if !self.request_queue.has_capacity(flow, max_cost_us) {
             self.admission.observe_shedding(now);
             return Err(get_shedding_reason(flow));

@@ -169,7 +169,10 @@ fn a_flood_of_requests_gets_a_bounded_response_and_the_budget_recovers() {
 
 #[test]
 fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
-    for (light_client, is_for_one_service) in [(2, false), (2, true), (1, true)] {
+    let other_flow_tag = 1 << ssc_types::FLOW_INDEX_SHIFT;
+    for (light_client, light_tag, is_for_one_service) in
+        [(2, 0, false), (2, 0, true), (1, 0, true), (1, other_flow_tag, false)]
+    {
         let mut group = Group::start();
         let settings = crate::ReplicaSettings { batch_cost_us: 200, queue_cost_us: 4000, ..Default::default() };
         group.replicas[1].admission = Admission::new(&settings, 4);
@@ -182,7 +185,7 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
         for tag in 1..2000 {
             submit_query(1, tag, format!("test/{}", if is_for_one_service { 0 } else { tag }));
         }
-        submit_query(light_client, 0, "test/neighbour".into());
+        submit_query(light_client, light_tag, "test/neighbour".into());
         let collect_reply_tags = |group: &Group| {
             let replies = group.client_messages.iter().flat_map(|(_, message)| match message {
                 ServerMessage::Replies(replies) => &replies.replies[..],
@@ -190,9 +193,12 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
             });
             Vec::from_iter(replies.map(|reply| reply.tag))
         };
-        assert!(group.run_until(SECOND, |group| collect_reply_tags(group).contains(&0)), "client {light_client}");
+        assert!(
+            group.run_until(SECOND, |group| collect_reply_tags(group).contains(&light_tag)),
+            "client {light_client}"
+        );
         let is_flood_queued = !group.replicas[1].request_queue.is_empty();
-        assert!(is_flood_queued || light_client == 1, "the other client waited for the whole flood");
+        assert!(is_flood_queued || (light_client, light_tag) == (1, 0), "the other client waited for the whole flood");
         let reasons = Vec::from_iter(group.client_messages.iter().filter_map(|(_, message)| match message {
             ServerMessage::Declined { reason, .. } => Some(*reason == DeclineReason::ServiceOverloaded),
             _ => None,
