@@ -109,6 +109,29 @@ test("142 groups fit the page, a sync shows its progress, and text stays text", 
   await waitForText(page, "output", "group 73 → group 141: 3 messages, the oldest 9.0 s old, stalled");
 });
 
+test("all problems are visible, an unknown backlog is not 0, and a refresh keeps the selection", async (context) => {
+  const page = await openPage(context);
+  let refreshCount = 0;
+  await page.route("**/snapshot.json", async (route) => {
+    const snapshot = (await (await route.fetch()).json()) as { groups: object[] };
+    const groups = snapshot.groups.map((group) => ({ ...group, has_details: false }));
+    const messages = [...Array(250).keys()].map((index) => `problem ${index} in refresh ${refreshCount}`);
+    const problems = messages.map((message) => ({ severity: "warning", group: 0, message }));
+    refreshCount++;
+    await route.fulfill({ json: { ...snapshot, groups, streams: [], problems } });
+  });
+  await page.goto(url.href);
+  await waitForText(page, "#totals", "Stream backlogunknown");
+  const list = page.locator("#problems ul");
+  assert.deepEqual(await list.evaluate((it) => [it.children.length, it.scrollHeight - it.clientHeight]), [250, 0]);
+  await list.locator("li").first().selectText();
+  const readSelection = () => page.evaluate(() => String(getSelection()));
+  const selection = await readSelection();
+  await waitForText(page, "#problems li", new RegExp(`problem 9 in refresh ${refreshCount + 1}$`));
+  assert.match(selection, /problem 0 in refresh/);
+  assert.equal(await readSelection(), selection);
+});
+
 test("the page follows a cluster from health to a lost quorum", async (context) => {
   const page = await openPage(context);
   const [caller, callee] = [await deployService(0), await deployService(1)];

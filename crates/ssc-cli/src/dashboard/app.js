@@ -4,7 +4,6 @@ const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 /** Above this number of groups, their tiles are small. */
 const MAX_LARGE_TILE_COUNT = 30;
-const MAX_PROBLEM_COUNT = 200;
 const AXIS_WIDTH_PX = 26;
 /** Room for the last label of each axis. */
 const MARGIN_PX = 10;
@@ -30,6 +29,19 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Replaces the children of `parent`. It keeps unchanged nodes and selected text, so that a refresh does not end a selection. */
+function updateChildren(parent, ...children) {
+  const newNodes = [...createElement("div", "", ...children).childNodes];
+  [...parent.childNodes].slice(newNodes.length).forEach((node) => node.remove());
+  newNodes.forEach((newNode, index) => {
+    const node = parent.childNodes[index];
+    if (!node) parent.append(newNode);
+    else if (node instanceof Text && getSelection().containsNode(node, true) && !getSelection().isCollapsed) return;
+    else if (!node.cloneNode().isEqualNode(newNode.cloneNode())) node.replaceWith(newNode);
+    else updateChildren(node, ...newNode.childNodes);
+  });
+}
+
 const createCell = (...children) => createElement("td", "", ...children);
 const createNumberCell = (text) => createElement("td", "number", text);
 
@@ -52,8 +64,14 @@ function createPhaseMark(replica) {
 }
 
 function setVerdict(severity, text) {
-  Object.assign(findElement("#verdict"), { className: severity, textContent: text });
+  updateChildren(Object.assign(findElement("#verdict"), { className: severity }), text);
   document.title = `${text} · ssc dashboard`;
+}
+
+/** A group that gives no details may have any backlog. */
+function describeBacklog(groups, knownBacklog) {
+  if (groups.every((group) => group.has_details)) return formatInteger(knownBacklog);
+  return knownBacklog > 0 ? `at least ${formatInteger(knownBacklog)}` : "unknown";
 }
 
 function renderSummary({ cluster, groups, problems, streams }) {
@@ -69,14 +87,17 @@ function renderSummary({ cluster, groups, problems, streams }) {
     ["Refusals/s", hasRates ? formatInteger(refusalsPerS) : "–", refusalsPerS >= 0.5 && "warning"],
     [
       "Stream backlog",
-      formatInteger(sumValues(streams, (stream) => stream.backlog)),
+      describeBacklog(
+        groups,
+        sumValues(streams, (stream) => stream.backlog),
+      ),
       streams.some((stream) => stream.isStalled) && "critical",
     ],
   ];
   const createTotal = ([name, value, severity]) =>
     createElement("div", "", createElement("dt", "", name), createElement("dd", severity || "", value));
-  findElement("#totals").replaceChildren(...totals.map(createTotal));
-  findElement("#cluster").textContent = `cluster ${cluster}`;
+  updateChildren(findElement("#totals"), ...totals.map(createTotal));
+  updateChildren(findElement("#cluster"), `cluster ${cluster}`);
 
   const criticalCount = problems.filter((problem) => problem.severity === "critical").length;
   if (criticalCount > 0) setVerdict("critical", formatCount(criticalCount, "critical problem"));
@@ -87,12 +108,9 @@ function renderSummary({ cluster, groups, problems, streams }) {
 function renderProblems({ problems }) {
   const createItem = ({ severity, message }) =>
     createElement("li", severity, createElement("b", "", severity), message);
-  const items = problems.slice(0, MAX_PROBLEM_COUNT).map(createItem);
-  if (problems.length > items.length) {
-    items.push(createItem({ severity: "", message: `${problems.length - items.length} more; see ssc status` }));
-  }
+  updateChildren(findElement("#problems h2"), formatCount(problems.length, "problem"));
   findElement("#problems").hidden = problems.length === 0;
-  findElement("#problems ul").replaceChildren(...items);
+  updateChildren(findElement("#problems ul"), ...problems.map(createItem));
 }
 
 /** Keeps the buttons across refreshes, so that they keep the focus. */
@@ -117,7 +135,8 @@ function renderGroups({ groups, problems }) {
       selectedGroup = group;
       renderGroups(snapshot);
     };
-    button.replaceChildren(
+    updateChildren(
+      button,
       createElement("b", "", isDense ? group : `Group ${group}`),
       createElement("span", "", formatCompact(transactions_per_s)),
       createElement("p", "", ...replicas.map(createPhaseMark)),
@@ -142,8 +161,8 @@ function renderReplicas({ group, serving_count, quorum_size, replicas }) {
     );
   };
   const summary = `${serving_count} of ${replicas.length} serving; a quorum is ${quorum_size}`;
-  findElement("#replicas h2").replaceChildren(`Group ${group} `, createElement("small", "", summary));
-  findElement("#replicas tbody").replaceChildren(...replicas.map(createRow));
+  updateChildren(findElement("#replicas h2"), `Group ${group} `, createElement("small", "", summary));
+  updateChildren(findElement("#replicas tbody"), ...replicas.map(createRow));
 }
 
 function renderSync({ groups }) {
@@ -161,7 +180,7 @@ function renderSync({ groups }) {
     );
   };
   const replicas = groups.flatMap((group) => group.replicas).filter((replica) => replica.status?.sync);
-  findElement("#sync tbody").replaceChildren(...replicas.map(createRow));
+  updateChildren(findElement("#sync tbody"), ...replicas.map(createRow));
 }
 
 function renderServices({ services }) {
@@ -176,7 +195,7 @@ function renderServices({ services }) {
       createBarCell(fuel_per_s / services[0].fuel_per_s),
       createNumberCell(formatCompact(fuel_per_s)),
     );
-  findElement("#services tbody").replaceChildren(...services.map(createRow));
+  updateChildren(findElement("#services tbody"), ...services.map(createRow));
 }
 
 function describeStream({ source, destination, backlog, lagMs, isStalled }) {
@@ -234,14 +253,14 @@ function renderHeatMap({ groups, streams }) {
   findElement("#scale-end").textContent = `${formatCompact(scaleEnd)}, logarithmic`;
 
   const [column, row] = (pointer ?? [-1, -1]).map((offset) => Math.floor((offset - AXIS_WIDTH_PX) / cellPx));
-  let caption = largest ? `Largest: ${describeStream(largest)}` : "No message is waiting.";
+  let caption = largest ? `Largest: ${describeStream(largest)}` : `Waiting messages: ${describeBacklog(groups, 0)}`;
   if (groups[row] && groups[column] && row !== column) {
     Object.assign(context, { strokeStyle: text, globalAlpha: 0.6 });
     context.strokeRect(AXIS_WIDTH_PX, getOffset(row), count * cellPx, cellPx - gapPx);
     context.strokeRect(getOffset(column), AXIS_WIDTH_PX, cellPx - gapPx, count * cellPx);
     caption = describeCell({ groups, streams }, row, column);
   }
-  findElement("#streams output").textContent = caption;
+  updateChildren(findElement("#streams output"), caption);
 }
 
 async function fetchSnapshot() {
