@@ -4,12 +4,13 @@ import * as ssc from "ssc-client";
 
 import { type Delivery, ProfileCalls, type Error as ServiceError } from "./bindings/profile.js";
 import { type Entry, EntryCodec, RoomCalls } from "./bindings/room.js";
-import type { PendingTransfer, Storage } from "./storage.js";
+import type { PendingMessage, PendingTransfer, PendingUpdate, Storage } from "./storage.js";
 
 const NAME_PAGE = 0;
 const PUBLIC_READ = { isAnonymous: true };
-/** The cluster keeps an idempotency key for 24 hours. An older transfer could run twice. */
-const MAX_TRANSFER_AGE_MS = 23 * 3_600_000;
+/** The cluster keeps an idempotency key for 24 hours. An older update could run twice. */
+const MAX_PENDING_AGE_MS = 23 * 3_600_000;
+const RETRY_DELAY_MS = 1000;
 /** How many earlier messages a page loads and keeps. */
 export const MAX_MESSAGE_COUNT = 100;
 
@@ -30,6 +31,10 @@ export interface Message {
 
 /** Users can store any bytes, so malformed UTF-8 is replaced and not refused. */
 const textDecoder = new TextDecoder();
+
+export function waitForRetry(): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+}
 
 function generateId(): bigint {
   return crypto.getRandomValues(new BigUint64Array(1))[0]!;
@@ -112,19 +117,71 @@ export class Beryl {
     return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
   }
 
-  async sendMessage(text: string): Promise<void> {
-    const call = this.findProfile(this.user).sendChat(generateId(), this.configuration.room, ssc.encodeText(text));
-    const { room } = unwrapResult(await this.client.update(call));
-    if (typeof room === "string") throw new Error(`The room did not confirm the message: ${room}.`);
+  /** Stores a message for `sendMessages`, and returns all that are pending. */
+  queueMessage(text: string): Promise<PendingMessage[]> {
+    const message = { id: generateId(), text, timeMs: this.client.getTimeMs() };
+    return this.storage.changeMessages((messages) => [...messages, message]);
   }
 
-  /** Stores the transfer before it is sent. Its ID is the idempotency key, so a reload does not repeat the payment. */
+  /** Sends the pending messages in order. `reportProgress` gets those that remain, and the error of a failed one. */
+  async sendMessages(reportProgress: (messages: PendingMessage[], error?: Error) => void): Promise<void> {
+    await navigator.locks.request("beryl-chat", async () => {
+      let messages = (await this.storage.readValue("pendingMessages")) ?? [];
+      reportProgress(messages);
+      while (messages[0]) {
+        const message = messages[0];
+        const error = await this.sendMessage(message).catch(
+          (cause: Error) => new Error(`“${message.text}” is not confirmed. ${cause.message}`),
+        );
+        messages = await this.storage.changeMessages((messages) => messages.filter(({ id }) => id !== message.id));
+        reportProgress(messages, error);
+      }
+    });
+  }
+
+  private async sendMessage(message: PendingMessage): Promise<undefined> {
+    const call = this.findProfile(this.user).sendChat(
+      message.id,
+      this.configuration.room,
+      ssc.encodeText(message.text),
+    );
+    const send = () => this.client.update(call, { idempotencyKey: `chat ${message.id}` });
+    const { room } = unwrapResult(await this.retryUpdate(message, send, "Check the chat."));
+    if (typeof room === "string") throw new Error(`The room answered: ${room}.`);
+  }
+
+  /** Repeats `send` until its outcome is certified. `advice` ends the error for an update that is too old for that. */
+  private async retryUpdate<T>(
+    { timeMs }: PendingUpdate,
+    send: () => Promise<T>,
+    advice: string,
+    reportDelay?: () => void,
+  ): Promise<T> {
+    while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
+      try {
+        return await send();
+      } catch (error) {
+        if (!(error instanceof ssc.UnknownOutcomeError || error instanceof ssc.ExpiredError)) throw error;
+      }
+      reportDelay?.();
+      await waitForRetry();
+    }
+    throw new Error(`The outcome is unknown. ${advice}`);
+  }
+
+  /** Stores the transfer before it is sent, so that a reload finishes it. */
   sendTransfer(recipient: Uint8Array, amount: bigint, reportDelay: () => void): Promise<string> {
     const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
     return this.lockTransfers(async () => {
       if (await this.storage.readValue("pendingTransfer")) {
         throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
       }
+      const hasAccount = await this.client
+        .query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ)
+        .catch((cause: unknown) => {
+          throw new Error("The cluster does not answer. Nothing was sent.", { cause });
+        });
+      if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
       await this.storage.addValue("pendingTransfer", transfer);
       return this.finishTransfer(transfer, reportDelay);
     });
@@ -144,19 +201,18 @@ export class Beryl {
   }
 
   private async finishTransfer(transfer: PendingTransfer, reportDelay: () => void): Promise<string> {
-    const { id, recipient, amount, timeMs } = transfer;
+    const { id, recipient, amount } = transfer;
     const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
     const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
     try {
-      while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_TRANSFER_AGE_MS) {
-        const result = await this.client.update(call, { idempotencyKey: `transfer ${id}` }).catch((error: unknown) => {
-          if (!(error instanceof ssc.UnknownOutcomeError || error instanceof ssc.ExpiredError)) throw error;
-        });
-        if (result) return describeTransfer(amount, unwrapResult(result).recipient);
-        reportDelay();
-        await new Promise((resolve) => setTimeout(resolve, 1000));
-      }
-      throw new Error(`The outcome of the transfer of ${amount} is unknown. Check your balance.`);
+      const send = () => this.client.update(call, { idempotencyKey: `transfer ${id}` });
+      const result = await this.retryUpdate(
+        transfer,
+        send,
+        `Check whether ${amount} has left your balance.`,
+        reportDelay,
+      );
+      return describeTransfer(amount, unwrapResult(result).recipient);
     } finally {
       await this.storage.deleteValue("pendingTransfer");
     }

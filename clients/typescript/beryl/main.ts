@@ -2,13 +2,14 @@
 
 import * as ssc from "ssc-client";
 
-import { Beryl, type Configuration, MAX_MESSAGE_COUNT, type Message } from "./beryl.js";
-import { Storage } from "./storage.js";
+import { Beryl, type Configuration, MAX_MESSAGE_COUNT, type Message, waitForRetry } from "./beryl.js";
+import { type PendingMessage, Storage } from "./storage.js";
 
 /** Messages arrive as events. The balance and the names are polled. */
 const POLL_INTERVAL_MS = 1000;
 /** Names change rarely, so only every tenth poll reads them again. */
 const NAME_POLL_PERIOD = 10;
+const FETCH_TIMEOUT_MS = 20_000;
 
 function findElement<T extends HTMLElement = HTMLElement>(selector: string): T {
   return document.querySelector<T>(selector)!;
@@ -19,6 +20,10 @@ const findInput = (name: string) => findElement<HTMLInputElement>(`input[name="$
 function describeError(error: unknown): string {
   if (error instanceof ssc.UnknownOutcomeError) return "No certified answer arrived. It may still take effect.";
   return error instanceof Error ? error.message : String(error);
+}
+
+function describeReadError(error: unknown): string {
+  return describeError(error instanceof ssc.UnknownOutcomeError ? error.cause : error);
 }
 
 function showConnection(isCurrent: boolean, text: string): void {
@@ -38,18 +43,46 @@ function handleAttemptError(error: Error): void {
   }
 }
 
-/** Disables `form` while `action` runs, and shows its result. */
+function showPendingMessages(messages: PendingMessage[], error?: Error): void {
+  const createItem = ({ text }: PendingMessage) =>
+    Object.assign(document.createElement("li"), { dir: "auto", textContent: text });
+  findElement("#pending-messages").replaceChildren(...messages.map(createItem));
+  if (error) showFormError("#chat-form", error);
+}
+
+function showFormError(form: string, error: unknown): void {
+  Object.assign(findElement(`${form} output`), { className: "is-error", textContent: describeError(error) });
+}
+
+/** Repeats `action` until it succeeds, so that a page that is loaded during an outage starts after it. */
+async function retryAction<T>(action: () => Promise<T>): Promise<T> {
+  for (; ; await waitForRetry()) {
+    try {
+      return await action();
+    } catch (error) {
+      showConnection(false, `Retrying: ${describeReadError(error)}`);
+    }
+  }
+}
+
+async function fetchResource(path: string, method = "GET"): Promise<Response> {
+  const response = await fetch(path, { method, signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/** Disables the button of `form` while `action` runs, and shows its result. The inputs keep accepting keys. */
 async function runFormAction(form: string, action: () => Promise<string>): Promise<void> {
-  const [fieldset, output] = [findElement<HTMLFieldSetElement>(`${form} fieldset`), findElement(`${form} output`)];
+  const [button, output] = [findElement<HTMLButtonElement>(`${form} button`), findElement(`${form} output`)];
   const focusedElement = document.activeElement;
-  fieldset.disabled = true;
+  button.disabled = true;
   Object.assign(output, { className: "", textContent: "Waiting for the certificate…" });
   try {
     output.textContent = await action();
   } catch (error) {
-    Object.assign(output, { className: "is-error", textContent: describeError(error) });
+    showFormError(form, error);
   }
-  fieldset.disabled = false;
+  button.disabled = false;
   if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
 }
 
@@ -81,10 +114,7 @@ class View {
         await this.refreshPage();
         showConnection(true, "Every reply and event is verified in this browser");
       } catch (error) {
-        showConnection(
-          false,
-          `Not up to date: ${error instanceof ssc.UnknownOutcomeError ? error.cause.message : describeError(error)}`,
-        );
+        showConnection(false, `Not up to date: ${describeReadError(error)}`);
       }
       await new Promise<void>((resolve) => {
         this.endPollDelay = resolve;
@@ -153,6 +183,25 @@ class View {
   }
 }
 
+function bindChatForm(beryl: Beryl): void {
+  const input = findInput("text");
+  const submitMessage = async (text: string) => {
+    input.value = findElement("#chat-form output").textContent = "";
+    try {
+      showPendingMessages(await beryl.queueMessage(text));
+    } catch (error) {
+      input.value = text + input.value;
+      throw error;
+    }
+    await beryl.sendMessages(showPendingMessages);
+  };
+  findElement("#chat-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    submitMessage(input.value).catch((error: unknown) => showFormError("#chat-form", error));
+  });
+  findElement<HTMLFieldSetElement>("#chat-form fieldset").disabled = false;
+}
+
 function loadKey(storage: Storage): Promise<ssc.SigningKey> {
   const loadOrGenerateKey = async () => {
     const keyPair = await storage.readValue("keyPair");
@@ -165,7 +214,9 @@ function loadKey(storage: Storage): Promise<ssc.SigningKey> {
 }
 
 async function startApp(): Promise<void> {
-  const configuration = (await (await fetch("configuration.json")).json()) as Configuration;
+  const configuration = await retryAction(
+    async () => (await (await fetchResource("configuration.json")).json()) as Configuration,
+  );
   const { cluster_keys: clusterKeys, gateway } = configuration;
   const storage = await Storage.openStorage(clusterKeys.cluster);
   const signer = await loadKey(storage);
@@ -173,9 +224,11 @@ async function startApp(): Promise<void> {
   const beryl = new Beryl(configuration, client, storage, signer.publicKey);
   const publicKey = ssc.encodeHex(signer.publicKey);
   findElement("#public-key").textContent = publicKey;
-  const grant = await fetch(`grants/${publicKey}`, { method: "PUT" });
-  if (!grant.ok) showWarning(`No initial balance was granted: ${await grant.text()}`);
-  findInput("display-name").value = await beryl.readName(signer.publicKey);
+  void retryAction(() => fetchResource(`grants/${publicKey}`, "PUT"));
+  const loadName = async () => {
+    const name = await retryAction(() => beryl.readName(signer.publicKey));
+    findInput("display-name").value ||= name;
+  };
 
   const view = new View(beryl);
   const reportDelay = () => {
@@ -183,17 +236,18 @@ async function startApp(): Promise<void> {
       "Not confirmed yet. It is being sent again, and will run at most once…";
   };
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
-  view.bindForm("#chat-form", async () => {
-    await beryl.sendMessage(findInput("text").value);
-    return (findInput("text").value = "");
-  });
+  bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
     const [recipient, amount] = [ssc.decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
     findInput("amount").value = "";
     return beryl.sendTransfer(recipient, amount, reportDelay);
   });
   void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
-  await Promise.all([view.pollForever(), view.showMessagesForever()]);
+  await Promise.all([
+    loadName().then(() => view.pollForever()),
+    beryl.sendMessages(showPendingMessages),
+    view.showMessagesForever(),
+  ]);
 }
 
 startApp().catch((error: unknown) => showWarning(`Beryl cannot start: ${describeError(error)}`));

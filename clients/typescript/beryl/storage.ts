@@ -1,18 +1,27 @@
-/** What survives a reload: the user's key, and a transfer whose outcome is not known yet. */
+/** What survives a reload: the user's key, and the messages and the transfer whose outcome is not known yet. */
 
 const STORE_NAME = "values";
 
-export interface PendingTransfer {
+export interface PendingUpdate {
+  /** Its idempotency key, so that a retry or a reload does not repeat it. */
   id: bigint;
-  recipient: Uint8Array;
-  amount: bigint;
   /** When the user submitted it. */
   timeMs: number;
+}
+
+export interface PendingTransfer extends PendingUpdate {
+  recipient: Uint8Array;
+  amount: bigint;
+}
+
+export interface PendingMessage extends PendingUpdate {
+  text: string;
 }
 
 interface Values {
   keyPair: CryptoKeyPair;
   pendingTransfer: PendingTransfer;
+  pendingMessages: PendingMessage[];
 }
 
 export class Storage {
@@ -35,6 +44,17 @@ export class Storage {
   /** Fails if `name` has a value, which another tab may have added. */
   async addValue<Name extends keyof Values>(name: Name, value: Values[Name]): Promise<void> {
     await this.runTransaction("readwrite", (store) => store.add(value, name));
+  }
+
+  /** Changes the pending messages in one transaction, and returns them. */
+  async changeMessages(change: (messages: PendingMessage[]) => PendingMessage[]): Promise<PendingMessage[]> {
+    let messages: PendingMessage[] = [];
+    await this.runTransaction("readwrite", (store) => {
+      const request = store.get("pendingMessages") as IDBRequest<PendingMessage[] | undefined>;
+      request.onsuccess = () => store.put((messages = change(request.result ?? [])), "pendingMessages");
+      return request;
+    });
+    return messages;
   }
 
   async deleteValue(name: keyof Values): Promise<void> {

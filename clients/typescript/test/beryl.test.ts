@@ -167,6 +167,55 @@ test("a transfer whose reply is lost runs once, also after a reload", async (con
   await waitForText(alice, "#balance", "989");
 });
 
+test("a transfer to a mistyped key is refused", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  await alice.getByLabel("Recipient").fill((await readKey(bob)).replace(/.$/, (digit) => (digit === "0" ? "1" : "0")));
+  await submitField(alice, "Amount", "50");
+  await waitForText(alice, "#transfer-form output", /no such user/);
+  await submitTransfer(alice, bob, 1);
+  await waitForText(alice, "#balance", "999");
+});
+
+test("messages whose request or reply is lost appear once and in order, also after a reload", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  await alice.route(`${cluster.ready.gateway}/**`, async (route) => {
+    if (!route.request().postDataBuffer()?.includes("send_chat")) return route.continue();
+    await route.fetch();
+    await route.abort("connectionreset");
+  });
+  const texts = ["reply lost", "never sent", "still typing"];
+  await alice.getByLabel("Message").pressSequentially(texts.join("\n"));
+  assert.equal(await alice.getByLabel("Message").inputValue(), "still typing");
+  await waitForText(bob, "#messages", "reply lost");
+  await waitForText(alice, "#pending-messages", "never sent");
+  await alice.goto("about:blank");
+  await alice.unrouteAll({ behavior: "ignoreErrors" });
+  await alice.goto(cluster.ready.app);
+  await sendMessage(alice, "still typing");
+  const shownTexts = await alice.locator("#messages p").allInnerTexts();
+  assert.deepEqual(
+    shownTexts.filter((text) => texts.includes(text)),
+    texts,
+  );
+});
+
+test("a page that is loaded during an outage starts after it", async (context) => {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(120_000);
+  await page.clock.install();
+  await page.route(/\/(v1|grants)\//, (route) => route.abort("connectionreset"));
+  await page.goto(cluster.ready.app);
+  await waitForText(page, "#connection", /^Retrying/);
+  await page.clock.fastForward(120_000);
+  await page.waitForRequest(/\/v1\//);
+  await page.waitForRequest(/\/grants\//);
+  await page.clock.setSystemTime(Date.now());
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText(page, "#balance", "1,000");
+  await sendMessage(page, "Started late.");
+});
+
 test("transfers and chat continue while the leaders are killed", async (context) => {
   const [alice, bob] = [await openApp(context), await openApp(context)];
   const runningPids = new Set(cluster.ready.replicas.map(({ pid }) => pid));

@@ -170,8 +170,10 @@ impl Demo {
             printer.print_text(format_args!("   {:18} in group {}", service.name, service.group));
         }
         let demo = Self { client, printer, alice, bob, room, payments };
-        let arguments = (vec![demo.alice.get_public_key()], INITIAL_BALANCE);
-        demo.run_update::<()>(&developer_key, &demo.alice.profile, "mint", &arguments).await?;
+        for (user, amount) in [(&demo.alice, INITIAL_BALANCE), (&demo.bob, 0)] {
+            demo.run_update::<()>(&developer_key, &user.profile, "mint", &(vec![user.get_public_key()], amount))
+                .await?;
+        }
         Ok(demo)
     }
 

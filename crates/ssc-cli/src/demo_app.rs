@@ -45,18 +45,19 @@ impl Grants {
     /// Mints the initial balance, at most once per user.
     async fn grant_balance(self: Arc<Self>, user: PublicKey) -> Result<()> {
         {
-            let mut users = self.users.lock().expect("no holder of the lock panics");
+            let users = self.users.lock().expect("no holder of the lock panics");
             if users.contains(&user) {
                 return Ok(());
             }
             ensure!(users.len() < MAX_GRANT_COUNT, "the demo has reached its limit of {MAX_GRANT_COUNT} users");
-            users.insert(user);
         }
         // The app selects the profile of a user in the same way.
         let profile = &self.profiles[usize::from(user.0[0]) % self.profiles.len()];
         let call = build_call(profile.name.as_str(), "mint", &(vec![ssc_sdk::PublicKey(user.0)], INITIAL_BALANCE))?;
-        let outcome = self.client.update(&self.developer_key, call).await?;
-        decode_reply::<Result<(), String>>(&outcome)?.map_err(|error| anyhow!("mint returned {error}"))
+        let outcome = self.client.update_idempotently(&self.developer_key, call, user.to_string().parse()?).await?;
+        decode_reply::<Result<(), String>>(&outcome)?.map_err(|error| anyhow!("mint returned {error}"))?;
+        self.users.lock().expect("no holder of the lock panics").insert(user);
+        Ok(())
     }
 }
 

@@ -197,6 +197,17 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
 }
 
 #[tokio::test]
+async fn transfer_to_a_key_without_an_account_is_refunded() {
+    let fixture = Fixture::start(Limits::default()).await;
+    let sender = fixture.find_service(ServiceType::Profile, 0).0;
+    let parameters = (1, 0, sender, ByteBuf::from([7; 32]), 50, ByteBuf::new());
+    let reply: Reply<TransferReceipt> =
+        fixture.run_update(&fixture.get_key(sender), sender, "transfer", parameters).await;
+    assert_eq!((reply.unwrap().recipient, fixture.get_balance_change(sender).await), (Delivery::Denied, 0));
+    fixture.assert_money_is_conserved().await;
+}
+
+#[tokio::test]
 async fn settling_a_transfer_before_its_credit_refunds_it_once() {
     let fixture = Fixture::start(Limits::default()).await;
     let [sender, recipient] = [0, 2].map(|group| fixture.find_service(ServiceType::Profile, group).0);

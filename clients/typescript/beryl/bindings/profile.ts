@@ -15,8 +15,8 @@ export type Delivery = { Applied: bigint } | "Refused" | "Rejected" | "Failed" |
 export const DeliveryCodec: ssc.Codec<Delivery> = ssc.codec.defer<Delivery>(() => ssc.codec.defineEnum({ Applied: ssc.codec.u64, Refused: null, Rejected: null, Failed: null, Denied: null, NotSent: null, Unknown: null }));
 
 /** Why a method changed nothing. */
-export type Error = "NotAuthorized" | "InvalidArgument" | "InsufficientFunds" | "Cancelled" | "Busy";
-export const ErrorCodec: ssc.Codec<Error> = ssc.codec.defer<Error>(() => ssc.codec.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+export type Error = "NotAuthorized" | "InvalidArgument" | "InsufficientFunds" | "Cancelled" | "Busy" | "NoSuchUser";
+export const ErrorCodec: ssc.Codec<Error> = ssc.codec.defer<Error>(() => ssc.codec.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null, NoSuchUser: null }));
 
 /** Numbers the updates of a service and sums them up, so that a client can audit them with one read. */
 export type Head = { sequence: bigint, checksum: bigint };
@@ -108,7 +108,7 @@ export class ProfileCalls {
     };
   }
 
-  /** Creates `amount` for each of `users`. Only the administrator may call it. */
+  /** Creates `amount` for each of `users`, and their accounts. Only the administrator may call it. */
   mint(users: Array<Uint8Array>, amount: bigint): ssc.Call<"update", ssc.Result<null, Error>> {
     return {
       kind: "update",
@@ -148,6 +148,17 @@ export class ProfileCalls {
       method: "get_balance",
       argument: [ssc.codec.publicKey.encode(user)],
       reply: ssc.codec.u64,
+    };
+  }
+
+  /** Returns whether `user` can receive transfers. */
+  hasAccount(user: Uint8Array): ssc.Call<"query", boolean> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "has_account",
+      argument: [ssc.codec.publicKey.encode(user)],
+      reply: ssc.codec.bool,
     };
   }
 

@@ -7,8 +7,8 @@ export type Entry = { sequence: bigint, id: bigint, author: Uint8Array, origin: 
 export const EntryCodec: ssc.Codec<Entry> = ssc.codec.defer<Entry>(() => ssc.codec.defineTupleStruct({ sequence: ssc.codec.u64, id: ssc.codec.u64, author: ssc.codec.publicKey, origin: ssc.codec.defineOption(ssc.codec.defineTuple(ssc.codec.u32, ssc.codec.u64)), text_bytes: ssc.codec.u32, text: ssc.codec.bytes }));
 
 /** Why a method changed nothing. */
-export type Error = "NotAuthorized" | "InvalidArgument" | "InsufficientFunds" | "Cancelled" | "Busy";
-export const ErrorCodec: ssc.Codec<Error> = ssc.codec.defer<Error>(() => ssc.codec.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+export type Error = "NotAuthorized" | "InvalidArgument" | "InsufficientFunds" | "Cancelled" | "Busy" | "NoSuchUser";
+export const ErrorCodec: ssc.Codec<Error> = ssc.codec.defer<Error>(() => ssc.codec.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null, NoSuchUser: null }));
 
 /** Numbers the updates of a service and sums them up, so that a client can audit them with one read. */
 export type Head = { sequence: bigint, checksum: bigint };

@@ -44,6 +44,7 @@ pub enum BerylError {
     InsufficientFunds,
     Cancelled,
     Busy,
+    NoSuchUser,
 }
 
 /// What happened to a call from one Beryl service to another.

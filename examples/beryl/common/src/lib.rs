@@ -23,6 +23,8 @@ pub enum Error {
     Cancelled,
     /// The service cannot set a timer now.
     Busy,
+    /// The recipient has no account.
+    NoSuchUser,
 }
 
 /// What happened to a call from one service to another. Only `Applied` and `Unknown` can have had an effect.

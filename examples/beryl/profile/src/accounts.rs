@@ -106,7 +106,10 @@ impl Profile {
         if matches!(self.credits.get(&key), Some(None)) {
             return Err(Error::Cancelled);
         }
-        self.add_to_balance(&transfer.recipient, transfer.amount)?;
+        // Nobody could spend what a mistyped key receives.
+        let balance = self.balances.get(&transfer.recipient).ok_or(Error::NoSuchUser)?;
+        let balance = balance.checked_add(transfer.amount).ok_or(Error::InvalidArgument)?;
+        self.balances.overwrite(&transfer.recipient, &balance);
         let sequence = self.head.update(|head| head.add_update(transfer.id));
         self.credits.overwrite(&key, &Some(Credit { sequence, transfer, memo }));
         Ok(sequence)

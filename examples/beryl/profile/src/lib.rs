@@ -108,7 +108,7 @@ impl Profile {
         Ok(self.credits.update(&key, |credit| credit.as_ref().map(|credit| credit.sequence)))
     }
 
-    /// Creates `amount` for each of `users`. Only the administrator may call it.
+    /// Creates `amount` for each of `users`, and their accounts. Only the administrator may call it.
     #[update]
     fn mint(&mut self, users: Vec<PublicKey>, amount: u64) -> Result<(), Error> {
         authorize_administrator(&self.administrator)?;
@@ -134,6 +134,12 @@ impl Profile {
     #[query]
     fn get_balance(&self, user: PublicKey) -> u64 {
         self.balances.get(&user).unwrap_or(0)
+    }
+
+    /// Returns whether `user` can receive transfers.
+    #[query]
+    fn has_account(&self, user: PublicKey) -> bool {
+        self.balances.get(&user).is_some()
     }
 
     /// Sums a bounded number of balances, from `first_user` on.
