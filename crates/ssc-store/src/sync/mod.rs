@@ -197,7 +197,9 @@ impl StateSync {
         self.now = now;
         let urgent_count =
             self.downloads.iter().take_while(|download| self.get_rank(&download.digest).is_none()).count();
-        let active_count = if self.is_lagging() { urgent_count } else { self.downloads.len() };
+        // Each successor takes several jobs in sequence, so a sync that lags keeps those short.
+        let is_disk_busy = self.buffered_bytes > self.settings.max_buffered_bytes / 4;
+        let active_count = if self.is_lagging() && is_disk_busy { urgent_count } else { self.downloads.len() };
         let state = self.peers.entry(peer).or_default();
         if !state.poll_capacity(now, &self.settings)
             || self.buffered_bytes >= self.settings.max_buffered_bytes

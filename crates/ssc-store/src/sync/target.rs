@@ -92,7 +92,7 @@ fn iter_flushed_tables(checkpoint: &Checkpoint) -> impl Iterator<Item = Digest> 
 }
 
 impl StateSync {
-    /// Returns whether the sync follows and has fallen behind, so that it requests only what the successors need.
+    /// Returns whether the sync follows and has fallen behind by more than one checkpoint.
     pub(super) fn is_lagging(&self) -> bool {
         self.newer_checkpoints.len() > 1 && self.target.as_ref().is_some_and(|target| target.mode != Mode::Holding)
     }
