@@ -42,6 +42,10 @@ may hold unknown fields from a later version, so the rule is that the new module
 Timer arguments are checked in the same way, by starting the method as a query. Comparing the parameter types as text would
 refuse a wider integer and miss a changed struct.
 
+In one run of the test profile on a loaded host, the check of 65,536 timers used 111 million fuel and 56 ms, and decoded 5,933
+arguments. The fuel for values covered 59,000 unit variants of a tagged enum, in 260 ms. The group executes nothing else
+meanwhile.
+
 ## Forcing
 
 The forced commands are new variants of `Command`, because queued commands are stored. One flag overrides all checks, so a

@@ -138,6 +138,7 @@ impl Fixture {
             UPDATE => Action::Update(MethodCall { service, method: "run".parse().unwrap(), argument }),
             QUERY | PUBLIC_QUERY => Action::Query(MethodCall { service, method: "read".parse().unwrap(), argument }),
             DEPLOY => Action::Deploy { service, module: self.module, argument },
+            _ if program.is_empty() => Action::Manage { service, command: Command::ForceDelete },
             _ => Action::Delete(service),
         }
     }

@@ -10,6 +10,8 @@
   (import "ssc" "wait_for_credit" (func $wait_for_credit (param i32 i32 i32 i64) (result i32)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
   (import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "set_named_timer" (func $set_named_timer (param i32 i32 i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "cancel_timer" (func $cancel_timer (param i32 i32) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "drop_handle" (func $drop_handle (param i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
@@ -77,6 +79,14 @@
           (br $next))
           (drop (call $sleep (i64.extend_i32_u (local.get $a))))
           (br $next))
+          ;; Bit 7 of $c cancels a timer, and bit 6 names the new one. Its low bits are the length of the name.
+          (if (i32.and (local.get $c) (i32.const 128))
+            (then (drop (call $cancel_timer (i32.const 0) (i32.and (local.get $c) (i32.const 3)))) (br $next)))
+          (if (i32.and (local.get $c) (i32.const 64))
+            (then
+              (drop (call $set_named_timer (i32.const 0) (i32.and (local.get $c) (i32.const 3)) (i32.const 0) (i32.const 3)
+                (global.get $position) (local.get $b) (i64.extend_i32_u (local.get $a))))
+              (br $next)))
           (drop (call $set_timer (i32.const 0) (i32.const 3) (global.get $position) (local.get $b)
             (i64.extend_i32_u (local.get $a))))
           (br $next))

@@ -168,3 +168,18 @@ fn deletion_is_refused_until_queued_and_suspended_work_has_finished() {
     decode_reply::<()>(&run_deletion(&mut cluster));
     cluster.finish_test();
 }
+
+#[test]
+fn last_of_the_maximum_number_of_timers_is_examined() {
+    let (mut cluster, [_, new]) = start_orders();
+    cluster.is_recording = false;
+    for _ in 0..15 {
+        let submit = |_| cluster.submit_update(SERVICE, "schedule_method", ("ship_order", 2, 3_600_000));
+        Vec::from_iter((0..4369).map(submit)).into_iter().for_each(|id| _ = cluster.wait_for_outcome(id));
+    }
+    cluster.run_update(SERVICE, "change_timeouts", ([(1, 7_200_000)], true));
+    assert_eq!(cluster.describe_service(SERVICE).timer_count, Limits::default().max_service_timer_count);
+    assert_conflict(cluster.run_deploy(SERVICE, new), "a pending timer for `expire_order`");
+    cluster.run_update(SERVICE, "change_timeouts", ([(1, ())], true));
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, new));
+}
