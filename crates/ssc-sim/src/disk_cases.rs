@@ -112,9 +112,10 @@ impl Simulation {
             Property::Backpressure,
             "{refused_count} writes were refused"
         );
-        if refused_count > 0 {
-            self.count_occurrence("growth_refused");
+        if refused_count == 0 {
+            return Ok(());
         }
+        self.count_occurrence("growth_refused");
         self.schedule_operation(Duration::ZERO, Operation::Read(0));
         self.schedule_operation(Duration::ZERO, Operation::Delete(ROW_SERVICES.start + 1));
         self.wait_for_operations("the read and the deletion")?;
