@@ -215,6 +215,22 @@ tests:
               summary: Group 0 uses 90% of its storage capacity
               runbook: docs/runbooks.md#sscstoragefilling
 
+  - name: a group near its disk capacity fires, whatever a halted replica reports
+    interval: 1m
+    input_series:
+      - { series: 'ssc_disk_required_bytes{group="0",member="0"}', values: '90x10' }
+      - { series: 'ssc_disk_capacity_bytes{group="0",member="0"}', values: '100x10' }
+      - { series: 'ssc_disk_required_bytes{group="0",member="1"}', values: '0x10' }
+      - { series: 'ssc_disk_capacity_bytes{group="0",member="1"}', values: '0x10' }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: SscDiskCapacityFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "0" }
+            exp_annotations:
+              summary: Group 0 needs 90% of its disk space
+              runbook: docs/runbooks.md#sscdiskcapacityfilling
+
   - name: a full disk fires until the replica has resumed
     interval: 15s
     input_series:

@@ -148,6 +148,14 @@ groups:
           summary: Replica {{ $labels.group }}.{{ $labels.member }} has halted on a full disk
           runbook: docs/runbooks.md#sscdiskfull
 
+      - alert: SscDiskCapacityFilling
+        expr: quantile by (cluster_id, group) (0.5, (ssc_disk_required_bytes > 0) / ssc_disk_capacity_bytes) > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Group {{ $labels.group }} needs {{ $value | humanizePercentage }} of its disk space
+          runbook: docs/runbooks.md#sscdiskcapacityfilling
+
       - alert: SscStorageFilling
         expr: quantile by (cluster_id, group) (0.5, ssc_storage_bytes / ssc_storage_limit_bytes) > 0.8
         for: 15m

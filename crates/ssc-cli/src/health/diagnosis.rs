@@ -226,7 +226,9 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
         let offset_s = *clock_offset_ms as f64 / 1e3;
         predicates.push(format!("has a clock that differs by {offset_s:+.1} s from the clock of this host"));
     }
-    if let Some(process) = details.as_ref().map(|details| details.process)
+    // A large disk can be mostly full and still have far more space than the replica needs.
+    if let Some(ssc_types::ReplicaDetails { process, disk_required_bytes, .. }) = details.as_deref()
+        && process.disk_available_bytes < *disk_required_bytes
         && let used_fraction @ MAX_USED_FRACTION.. =
             1.0 - process.disk_available_bytes as f64 / process.disk_total_bytes as f64
     {

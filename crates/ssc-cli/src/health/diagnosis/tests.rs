@@ -97,7 +97,13 @@ fn faults_of_a_serving_group_are_named() {
     assert_first_problem("block time differs from them by -60 s", |_, details| {
         (details.status.time, details.status.clock.block_time_offset_ms) = (Timestamp(61_000), -60_000)
     });
-    assert_first_problem("disk that is 95% full", |_, details| details.process.disk_available_bytes = 5);
+    assert_first_problem("disk that is 95% full", |_, details| {
+        (details.process.disk_available_bytes, details.disk_required_bytes, details.disk_capacity_bytes) = (5, 10, 20)
+    });
+    assert!(diagnose_cluster(|_, details| details.process.disk_available_bytes = 5).is_empty());
+    assert_first_problem("needs 110% of its disk space, and refuses", |_, details| {
+        (details.disk_required_bytes, details.disk_capacity_bytes) = (11, 10)
+    });
     assert_first_problem("awaits next member 0.2", |_, details| details.status.awaited_members = vec![2]);
     assert_first_problem("at most 40% of its request limit", |_, details| details.admission_percent = 40);
     assert_first_problem("100% of group_storage_bytes", |_, details| details.storage_bytes = 1 << 40);
