@@ -29,6 +29,9 @@ const MIN_SCALE: u64 = FULL_SCALE / 64;
 const LATE_DURATION: Duration = Duration::from_millis(200);
 /// How long the overload lasts after the queue has shed a request.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+/// How much longer requests may wait while the disks limit the group. It then completes so few large requests that a
+/// declined one could lose against the others until its expiry.
+const SLOW_DISK_QUEUE_DELAY: Duration = Duration::from_secs(5);
 /// The cost of requests per member that is too small to explain a delay.
 const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
 /// The number of services with queued work at which execution counts as overloaded. Fewer ones are declined singly.
@@ -78,6 +81,7 @@ pub(crate) struct Admission {
     batch_cost_us: u64,
     /// The limit that the speed of the disk sets.
     max_batch_cost_us: u64,
+    disk_delay: Duration,
     queue_cost_us: u64,
     queueing_delay: Duration,
     scale: u64,
@@ -96,6 +100,7 @@ impl Admission {
         Self {
             batch_cost_us: settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2),
             max_batch_cost_us: u64::MAX,
+            disk_delay: Duration::ZERO,
             queue_cost_us: settings.queue_cost_us,
             queueing_delay: settings.queueing_delay,
             scale: INITIAL_SCALE,
@@ -124,8 +129,9 @@ impl Admission {
         self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE).min(self.max_batch_cost_us)
     }
 
-    pub fn set_max_batch_cost_us(&mut self, cost_us: u64) {
-        self.max_batch_cost_us = cost_us;
+    pub fn follow_disks(&mut self, max_batch_cost_us: u64, are_disks_slow: bool) {
+        self.max_batch_cost_us = max_batch_cost_us;
+        self.disk_delay = if are_disks_slow { SLOW_DISK_QUEUE_DELAY } else { Duration::ZERO };
     }
 
     fn get_window_cost_us(&self) -> u64 {
@@ -147,7 +153,7 @@ impl Admission {
     }
 
     fn get_max_queue_delay(&self) -> Duration {
-        self.queueing_delay + self.base_delay.unwrap_or_default()
+        self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default()
     }
 
     /// Returns whether another own batch may contain requests.

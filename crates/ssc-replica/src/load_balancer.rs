@@ -35,6 +35,8 @@ pub struct LoadReport {
     pub is_standby: bool,
     /// The pause between blocks that it uses as the leader.
     pub pause_us: u32,
+    /// Whether its disk has recently limited its batches.
+    pub is_disk_slow: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -128,12 +130,17 @@ impl LoadBalancer {
         self.resignation_history.count_ones() >= MIN_SLOW_COUNT
     }
 
-    pub fn build_report(&self, pause: Duration) -> LoadReport {
+    pub fn build_report(&self, pause: Duration, is_disk_slow: bool) -> LoadReport {
         LoadReport {
+            is_disk_slow,
             response_delay_us: self.response_delay_us,
             is_standby: self.standby_count > 0,
             pause_us: pause.as_micros() as u32,
         }
+    }
+
+    pub fn count_slow_disks(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.report.is_some_and(|report| report.is_disk_slow)).count()
     }
 
     pub fn iter_standby_members(&self, leader: MemberIndex) -> impl Iterator<Item = MemberIndex> {

@@ -22,15 +22,17 @@ const SAFETY_FACTOR: f64 = 1.25;
 /// The size of a batch, as a fraction of that of a block which meets the target.
 const MIN_BATCH_DIVISOR: u64 = 4;
 const MAX_BATCH_DIVISOR: u64 = 16;
-/// For how many blocks the group counts as throttled after a quorum has waited for its disks.
-const THROTTLED_BLOCK_COUNT: u32 = 64;
+/// For how many blocks the disk counts as slow after the batches have shrunk.
+const SLOW_BLOCK_COUNT: u32 = 48;
+/// Each other block grows the batches by this fraction, or by the second one while the group is slow.
+const GROWTH_DIVISORS: [u64; 2] = [8, 32];
 /// Bounds the effect of a wrong estimate.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// The write rate is the mean over about this much time in which jobs ran.
 const RATE_WINDOW: Duration = Duration::from_secs(2);
 /// Batches shrink if a large log write takes longer than this, and longer than 1.5 small ones.
 const TARGET_LOG_WRITE_DURATION: Duration = Duration::from_millis(80);
-const LARGE_LOG_WRITE_BYTES: usize = 256 << 10;
+const LARGE_LOG_WRITE_BYTES: usize = 512 << 10;
 
 pub(crate) struct WriteThrottle {
     backlog: CheckpointBacklog,
@@ -41,7 +43,8 @@ pub(crate) struct WriteThrottle {
     execution_time: MonotonicTime,
     small_log_write_duration: Duration,
     max_batch_cost_us: u64,
-    remaining_throttled_count: u32,
+    remaining_slow_count: u32,
+    are_peers_slow: bool,
 }
 
 impl WriteThrottle {
@@ -54,8 +57,23 @@ impl WriteThrottle {
             execution_time: now,
             small_log_write_duration: Duration::ZERO,
             max_batch_cost_us: MAX_BLOCK_COST_US,
-            remaining_throttled_count: 0,
+            remaining_slow_count: 0,
+            are_peers_slow: false,
         }
+    }
+
+    pub fn is_disk_slow(&self) -> bool {
+        self.remaining_slow_count > 0
+    }
+
+    /// Returns whether the disks of a quorum, this replica included, limit the group.
+    pub fn is_group_slow(&self) -> bool {
+        self.is_disk_slow() && self.are_peers_slow
+    }
+
+    /// States whether 2f peers report a slow disk.
+    pub fn set_peers_slow(&mut self, are_peers_slow: bool) {
+        self.are_peers_slow = are_peers_slow;
     }
 
     /// Returns the cost at which an own batch is full.
@@ -63,10 +81,9 @@ impl WriteThrottle {
         self.max_batch_cost_us
     }
 
-    /// Returns the size at which a leader adds no further batch, if the group is throttled.
+    /// Returns the size at which a leader adds no further batch, if the group is slow.
     pub fn find_max_block_bytes(&self) -> Option<u64> {
-        (self.remaining_throttled_count > 0)
-            .then_some(MAX_BATCH_DIVISOR / 2 * self.max_batch_cost_us * BYTES_PER_COST_US)
+        self.is_group_slow().then_some(MAX_BATCH_DIVISOR / 2 * self.max_batch_cost_us * BYTES_PER_COST_US)
     }
 
     /// Returns when the next uncertified block may execute.
@@ -76,10 +93,12 @@ impl WriteThrottle {
 
     fn compute_interval(&self) -> Duration {
         let CheckpointBacklog { pending_bytes, remaining_fraction, block_fraction, min_block_count, .. } = self.backlog;
-        if pending_bytes == 0 || self.written_bytes == 0 || block_fraction == 0.0 {
+        if pending_bytes == 0 || block_fraction <= 0.0 {
             return Duration::ZERO;
         }
-        let pending_s = self.writing_duration.as_secs_f64() * pending_bytes as f64 / self.written_bytes as f64;
+        // Before the first job has made any progress, the time that it has waited is the only evidence.
+        let written_bytes = if self.written_bytes > 0 { self.written_bytes } else { pending_bytes.div_ceil(4) };
+        let pending_s = self.writing_duration.as_secs_f64() * pending_bytes as f64 / written_bytes as f64;
         let block_count = (remaining_fraction / block_fraction).max(min_block_count as f64) + 1.0;
         let interval_s = (SAFETY_FACTOR * pending_s - ACCEPTED_STALL.as_secs_f64()) / block_count;
         Duration::from_secs_f64(interval_s.clamp(0.0, MAX_INTERVAL.as_secs_f64()))
@@ -99,22 +118,17 @@ impl WriteThrottle {
     }
 
     /// Records the execution of a block of `cost_us`, which has left `backlog`.
-    pub fn observe_execution(
-        &mut self,
-        now: MonotonicTime,
-        cost_us: u64,
-        is_certified: bool,
-        backlog: CheckpointBacklog,
-    ) {
-        let has_quorum_waited = !is_certified && self.compute_interval() > TARGET_INTERVAL / 2;
-        self.remaining_throttled_count =
-            if has_quorum_waited { THROTTLED_BLOCK_COUNT } else { self.remaining_throttled_count.saturating_sub(1) };
+    pub fn observe_execution(&mut self, now: MonotonicTime, cost_us: u64, backlog: CheckpointBacklog) {
+        self.remaining_slow_count = self.remaining_slow_count.saturating_sub(1);
         self.observe_backlog(now, backlog);
         self.execution_time = now;
-        tracing::trace!(cost_us, is_certified, interval = ?self.compute_interval(), self.max_batch_cost_us, ?backlog);
+        tracing::trace!(cost_us, interval = ?self.compute_interval(), self.max_batch_cost_us, ?backlog);
         match self.compute_interval() {
             interval if interval > TARGET_INTERVAL => self.shrink_batches(cost_us, TARGET_INTERVAL, interval),
-            _ => self.max_batch_cost_us = MAX_BLOCK_COST_US.min(self.max_batch_cost_us * 9 / 8 + 1),
+            _ => {
+                let growth_us = self.max_batch_cost_us.div_ceil(GROWTH_DIVISORS[usize::from(self.is_group_slow())]);
+                self.max_batch_cost_us = MAX_BLOCK_COST_US.min(self.max_batch_cost_us + growth_us);
+            }
         }
     }
 
@@ -133,6 +147,7 @@ impl WriteThrottle {
         let cost_us = (self.max_batch_cost_us * 3 / 4)
             .clamp(target_cost_us / MAX_BATCH_DIVISOR, target_cost_us / MIN_BATCH_DIVISOR);
         self.max_batch_cost_us = cost_us.clamp(1, self.max_batch_cost_us);
+        self.remaining_slow_count = SLOW_BLOCK_COUNT;
     }
 }
 
@@ -149,7 +164,6 @@ mod tests {
         throttle.observe_execution(
             Duration::from_secs(1),
             4000,
-            false,
             CheckpointBacklog { finished_bytes: 10_000_000, ..backlog },
         );
         throttle
@@ -169,10 +183,12 @@ mod tests {
 
     #[test]
     fn blocks_shrink_only_if_the_quorum_is_as_slow() {
-        for is_certified in [false, true] {
-            let mut throttle = create_throttle(20_000_000);
-            throttle.observe_execution(throttle.compute_execution_time(), 4000, is_certified, throttle.backlog);
-            assert_eq!(throttle.find_max_block_bytes().is_none(), is_certified);
+        for (pending_bytes, are_peers_slow, expected) in
+            [(20_000_000, true, true), (20_000_000, false, false), (300_000, true, false)]
+        {
+            let mut throttle = create_throttle(pending_bytes);
+            throttle.set_peers_slow(are_peers_slow);
+            assert_eq!(throttle.find_max_block_bytes().is_some(), expected);
         }
     }
 }

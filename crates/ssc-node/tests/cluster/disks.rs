@@ -129,6 +129,8 @@ pub async fn torn_log_tail_is_cut_off() {
 
     group.restart_target().await;
     assert!(!group.read_target_log().contains("the log is damaged"));
+    let counters = group.fixture.client.get_details(group.target).await.unwrap().counters;
+    assert!(counters.transaction_count <= 2, "the replayed transactions are counted: {counters:?}");
     group.verify_target().await;
 }
 

@@ -38,7 +38,7 @@ impl Replica {
     }
 
     pub(super) fn build_load_report(&self) -> PeerMessage {
-        PeerMessage::Load(self.load_balancer.build_report(self.pacer.get_pause()))
+        PeerMessage::Load(self.load_balancer.build_report(self.pacer.get_pause(), self.write_throttle.is_disk_slow()))
     }
 
     pub(super) fn handle_load_report(&mut self, member: MemberIndex, report: LoadReport) {
@@ -55,8 +55,9 @@ impl Replica {
         }
         if self.consensus.get_status().leader == self.config.id.member {
             self.pacer.update_pause();
-            // On shared cores, delays vary with the scheduler more than with the machine.
-            if self.load_balancer.should_resign() && !self.pacer.is_contended() {
+            // On shared cores and saturated disks, delays vary with their queues more than with the machine.
+            if self.load_balancer.should_resign() && !self.pacer.is_contended() && !self.write_throttle.is_group_slow()
+            {
                 tracing::info!("resigning, because this replica responds much slower than its peers");
                 self.consensus.resign(now);
             }
@@ -66,6 +67,8 @@ impl Replica {
 
     /// Reports a lag at once, and tells the exchange who is on standby.
     pub(super) fn balance_load(&mut self) {
+        self.write_throttle
+            .set_peers_slow(self.load_balancer.count_slow_disks() + 1 >= self.config.get_group().get_quorum_size());
         if (self.is_behind() || self.drain_deadline.is_some()) && self.load_balancer.observe_lag() {
             self.outbox.broadcast(&self.build_load_report());
         }

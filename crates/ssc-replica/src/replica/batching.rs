@@ -150,7 +150,7 @@ impl Replica {
                 self.decline_request(waiter, get_shedding_reason(flow));
             }
         }
-        self.admission.set_max_batch_cost_us(self.write_throttle.get_max_batch_cost_us());
+        self.admission.follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
         let batch_cost_us = self.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
         let has_requests = !self.request_queue.is_empty() && self.admission.has_batch_capacity();

@@ -66,12 +66,7 @@ impl Replica {
         });
         let (cost_us, backlog) =
             (self.window.blocks[&key].compute_cost_us(), pipeline.executor.get_tree().measure_backlog());
-        self.write_throttle.observe_execution(
-            now.monotonic,
-            cost_us,
-            key.0 <= self.log.get_certified_height(),
-            backlog,
-        );
+        self.write_throttle.observe_execution(now.monotonic, cost_us, backlog);
         self.consensus.begin_blocking_execution(now);
         self.execution_start_time = Some(now.monotonic);
         self.handle_execution_result(now, result)
@@ -120,15 +115,18 @@ impl Replica {
     }
 
     fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
-        self.counters.inducted_message_count += block.statistics.inducted_message_count;
-        self.counters.refused_call_count += block.statistics.refused_call_count;
-        self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
-        self.counters.discarded_refusal_count += block.statistics.discarded_refusal_count;
-        self.counters.discarded_error_count += block.statistics.discarded_error_count;
-        self.counters.failed_timer_count += block.statistics.failed_timer_count;
-        self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
-        self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
-        self.counters.transaction_count += block.statistics.transaction_count;
+        // A replay or a catch-up would show as a burst of load.
+        if self.is_serving {
+            self.counters.inducted_message_count += block.statistics.inducted_message_count;
+            self.counters.refused_call_count += block.statistics.refused_call_count;
+            self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
+            self.counters.discarded_refusal_count += block.statistics.discarded_refusal_count;
+            self.counters.discarded_error_count += block.statistics.discarded_error_count;
+            self.counters.failed_timer_count += block.statistics.failed_timer_count;
+            self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
+            self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
+            self.counters.transaction_count += block.statistics.transaction_count;
+        }
         self.admission.observe_backlog(block.statistics.backlogged_service_count);
         let signature = certificate.as_ref().map(|certificate| certificate.signature);
         self.subscribers.send_events(&mut self.outbox, &mut block, signature);
