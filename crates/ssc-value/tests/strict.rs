@@ -74,6 +74,7 @@ fn unknown_field_is_found_in_a_large_input() {
 fn aliases_omitted_fields_and_open_maps_are_accepted() {
     assert_unknown_field::<Operation>(json!({"kind": "Deposit", "details": {"memo": "x", "ratio": -3}}), None);
     assert_unknown_field::<Operation>(json!({"kind": "Deposit", "details": {"note": null, "ratio": 0.1}}), None);
+    assert_unknown_field::<Result<Vec<Untagged>, ()>>(json!({"Ok": [{"memo": "x"}]}), None);
     assert_unknown_field::<Vec<Untagged>>(json!([{"count": 1}, {"memo": "x"}]), None);
     assert_unknown_field::<Flattened<Option<Details>>>(json!({"id": 1, "memo": "x"}), None);
     assert_unknown_field::<Flattened<BTreeMap<String, Value>>>(json!({"id": 1, "a": {"b": [{"c": 1e300}]}}), None);

@@ -51,7 +51,8 @@ const NEGATIVE_BIGNUM_TAG: u64 = 3;
 const SOME_HEAD: [u8; 2] = [TAG | 24, SOME_TAG as u8];
 
 thread_local! {
-    static CREATED_ERROR_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// The sum of the hashes of the messages of all created errors.
+    static ERROR_DIGEST: Cell<u64> = const { Cell::new(0) };
 }
 
 #[cold]
@@ -80,15 +81,16 @@ impl Error {
     #[cold]
     #[inline(never)]
     pub fn new(message: fmt::Arguments) -> Self {
-        CREATED_ERROR_COUNT.set(CREATED_ERROR_COUNT.get().wrapping_add(1));
-        Self(Box::new(fmt::format(message)))
+        let message = fmt::format(message);
+        ERROR_DIGEST.set(ERROR_DIGEST.get().wrapping_add(digest::hash_bytes(0, message.as_bytes())));
+        Self(Box::new(message))
     }
 
-    /// Returns the number of errors that `operation` creates, including those that it discards, and its result.
-    fn count_instances<T>(operation: impl FnOnce() -> T) -> (u32, T) {
-        let start_count = CREATED_ERROR_COUNT.get();
+    /// Returns a digest of the errors that `operation` creates, including those that it discards, and its result.
+    fn hash_instances<T>(operation: impl FnOnce() -> T) -> (u64, T) {
+        let start_digest = ERROR_DIGEST.get();
         let result = operation();
-        (CREATED_ERROR_COUNT.get().wrapping_sub(start_count), result)
+        (ERROR_DIGEST.get().wrapping_sub(start_digest), result)
     }
 
     /// Returns the description of the cause.

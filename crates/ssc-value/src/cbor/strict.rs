@@ -2,7 +2,7 @@
 //!
 //! A plain struct asks the reader to skip an unknown field. A tagged, untagged or flattened type instead copies the
 //! input into a buffer of serde, and drops the field unobserved. Such a field is found by *probing*: its value is
-//! replaced with an item that no type accepts, and the input is decoded again. If that creates no additional error,
+//! replaced with an item that no type accepts, and the input is decoded again. If that creates the same errors,
 //! nothing has read the field. Fields that appear in the encoding of the decoded value need no probe.
 
 use std::collections::BinaryHeap;
@@ -195,7 +195,7 @@ fn probe_fields(input: &[u8], trailing_bytes: usize, fields: &[&Field], decode: 
     }
     let item = &input[..input.len() - trailing_bytes];
     // Untagged enums and flattened options suppress errors, so the result of `decode` would not show them.
-    let (expected_error_count, _) = Error::count_instances(|| decode(item));
+    let (expected_error_digest, _) = Error::hash_instances(|| decode(item));
     let mut budgets = [FIRST_PROBE_BYTES + FIRST_PROBE_PASSES * item.len(), REPEATED_PROBE_BYTES];
     let mut previous_path = None;
     let mut unknown_field = None::<&Field>;
@@ -212,9 +212,9 @@ fn probe_fields(input: &[u8], trailing_bytes: usize, fields: &[&Field], decode: 
         let start = input.len() - remainder.len();
         let end = start + Reader::new(remainder).read_item()?.len();
         let probe = [&item[..start], INVALID_ITEM, &item[end..]].concat();
-        let (error_count, unread_bytes) = Error::count_instances(|| decode(&probe));
+        let (error_digest, unread_bytes) = Error::hash_instances(|| decode(&probe));
         *budget = budget.saturating_sub(probe.len() - unread_bytes + probe.len() / COPIED_BYTES_PER_DECODED_BYTE);
-        if error_count == expected_error_count {
+        if error_digest == expected_error_digest {
             unknown_field = Some(fields[index]);
         }
     }
