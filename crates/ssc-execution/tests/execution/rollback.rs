@@ -132,15 +132,20 @@ impl RandomRun {
     }
 
     fn run_round(&mut self) {
+        self.run_groups(0..2);
+    }
+
+    /// Runs one round in which at most `groups` make blocks and serve slices.
+    fn run_groups(&mut self, groups: std::ops::Range<usize>) {
         let Self { cluster, services, random, old_slices, requests, .. } = self;
         cluster.max_slice_bytes = if random.random_bool(0.5) { 0 } else { usize::MAX };
         for (group, old_slices) in old_slices.iter_mut().enumerate() {
             old_slices.extend(cluster.pull_slices(GroupId(group as u16)));
-            cluster.groups[group].is_down = random.random_bool(0.3);
+            cluster.groups[group].is_down = !groups.contains(&group) || random.random_bool(0.3);
             if cluster.groups[group].is_down {
                 continue;
             }
-            if !old_slices.is_empty() && random.random_bool(0.3) {
+            if groups.len() == 2 && !old_slices.is_empty() && random.random_bool(0.3) {
                 let index = random.random_range(old_slices.len().saturating_sub(8)..old_slices.len());
                 cluster.groups[group].payload.slices.push(old_slices[index].clone());
             }
@@ -159,6 +164,8 @@ impl RandomRun {
         for (_, position) in self.requests.values_mut() {
             position.take_if(|position| position.0 == group && position.1 > height);
         }
+        // The group may reuse the lost indices before it hears from its peer.
+        (0..self.random.random_range(0..16)).for_each(|_| self.run_groups(group..group + 1));
     }
 
     /// Repairs the streams only if a group reports a fault, and checks each outcome. Returns how many were unknown.
