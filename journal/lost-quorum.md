@@ -26,3 +26,4 @@ that contradict themselves. The others rejoin normally. Forcing all of them woul
 With at most f survivors, blocks can be lost. Whether streams survive is decidable: the remaining history is a prefix
 of the lost one, so a stream is intact exactly if the other end has not passed its indices. We found no safe repair for
 the other case, because call IDs are reused and the other group has acted on the lost calls. It needs its own flag.
+[rollbacks.md](rollbacks.md) corrects both statements: the indices miss a peer that was restored too, and a repair exists.
