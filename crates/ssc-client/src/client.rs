@@ -64,7 +64,7 @@ impl Client {
         self.0.workers.iter().for_each(WorkerHandle::announce_history);
     }
 
-    /// Returns the registry with which the client was created. Its slots, limits and group sizes never change.
+    /// Returns the registry with which the client was created. Its slots and group sizes never change.
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.0.registry
     }

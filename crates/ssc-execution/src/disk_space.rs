@@ -1,4 +1,4 @@
-//! What a group refuses as its state approaches the capacity of its disks. `journal/disk-space.md` has the reasons.
+//! What a group refuses as its state approaches the capacity of its disks. `journal/full-disks.md` has the reasons.
 //!
 //! | Refused from the first to the last | While the disks lack room for |
 //! |---|---|

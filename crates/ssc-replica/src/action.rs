@@ -58,11 +58,11 @@ pub enum Action {
 pub enum Lane {
     /// Log writes, on which votes wait.
     Log,
-    /// Flushes of the state tree, manifests and the preparation of log segments.
+    /// Flushes and manifests of the state tree, on which a block can wait.
     Flush,
     /// Compactions, and loads of uploaded modules.
     Background,
-    /// Reads and writes of state sync.
+    /// Reads and writes of state sync, the preparation of log segments, and measurements of the disk.
     Sync,
     /// Optimizing compilation. It has no time bound, so no block may wait for this lane.
     Compile,
@@ -105,12 +105,11 @@ impl Job {
     pub fn get_lane(&self) -> Lane {
         match &*self.0 {
             Work::LogWrite(_) => Lane::Log,
-            Work::LogMaintenance(_) => Lane::Flush,
             Work::Tree(job) if job.is_urgent() => Lane::Flush,
             Work::Tree(_) => Lane::Background,
             Work::Compile(job) if job.is_preload() => Lane::Background,
             Work::Compile(_) => Lane::Compile,
-            Work::Sync(_) | Work::Serve(..) | Work::MeasureDisk(..) => Lane::Sync,
+            Work::Sync(_) | Work::Serve(..) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => Lane::Sync,
         }
     }
 
