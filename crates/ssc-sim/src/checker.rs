@@ -1,12 +1,17 @@
 //! The checks of the promises. They see what replicas and clients did, and know nothing of the injected faults.
 
+mod events;
+mod exports;
 mod files;
 mod history;
+mod idempotency;
 mod keys;
+mod pauses;
 mod replicas;
 
 use serde::Serialize;
 
+pub(crate) use self::events::decode_grant;
 pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
 pub(crate) use self::keys::check_key_file;
@@ -33,6 +38,14 @@ pub enum Property {
     Recovery,
     /// The balances of all services add up to zero.
     Conservation,
+    /// The updates with one idempotency key run at most once, and get one outcome.
+    Idempotency,
+    /// A paused service starts nothing, and only a paused service rejects updates as paused.
+    Pauses,
+    /// A subscriber gets exactly the retained events of committed transactions, each with its index.
+    Events,
+    /// An imported service has the storage, timers, events and idempotency keys of one instant of its source.
+    Exports,
     /// Block time is near the true time.
     BlockTime,
     /// A replacement ends unless a next member is faulty, all correct ones hold the new key, and old secrets are erased.

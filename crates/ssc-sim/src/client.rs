@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use ssc_client::{PreparedRequest, verify_replies};
+use ssc_client::{PreparedRequest, verify_events, verify_replies};
 use ssc_replica::ClientId;
 use ssc_types::{
-    Action, Bytes, CallOutcome, CertifiedReplies, ClientMessage, DeclineReason, GroupId, IdempotencyKey, Nonce,
-    RequestOptions, RequestOutcome, RequestTag, ServerMessage, UnknownReason, codec,
+    Action, Bytes, CallOutcome, CertifiedEvents, CertifiedReplies, ClientMessage, DeclineReason, EventBatch, Failure,
+    GroupId, IdempotencyKey, Nonce, RejectionReason, RequestOptions, RequestOutcome, RequestTag, ServerMessage,
+    UnknownReason, codec,
 };
 
 use crate::checker::{Property, Violation, require};
 use crate::event::{Event, ProcessIndex};
+use crate::guest::ServiceIndex;
 use crate::simulation::Simulation;
 use crate::workload::Operation;
 
@@ -24,6 +26,8 @@ const REPLAY_PROBABILITY: f64 = 0.1;
 pub struct Record {
     pub operation: Operation,
     pub group: GroupId,
+    /// When the first request of the operation was sent.
+    pub first_start_time: Duration,
     /// When the request that was answered was first sent.
     pub start_time: Duration,
     /// The first final outcome and when it arrived.
@@ -31,6 +35,23 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn get_outcome(&self) -> &RequestOutcome {
+        &self.completion.as_ref().expect("the operation is answered").0
+    }
+
+    pub fn get_end_time(&self) -> Duration {
+        self.completion.as_ref().expect("the operation is answered").1
+    }
+
+    pub fn is_rejected_for(&self, reason: RejectionReason) -> bool {
+        matches!(self.get_outcome(), RequestOutcome::Completed(CallOutcome::Rejected(error)) if error.reason == reason)
+    }
+
+    pub fn get_failure(&self) -> Option<&Failure> {
+        let RequestOutcome::Completed(CallOutcome::Failed(failure)) = self.get_outcome() else { return None };
+        Some(failure)
+    }
+
     pub fn get_reply(&self) -> Option<&Bytes> {
         match &self.completion {
             Some((RequestOutcome::Completed(CallOutcome::Replied(value)), _)) => Some(value),
@@ -56,6 +77,8 @@ pub struct Clients {
     pub clock_offset_ms: i64,
     /// By operation.
     pub records: Vec<Record>,
+    /// The verified events that arrived during leases on permanent services.
+    pub live_batches: Vec<(ServiceIndex, EventBatch)>,
     attempts: Vec<Attempts>,
     /// Each request with the index of its operation.
     requests: Vec<(usize, PreparedRequest)>,
@@ -76,12 +99,16 @@ impl Clients {
 impl Simulation {
     /// Makes a client start `operation` after `delay`.
     pub fn schedule_operation(&mut self, delay: Duration, operation: Operation) {
-        let group = operation.get_group(&self.scenario);
+        if let Operation::KeyedUpdate { invocation, is_retry: false } = &operation {
+            self.schedule_retries(delay, invocation);
+        }
+        let (group, start_time) = (operation.get_group(&self.scenario), self.queue.get_time() + delay);
         self.queue.schedule_after(delay, Event::SubmitOperation { operation: self.clients.records.len(), attempt: 0 });
         self.clients.records.push(Record {
             operation,
             group,
-            start_time: self.queue.get_time() + delay,
+            first_start_time: start_time,
+            start_time,
             completion: None,
         });
         self.clients.attempts.push(Attempts::default());
@@ -104,7 +131,8 @@ impl Simulation {
         let lifetime_ms = if may_expire { self.random.draw_scaled(5, 2000) } else { max_lifetime_ms };
         let client_time = self.queue.get_wall_time().add_offset_ms(self.clients.clock_offset_ms);
         let (nonce, expiry) = (Nonce(self.random.draw_bytes()), client_time.add_ms(lifetime_ms));
-        let idempotency_key = self.clients.attempts[operation].idempotency_key.clone();
+        let idempotency_key =
+            self.clients.attempts[operation].idempotency_key.clone().or(record.operation.get_idempotency_key());
         let key = is_signed.then_some((&scenario.user_key, RequestOptions { delegation: None, idempotency_key }));
         record.start_time = self.queue.get_time();
         let request =
@@ -174,11 +202,23 @@ impl Simulation {
                     }
                 }
             }
+            ServerMessage::Events(events) => self.handle_events(sender, *events)?,
             ServerMessage::Status(_)
             | ServerMessage::Standby
             | ServerMessage::Admin(_)
-            | ServerMessage::Events(_)
             | ServerMessage::LeasesEnded(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_events(&mut self, sender: ProcessIndex, events: CertifiedEvents) -> Result<(), Violation> {
+        let (replica, is_honest) = (self.processes[sender].config.id, self.processes[sender].adversary.is_none());
+        let registry = self.operator.build_registry_at(&self.scenario.registry, replica.group, events.header.epoch);
+        if let Err(error) = verify_events(&registry, replica.group, &events) {
+            require!(!is_honest, Property::Events, "replica {replica} sent invalid events: {error}");
+        } else if let Some(service) = self.scenario.services.iter().position(|name| *name == events.service) {
+            self.count_occurrence("live_events");
+            self.clients.live_batches.push((service, events.batch));
         }
         Ok(())
     }
@@ -192,7 +232,7 @@ impl Simulation {
         let request_index = self.clients.tags[tag as usize].0;
         let operation = self.clients.requests[request_index].0;
         let (record, attempts) = (&mut self.clients.records[operation], &mut self.clients.attempts[operation]);
-        let is_update = matches!(record.operation, Operation::Update { .. });
+        let is_update = record.operation.get_invocation().is_some();
         let expiry = self.clients.requests[request_index].1.get_request().expiry;
         let is_from_clock_step =
             expiry.get_ms_since(self.queue.get_wall_time()) > self.scenario.registry.limits.max_request_lifetime_ms;
@@ -222,6 +262,7 @@ impl Simulation {
                     let event = Event::SubmitOperation { operation, attempt: attempts.count };
                     self.queue.schedule_after(self.random.draw_duration_ms(1, 8000), event);
                 }
+                self.continue_workload(operation);
             }
         }
         Ok(())

@@ -5,13 +5,30 @@
 
 use std::sync::LazyLock;
 
-use ssc_types::{Bytes, ServiceName};
+use ssc_types::{
+    AUTHORIZATION_METHOD, Action, Bytes, Digest, Domain, EventIndex, IdempotencyKey, MethodCall, ServiceName,
+    SubscriptionRequest,
+};
 
 /// Two versions of the guest, which differ in an empty custom section. Upgrades switch between them.
 pub static MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
     let module = wat::parse_str(include_str!("ledger.wat")).expect("the guest is valid");
     [[&module[..], b"\0\x02\x01v"].concat().into(), module.into()]
 });
+
+pub fn compute_module_digest(version: usize) -> Digest {
+    Digest::hash_parts(Domain::Module, &[&MODULES[version]])
+}
+
+pub fn build_call(service: &ServiceName, method: &str, argument: Vec<u8>) -> MethodCall {
+    let method = method.parse().expect("the method name is valid");
+    MethodCall { service: service.clone(), method, argument: argument.into() }
+}
+
+pub fn build_subscription(service: &ServiceName, start_index: Option<EventIndex>) -> Action {
+    let authorization = build_call(service, AUTHORIZATION_METHOD, Vec::new());
+    Action::Subscribe(SubscriptionRequest { authorization, start_index })
+}
 
 /// Identifies an invocation within a run.
 pub type InvocationId = u32;
@@ -36,6 +53,8 @@ pub struct Invocation {
     pub amount: i32,
     /// It traps after it has sent its calls, which discards all that it did.
     pub should_trap: bool,
+    /// It emits each of its journal entries as an event.
+    pub emits_events: bool,
     pub has_unknown_method: bool,
     pub delivery: Delivery,
     /// The delay of a timer. For a call, the start deadline relative to the time of the call, or 0 for none.
@@ -61,9 +80,14 @@ impl Invocation {
         self.has_unknown_method || (self.delay_ms > 0 && self.delivery != Delivery::Timer)
     }
 
-    /// Returns the argument: id, amount, should_trap with wait_ms, the number of calls, the call records and the padding.
+    pub fn build_idempotency_key(&self) -> IdempotencyKey {
+        self.id.to_string().parse().expect("a number is a valid key")
+    }
+
+    /// Returns the argument: id, amount, the options, the number of calls, the call records and the padding.
     pub fn encode_argument(&self, services: &[ServiceName]) -> Vec<u8> {
-        let (mut buffer, options) = (Vec::new(), u32::from(self.should_trap) | u32::from(self.wait_ms) << 16);
+        let options = u32::from(self.should_trap) | u32::from(self.emits_events) << 8 | u32::from(self.wait_ms) << 16;
+        let mut buffer = Vec::new();
         append_words(&mut buffer, &[self.id, self.amount as u32, options, self.calls.len() as u32]);
         for call in &self.calls {
             let (argument, name) = (call.encode_argument(services), services[call.service].as_str());

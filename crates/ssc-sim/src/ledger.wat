@@ -9,24 +9,26 @@
   (import "ssc" "storage_put" (func $storage_put (param i32 i32 i32 i32)))
   (import "ssc" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i64) (result i32)))
   (import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "emit_event" (func $emit_event (param i32 i32) (result i64)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
   (import "ssc" "wait_for_credit" (func $wait_for_credit (param i32 i32 i32 i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
   (memory (export "memory") 2 2)
-  (data (i32.const 16) "hrunx")
+  (data (i32.const 16) "hrunx\f5")
 
   (func $load_head
     (drop (call $storage_get (i32.const 16) (i32.const 1) (i32.const 64) (i32.const 20))))
 
-  ;; Appends an entry to the journal, and adds $amount to the balance.
+  ;; Appends an entry to the journal, emits it if the argument says so, and adds $amount to the balance.
   (func $append_entry (param $kind i32) (param $id i32) (param $detail i32) (param $amount i32)
     (i32.store (i32.const 68) (local.get $kind))
     (i32.store (i32.const 72) (local.get $id))
     (i32.store (i32.const 76) (local.get $detail))
     (i32.store (i32.const 80) (i32.add (i32.load (i32.const 80)) (local.get $amount)))
     (call $storage_put (i32.const 64) (i32.const 4) (i32.const 68) (i32.const 16))
+    (if (i32.load8_u (i32.const 1033)) (then (drop (call $emit_event (i32.const 68) (i32.const 16)))))
     (i32.store (i32.const 64) (i32.add (i32.load (i32.const 64)) (i32.const 1)))
     (call $storage_put (i32.const 16) (i32.const 1) (i32.const 64) (i32.const 20)))
 
@@ -105,6 +107,9 @@
       (local.set $offset (i32.add (local.get $offset) (i32.const 4)))
       (br $next)))
     (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))
+
+  (func (export "ssc_query_authorize_subscription")
+    (call $reply (i32.const 21) (i32.const 1) (i32.const 0)))
 
   (func (export "ssc_query_read")
     (call $load_head)

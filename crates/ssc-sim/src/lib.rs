@@ -10,6 +10,7 @@ mod clock_fault;
 mod command;
 mod disk_cases;
 mod event;
+mod export;
 mod fault;
 mod guest;
 mod membership;

@@ -78,6 +78,7 @@ impl Simulation {
     }
 
     pub fn run_scenario(&mut self) -> Result<(), Violation> {
+        self.workload.emits_events = true;
         self.list_behaviours().into_iter().for_each(|behaviour| self.count_occurrence(&format!("{behaviour:?}")));
         tracing::debug!(scenario = ?self.scenario, settings = ?self.processes[0].config.settings);
         self.repair_all()?;
@@ -258,7 +259,9 @@ impl Simulation {
         for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
             self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
         }
-        Ok(History { records, journals })
+        let live_batches = std::mem::take(&mut self.clients.live_batches);
+        let max_retained_event_count = self.scenario.registry.limits.max_retained_event_count;
+        Ok(History { records, journals, live_batches, max_retained_event_count })
     }
 
     pub fn wait_until(

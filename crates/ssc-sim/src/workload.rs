@@ -1,10 +1,18 @@
 //! The operations that clients perform.
 
-use ssc_types::{Action, Digest, Domain, GroupId, MethodCall};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::guest::{Delivery, Invocation, InvocationId, MODULES, ServiceIndex};
+use ssc_types::{Action, Command, EventIndex, GroupId, IdempotencyKey, RejectionReason};
+
+use crate::checker::decode_grant;
+use crate::export::{Export, ExportStep, Purpose};
+use crate::guest::{
+    Delivery, Invocation, InvocationId, MODULES, ServiceIndex, build_call, build_subscription, compute_module_digest,
+};
 use crate::random::Random;
 use crate::scenario::Scenario;
+use crate::simulation::Simulation;
 
 /// The maximum length of a chain of calls.
 const MAX_CALL_DEPTH: u32 = 3;
@@ -33,17 +41,61 @@ pub enum Operation {
     Read(ServiceIndex),
     /// Reads a whole journal.
     ListJournal(ServiceIndex),
+    /// Runs a tree of invocations on a permanent service under an idempotency key. The client signs it again until it has
+    /// an outcome. Unless `is_retry`, other clients send it too.
+    KeyedUpdate {
+        invocation: Invocation,
+        is_retry: bool,
+    },
+    /// Pauses a permanent service. The client then examines and resumes it.
+    Pause(ServiceIndex),
+    Resume {
+        service: ServiceIndex,
+        /// The index of the operation that paused it.
+        pause: usize,
+    },
+    /// Asks for the events of a permanent service.
+    Subscribe {
+        service: ServiceIndex,
+        start_index: Option<EventIndex>,
+    },
+    /// Takes a snapshot of a permanent service, which the client then reads and imports.
+    StartExport {
+        service: ServiceIndex,
+        allows_incomplete: bool,
+    },
+    ExportStep(Box<ExportStep>),
 }
 
 impl Operation {
     pub fn get_group(&self, scenario: &Scenario) -> GroupId {
         match *self {
             Self::UploadModule { group, .. } => group,
+            Self::ExportStep(ref step) => scenario.registry.route_service(&step.service),
             Self::Update { invocation: Invocation { service, .. }, .. }
             | Self::Deploy { service, .. }
+            | Self::KeyedUpdate { invocation: Invocation { service, .. }, .. }
+            | Self::Pause(service)
+            | Self::Resume { service, .. }
+            | Self::Subscribe { service, .. }
+            | Self::StartExport { service, .. }
             | Self::Delete(service)
             | Self::Read(service)
             | Self::ListJournal(service) => scenario.get_service_group(service),
+        }
+    }
+
+    /// Returns the root invocation of an update.
+    pub fn get_invocation(&self) -> Option<&Invocation> {
+        let (Self::Update { invocation, .. } | Self::KeyedUpdate { invocation, .. }) = self else { return None };
+        Some(invocation)
+    }
+
+    pub fn get_idempotency_key(&self) -> Option<IdempotencyKey> {
+        match self {
+            Self::KeyedUpdate { invocation, .. } => Some(invocation.build_idempotency_key()),
+            Self::ExportStep(step) => step.get_idempotency_key(),
+            _ => None,
         }
     }
 
@@ -58,34 +110,36 @@ impl Operation {
             scenario.get_service_group(invocation.service) == group
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
-        match self {
-            Self::Update { invocation, .. } => involves_group(invocation, scenario, group),
-            _ => self.get_group(scenario) == group,
+        match self.get_invocation() {
+            Some(invocation) => involves_group(invocation, scenario, group),
+            None => self.get_group(scenario) == group,
         }
     }
 
     pub fn build_action(&self, scenario: &Scenario) -> Action {
-        let build_call = |service: ServiceIndex, method: &str, argument: Vec<u8>| MethodCall {
-            service: scenario.services[service].clone(),
-            method: method.parse().expect("the method name is valid"),
-            argument: argument.into(),
-        };
-        match self {
-            Self::UploadModule { version, .. } => Action::UploadModule(MODULES[*version].clone()),
-            Self::Delete(service) => Action::Manage {
-                service: scenario.services[*service].clone(),
-                command: ssc_types::Command::ForceDelete,
-            },
+        let names = &scenario.services;
+        let build_command =
+            |service: ServiceIndex, command| Action::Manage { service: names[service].clone(), command };
+        match *self {
+            Self::UploadModule { version, .. } => Action::UploadModule(MODULES[version].clone()),
+            Self::Delete(service) => build_command(service, Command::ForceDelete),
             Self::Deploy { service, version } => Action::Deploy {
-                service: scenario.services[*service].clone(),
-                module: Digest::hash_parts(Domain::Module, &[&MODULES[*version]]),
+                service: names[service].clone(),
+                module: compute_module_digest(version),
                 argument: Default::default(),
             },
-            Self::Update { invocation, .. } => {
-                Action::Update(build_call(invocation.service, "run", invocation.encode_argument(&scenario.services)))
+            Self::Update { ref invocation, .. } | Self::KeyedUpdate { ref invocation, .. } => {
+                Action::Update(build_call(&names[invocation.service], "run", invocation.encode_argument(names)))
             }
-            Self::Read(service) => Action::Query(build_call(*service, "read", Vec::new())),
-            Self::ListJournal(service) => Action::Query(build_call(*service, "list", Vec::new())),
+            Self::Read(service) => Action::Query(build_call(&names[service], "read", Vec::new())),
+            Self::ListJournal(service) => Action::Query(build_call(&names[service], "list", Vec::new())),
+            Self::Pause(service) => build_command(service, Command::Pause),
+            Self::Resume { service, .. } => build_command(service, Command::Resume),
+            Self::Subscribe { service, start_index } => build_subscription(&names[service], start_index),
+            Self::StartExport { service, allows_incomplete } => {
+                build_command(service, Command::StartExport { allows_incomplete })
+            }
+            Self::ExportStep(ref step) => step.action.clone(),
         }
     }
 }
@@ -94,12 +148,17 @@ impl Operation {
 #[derive(Default)]
 pub struct Workload {
     last_id: InvocationId,
+    /// Whether all invocations emit events, which subscriptions and exports rely on.
+    pub emits_events: bool,
+    pub keyed_updates: Vec<Invocation>,
+    /// By the index of their first operation.
+    pub exports: BTreeMap<usize, Export>,
 }
 
 impl Workload {
     pub fn create_invocation(&mut self, service: ServiceIndex) -> Invocation {
         self.last_id += 1;
-        Invocation { id: self.last_id, service, ..Invocation::default() }
+        Invocation { id: self.last_id, service, emits_events: self.emits_events, ..Invocation::default() }
     }
 
     /// Returns an update of `service` that must run, and that transfers money to `recipient`.
@@ -111,15 +170,25 @@ impl Workload {
     pub fn draw_operation(&mut self, random: &mut Random, scenario: &Scenario) -> Operation {
         let (service, version) = (draw_service(random, scenario), random.draw_index(MODULES.len()));
         let is_transient = scenario.is_transient(service);
-        match random.draw_index(100) {
+        match random.draw_index(if is_transient { 100 } else { 110 }) {
             0..2 => Operation::UploadModule { group: scenario.get_service_group(service), version },
             2..5 => Operation::Deploy { service, version },
             5..35 if !is_transient => Operation::Read(service),
             5..30 => Operation::Delete(service),
             30..65 if is_transient => Operation::Deploy { service, version },
+            100..102 => Operation::Pause(service),
+            102..104 => Operation::StartExport { service, allows_incomplete: random.draw_bool(0.5) },
+            104.. => {
+                let start_index = random.draw_bool(0.8).then(|| random.draw_scaled(1, 256) - 1);
+                Operation::Subscribe { service, start_index }
+            }
             _ => {
                 let invocation = self.draw_invocation(random, scenario, service, 0, self.last_id + MAX_TREE_SIZE);
-                Operation::Update { invocation, must_run: false }
+                if is_transient || random.draw_bool(0.75) {
+                    return Operation::Update { invocation, must_run: false };
+                }
+                self.keyed_updates.push(invocation.clone());
+                Operation::KeyedUpdate { invocation, is_retry: false }
             }
         }
     }
@@ -164,6 +233,61 @@ impl Workload {
             invocation.calls.push(call);
         }
         invocation
+    }
+}
+
+impl Simulation {
+    /// Counts what the answered `operation` has covered, and starts the operations that follow it.
+    pub fn continue_workload(&mut self, operation: usize) {
+        let record = self.clients.records[operation].clone();
+        let is_paused = record.is_rejected_for(RejectionReason::ServicePaused);
+        match &record.operation {
+            Operation::Update { .. } if is_paused => self.count_occurrence("update_while_paused"),
+            Operation::KeyedUpdate { is_retry: true, .. } if !is_paused => self.count_occurrence("keyed_retry"),
+            &Operation::Pause(service) => {
+                let duration = 30 * self.scenario.network_delay + self.random.draw_duration_ms(20, 2000);
+                let update =
+                    Operation::Update { invocation: self.workload.create_invocation(service), must_run: false };
+                let call =
+                    self.workload.create_transfer((service + 1) % self.scenario.permanent_service_count, service);
+                self.schedule_operation(Duration::ZERO, Operation::Read(service));
+                self.schedule_operation(Duration::ZERO, update);
+                self.schedule_operation(duration / 4, call);
+                self.schedule_operation(duration * 3 / 4, Operation::Read(service));
+                self.schedule_operation(duration, Operation::Resume { service, pause: operation });
+            }
+            &Operation::StartExport { service, .. } => match record.get_reply() {
+                Some(reply) => self.start_export(operation, service, reply),
+                None => self.count_occurrence("export_refused"),
+            },
+            Operation::ExportStep(step) => {
+                match step.purpose {
+                    Purpose::Retry(_) if record.get_reply().is_some() => self.count_occurrence("imported_key"),
+                    Purpose::Retry(_) if record.get_failure().is_some_and(|failure| failure.has_committed) => {
+                        self.count_occurrence("imported_key_of_suspended_update");
+                    }
+                    Purpose::ListJournal => self.count_occurrence("import"),
+                    _ => {}
+                }
+                self.continue_export(step, record.get_reply());
+            }
+            Operation::Subscribe { start_index: Some(index), .. } if let Ok(grant) = decode_grant(&record) => {
+                if grant.backlog.first_index > *index {
+                    self.count_occurrence("event_gap");
+                } else if !grant.backlog.events.is_empty() {
+                    self.count_occurrence("event_backlog");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes other clients send the keyed update `invocation` too, while it runs and later.
+    pub fn schedule_retries(&mut self, delay: Duration, invocation: &Invocation) {
+        for _ in 0..self.random.draw_item(&[1, 1, 2, 2, 3, 10]) {
+            let delay = delay + self.random.draw_duration_ms(1, 4000);
+            self.schedule_operation(delay, Operation::KeyedUpdate { invocation: invocation.clone(), is_retry: true });
+        }
     }
 }
 

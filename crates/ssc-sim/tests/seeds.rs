@@ -9,8 +9,19 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
     let names = ["state_sync", "recovery", "disk_error_exit", "call_refused", "call_rejected", "call_failed", "Twin"];
     let membership_names =
         ["handover_proved_by_descendant", "late_key_share", "replaced_dead_member", "power_loss_at_key_change"];
+    let workload_names = [
+        "keyed_retry",
+        "update_while_paused",
+        "event_backlog",
+        "event_gap",
+        "live_events",
+        "export_refused",
+        "import",
+        "imported_key",
+        "imported_key_of_suspended_update",
+    ];
     let clock_names = ["ForwardClockStep", "BackwardClockStep", "LongOutage", "block_time_corrected"];
-    for name in names.into_iter().chain(membership_names).chain(clock_names) {
+    for name in names.into_iter().chain(workload_names).chain(membership_names).chain(clock_names) {
         assert!(report.occurrence_counts.contains_key(name), "no seed reaches {name}");
     }
 }

@@ -3,19 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ssc_types::{CallOutcome, RequestOutcome};
+use ssc_types::{CallOutcome, EventBatch, RejectionReason, RequestOutcome};
 
+use super::events::{check_events, decode_grant};
+use super::exports::check_exports;
+use super::idempotency::check_idempotency;
+use super::pauses::check_pauses;
 use super::{Property, Violation, require};
 use crate::client::Record;
 use crate::guest::{Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
 use crate::workload::Operation;
 
 /// The evidence of a finished run.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct History {
     pub records: Vec<Record>,
     /// By permanent service, read after all streams have drained. Transient services have none.
     pub journals: Vec<Vec<Entry>>,
+    pub live_batches: Vec<(ServiceIndex, EventBatch)>,
+    pub max_retained_event_count: u64,
 }
 
 /// The service and the index of a journal entry.
@@ -31,8 +37,9 @@ struct HistoryChecker<'a> {
     call_indices: BTreeMap<(ServiceIndex, ServiceIndex), Vec<(usize, usize)>>,
 }
 
-/// Checks durability, exactly-once execution, order, the freshness of reads and the conservation of money.
-pub fn check_history(History { records, journals }: &History) -> Result<(), Violation> {
+/// Checks all properties that clients can observe.
+pub fn check_history(history @ History { records, journals, .. }: &History) -> Result<(), Violation> {
+    let keyed_updates = check_idempotency(history)?;
     let known_lengths = vec![Vec::new(); journals.len()];
     let mut checker =
         HistoryChecker { journals, unexplained: BTreeMap::new(), known_lengths, call_indices: BTreeMap::new() };
@@ -42,8 +49,9 @@ pub fn check_history(History { records, journals }: &History) -> Result<(), Viol
             require!(previous.is_none(), Property::ExactlyOnce, "{entry:?} occurs twice");
         }
     }
-    for record in records {
-        if let Operation::Update { invocation, .. } = &record.operation
+    let updates = records.iter().filter(|record| matches!(record.operation, Operation::Update { .. }));
+    for record in updates.chain(keyed_updates) {
+        if let Some(invocation) = record.operation.get_invocation()
             && invocation.service < journals.len()
         {
             checker.check_update(record, invocation)?;
@@ -56,7 +64,9 @@ pub fn check_history(History { records, journals }: &History) -> Result<(), Viol
         let is_ordered = indices.is_sorted_by_key(|&(_, start_index)| start_index);
         require!(is_ordered, Property::Order, "the calls between services {services:?} have the indices {indices:?}");
     }
-    checker.check_reads(records)?;
+    check_events(history)?;
+    checker.check_reads(records, check_exports(history)?)?;
+    check_pauses(history)?;
     let total: i32 = journals.iter().filter_map(|journal| journal.last()).map(|entry| entry.balance).sum();
     require!(total == 0, Property::Conservation, "the balances add up to {total}");
     Ok(())
@@ -95,7 +105,8 @@ impl HistoryChecker<'_> {
             RequestOutcome::Completed(CallOutcome::Failed(failure))
                 if invocation.should_trap && !failure.has_committed => {}
             _ => {
-                let is_consistent = *outcome == RequestOutcome::Expired && start_index.is_none();
+                let is_paused = record.is_rejected_for(RejectionReason::ServicePaused);
+                let is_consistent = (*outcome == RequestOutcome::Expired || is_paused) && start_index.is_none();
                 require!(
                     is_consistent,
                     Property::ExactlyOnce,
@@ -168,12 +179,20 @@ impl HistoryChecker<'_> {
         Ok(())
     }
 
-    fn check_reads(&mut self, records: &[Record]) -> Result<(), Violation> {
-        let mut reads = Vec::new();
+    /// `reads` are further operations that have seen the length of a journal.
+    fn check_reads<'a>(
+        &mut self,
+        records: &'a [Record],
+        mut reads: Vec<(&'a Record, ServiceIndex, usize)>,
+    ) -> Result<(), Violation> {
         for record in records {
+            if let Operation::Subscribe { service, .. } = record.operation {
+                let grant = decode_grant(record)?;
+                reads.extend(grant.lease_end.map(|_| (record, service, grant.backlog.get_end_index() as usize)));
+            }
             let Operation::Read(service) = record.operation else { continue };
             let (value, completion) = (record.get_reply().filter(|value| value.len() == 20), &record.completion);
-            let (Some(value), Some((_, time))) = (value, completion) else {
+            let Some(value) = value else {
                 return Err(Violation {
                     property: Property::FreshReads,
                     message: format!("a read has the outcome {completion:?}"),
@@ -186,10 +205,12 @@ impl HistoryChecker<'_> {
                 Property::Durability,
                 "a read of service {service} saw {last_entry:?} at length {length}"
             );
-            self.known_lengths[service].push((*time, length));
-            reads.push((service, record.start_time, length));
+            reads.push((record, service, length));
         }
-        for (service, start_time, length) in reads {
+        for &(record, service, length) in &reads {
+            self.known_lengths[service].push((record.get_end_time(), length));
+        }
+        for (&Record { start_time, .. }, service, length) in reads {
             let known_lengths = self.known_lengths[service].iter().filter(|(time, _)| *time < start_time);
             let expected = known_lengths.map(|&(_, length)| length).max().unwrap_or(0);
             require!(
@@ -216,7 +237,8 @@ mod tests {
             let value = words.iter().flat_map(|word| word.to_le_bytes()).collect();
             let completion =
                 Some((RequestOutcome::Completed(CallOutcome::Replied(value)), Duration::from_secs(start_s + 1)));
-            Record { operation, group: Default::default(), start_time: Duration::from_secs(start_s), completion }
+            let start_time = Duration::from_secs(start_s);
+            Record { operation, group: Default::default(), first_start_time: start_time, start_time, completion }
         };
         let build_entry =
             |(kind, id, balance)| Entry { kind, id, replier: if kind == Replied { id } else { 0 }, balance };
@@ -228,6 +250,7 @@ mod tests {
                 caller_journal.map(build_entry).to_vec(),
                 [(Started, 2, 5), (Started, 3, 10)].map(build_entry).to_vec(),
             ],
+            ..History::default()
         }
     }
 
