@@ -204,6 +204,8 @@ impl BlockContext<'_> {
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 
+        // The new module may admit other subscribers.
+        transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
         let mut verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
         if let Origin::Request(origin @ RequestOrigin { holds_idempotency_key: true, .. }) = &frame.origin {
             let has_effects = match verdict {

@@ -156,11 +156,19 @@ fn many_backlogs_stay_within_the_fuel_of_a_block_and_leave_room_for_queries() {
 }
 
 #[test]
-fn deletion_ends_the_leases_in_its_block() {
+fn upgrade_and_deletion_end_the_leases_in_their_block() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
-    let generation = request_grant(&mut cluster, &service, None).backlog.generation;
-    cluster.submit_delete(&service);
-    let batches = run_event_block(&mut cluster);
-    assert!(matches!(&batches[..], [batch] if batch.events.is_empty() && batch.generation > generation), "{batches:?}");
+    for is_upgrade in [true, false] {
+        let generation = request_grant(&mut cluster, &service, None).backlog.generation;
+        match is_upgrade {
+            true => cluster.submit_deploy(&service, Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), ()),
+            false => cluster.submit_delete(&service),
+        };
+        let batches = run_event_block(&mut cluster);
+        assert!(
+            matches!(&batches[..], [batch] if batch.events.is_empty() && batch.generation > generation),
+            "{batches:?}"
+        );
+    }
     cluster.finish_test();
 }
