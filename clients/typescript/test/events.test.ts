@@ -68,18 +68,16 @@ test("the service decides who subscribes, and a revocation ends the subscription
   assert.deepEqual(await collectValues(kept, 1), ["secret"]);
 });
 
-test("a replacement and a deletion end a lease that would last another hour", async (context) => {
-  const other = await Cluster.startCluster("dev", "--groups=1", "--replicas=1");
-  context.after(() => other.stopCluster());
-  await other.runCommand("registry", "set-limits", "subscription_lease_ms=3600000");
-  await other.runCommand("deploy", "dev/a", `${ROOT}/examples/modules/test-service.wasm`);
-  await other.runCommand("service", "export", "dev/a", "a.state");
-  const subscriber = new ssc.Client({ clusterKeys: await other.exportKeys(), gateways: [other.ready.gateway], signer });
-  const replaced = await subscriber.subscribe("dev/a", TEXT);
-  await other.runCommand("service", "import", "dev/a", "a.state", "--replace");
+test("a replacement and a deletion end the leases of a service", async () => {
+  await deployService("dev/replaced");
+  await cluster.runCommand("service", "export", "dev/replaced", "replaced.state");
+  // A subscription closes before its lease could end by itself, which takes at least 45 s.
+  const openSubscription = () => client.subscribe("dev/replaced", TEXT, { signal: AbortSignal.timeout(40_000) });
+  const replaced = await openSubscription();
+  await cluster.runCommand("service", "import", "dev/replaced", "replaced.state", "--replace");
   await assert.rejects(collectValues(replaced, 1), { name: "EventGapError", isNewService: true });
-  const deleted = await subscriber.subscribe("dev/a", TEXT);
-  await other.runCommand("delete", "dev/a");
+  const deleted = await openSubscription();
+  await cluster.runCommand("delete", "dev/replaced");
   await assert.rejects(collectValues(deleted, 1), { name: "RejectedError", reason: "NoSuchService" });
 });
 
