@@ -408,7 +408,8 @@ impl Replica {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.wake_at(self.next_tick_time);
         self.pool.remove_expired(now.monotonic);
-        self.decline_waiters(now.monotonic, ssc_types::DeclineReason::WaitExpired);
+        let reduction = self.waiters.compute_lifetime_reduction(self.config.settings.max_waiter_count);
+        self.decline_waiters(now.monotonic + reduction, ssc_types::DeclineReason::WaitExpired);
         self.monitor_leader(now);
     }
 

@@ -15,6 +15,8 @@ use crate::action::ClientId;
 
 /// How long a client may wait. An update that awaits a stalled group takes longer, and its client submits it again.
 const WAITER_LIFETIME: Duration = Duration::from_secs(30);
+/// The lifetime while half of the waiters are in use, so that those of a stalled group do not keep out all others.
+const CONTENDED_WAITER_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_WAITERS_PER_REQUEST: usize = 4;
 /// The estimated size at which a message of replies is full.
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
@@ -55,6 +57,11 @@ impl Waiters {
             entry.waiters.push(waiter);
         }
         (entry.waiters.len() > MAX_WAITERS_PER_REQUEST).then(|| entry.waiters.remove(0))
+    }
+
+    /// Returns by how much the lifetime of waiters is shortened, if there may be `max_count`.
+    pub fn compute_lifetime_reduction(&self, max_count: usize) -> Duration {
+        if 2 * self.get_count() > max_count { WAITER_LIFETIME - CONTENDED_WAITER_LIFETIME } else { Duration::ZERO }
     }
 
     /// Removes the waiters whose lifetime is over at `now`, and returns them in a deterministic order.
@@ -158,5 +165,15 @@ mod tests {
         assert_eq!(displaced, [build_waiter(0)]);
         assert_eq!(waiters.remove_expired(WAITER_LIFETIME / 2), []);
         assert_eq!(waiters.remove_expired(WAITER_LIFETIME), [1, 2, 3, 4].map(build_waiter));
+    }
+
+    #[test]
+    fn waiters_expire_early_only_while_over_half_are_in_use() {
+        let (mut waiters, waiter) = (Waiters::default(), Waiter { client: ClientId(1), tag: 0 });
+        waiters.insert(Duration::ZERO, RequestId::default(), waiter);
+        for (max_count, expected) in [(2, vec![]), (1, vec![waiter])] {
+            let time = CONTENDED_WAITER_LIFETIME + waiters.compute_lifetime_reduction(max_count);
+            assert_eq!(waiters.remove_expired(time), expected);
+        }
     }
 }
