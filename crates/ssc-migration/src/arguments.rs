@@ -42,8 +42,12 @@ pub struct MigrateArguments {
 }
 
 impl MigrateArguments {
-    /// Returns the directory with the reports of the groups that span several hosts.
+    /// Returns the directory with the reports of the groups that span several hosts, beside the data directories.
     pub(crate) fn get_report_directory(&self) -> PathBuf {
-        self.cluster.with_file_name("migration")
+        match (&self.data_dir, self.replica) {
+            (Some(path), Some(_)) => path.with_file_name("migration"),
+            (Some(path), None) => path.join("migration"),
+            (None, _) => self.cluster.with_file_name("data/migration"),
+        }
     }
 }

@@ -52,7 +52,7 @@ pub fn is_blob(name: &str) -> bool {
 }
 
 /// Removes the directory at `path` with its content, if it exists.
-pub fn remove_directory(path: &Path) -> Result<()> {
+fn remove_directory(path: &Path) -> Result<()> {
     match fs::remove_dir_all(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("cannot remove {}", path.display())),

@@ -12,12 +12,13 @@ use ssc_types::{CheckpointId, MemberIndex, PublicKey, ReplicaId, codec};
 
 use crate::MigrateArguments;
 use crate::checkpoint::write_files;
-use crate::directory::{is_blob, link_files, remove_directory};
+use crate::directory::{is_blob, link_files};
 use crate::exchange::{exchange_reports, list_remote_members};
 use crate::member::{LocalMember, open_members};
 use crate::old_binary::OldBinary;
 use crate::plan::Plan;
 use crate::report::{Report, build_report_path};
+use crate::version1::may_be_manifest;
 
 /// The file of a converted directory that names its migration block.
 const MIGRATION_BLOCK_NAME: &str = "migration-block";
@@ -212,7 +213,10 @@ fn reset_member(member: &LocalMember) -> Result<Outcome> {
         return Ok(Outcome::Unchanged);
     }
     let output = member.directory.create_work_directory()?;
-    link_files(&member.directory.get_backup_path(), output.path(), is_blob)?;
+    // A handover certificate names a checkpoint of version 1, and a sync that found its manifest would fail.
+    let backup_path = member.directory.get_backup_path();
+    link_files(&backup_path, output.path(), |name| is_blob(name) && !may_be_manifest(&backup_path.join(name)))?;
+    fs::File::create(output.path().join(ssc_store::SYNC_MARKER_NAME))?;
     member.directory.install_files(output.path())?;
     Ok(Outcome::NeedsSync)
 }
@@ -224,7 +228,12 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
             "cannot cancel: replica {id} has blocks of version 2, which would be lost"
         );
     }
-    remove_directory(&arguments.get_report_directory())?;
+    for entry in fs::read_dir(arguments.get_report_directory()).into_iter().flatten() {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "report" || extension == "receipt") {
+            fs::remove_file(path)?;
+        }
+    }
     let restore_member = |LocalMember { id, directory, .. }: &LocalMember| {
         if !directory.has_backup() {
             return Ok((*id, Outcome::Unchanged));

@@ -9,6 +9,7 @@ use ssc_crypto::RegistryHistory;
 use ssc_types::{Bytes, Digest, Domain, GroupId, Height, MemberIndex, ReplicaId, View};
 
 use crate::report::Report;
+use crate::version1::has_all_batches;
 
 /// Signatures of version 1 exist for no view above the highest reported one plus 1.
 const VIEW_INCREMENT: View = 2;
@@ -81,12 +82,14 @@ impl Plan {
     }
 }
 
-/// The old binary compares the batches with the digests in their block.
 fn collect_chain(tip: Option<BlockId>, reports: &BTreeMap<MemberIndex, &Report>) -> Vec<(Arc<Block>, Vec<Bytes>)> {
     let find_block = |id: BlockId| {
         reports.values().find_map(|report| {
             let block = report.blocks.get(&id.digest).filter(|block| block.get_id() == id && block.height > 0)?;
-            Some((block.clone(), report.batches.get(&id.digest)?.clone()))
+            Some((
+                block.clone(),
+                report.batches.get(&id.digest).filter(|batches| has_all_batches(block, batches))?.clone(),
+            ))
         })
     };
     let blocks = std::iter::successors(tip.and_then(find_block), |(block, _)| find_block(block.get_parent_id()));
@@ -94,3 +97,6 @@ fn collect_chain(tip: Option<BlockId>, reports: &BTreeMap<MemberIndex, &Report>)
     chain.reverse();
     chain
 }
+
+#[cfg(test)]
+mod tests;

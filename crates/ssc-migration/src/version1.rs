@@ -1,6 +1,7 @@
 //! The files of a version 1 data directory. Log segments, tables and the types of consensus have one encoding in both
 //! versions, so the current crates read those.
 
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -40,6 +41,13 @@ struct ManifestPrefix {
     _step_bytes: u64,
 }
 
+/// Returns whether `batches` include each one whose digest and size the payload of `block` lists.
+pub fn has_all_batches(block: &Block, batches: &[Bytes]) -> bool {
+    let digests = Vec::from_iter(batches.iter().map(|batch| Digest(blake3::hash(batch).into())));
+    codec::decode::<Vec<(Digest, u32)>>(&block.payload)
+        .is_ok_and(|list| list.iter().all(|(digest, _)| digests.contains(digest)))
+}
+
 /// Returns the encoded records of a log, and whether it is intact. It writes to `file_system`, which should be a copy.
 pub fn read_log(file_system: Arc<dyn FileSystem>) -> Result<(Vec<Bytes>, bool)> {
     let mut records = Vec::new();
@@ -74,6 +82,12 @@ pub fn read_pointer(path: &Path) -> Result<Option<CheckpointId>> {
     let parts = data.split_last_chunk();
     let parts = parts.filter(|(content, checksum)| xxhash_rust::xxh3::xxh3_64(content).to_le_bytes() == **checksum);
     Ok(parts.and_then(|(content, _)| codec::decode(content.strip_prefix(&VERSION_PREFIX)?).ok()))
+}
+
+/// Returns false if the state file at `path` is certainly a table.
+pub fn may_be_manifest(path: &Path) -> bool {
+    let mut prefix = [0; 4];
+    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_err() || prefix == VERSION_PREFIX
 }
 
 /// Returns the encoded levels of checkpoint `id`.

@@ -4,10 +4,10 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ssc_store::{FileSystem, OsFileSystem};
-use ssc_types::PROTOCOL_VERSION;
+use ssc_types::{Header, PROTOCOL_VERSION};
 
 /// The subdirectory in which `ssc migrate` keeps the files of version 1.
 pub const MIGRATION_BACKUP_NAME: &str = "version-1";
@@ -82,4 +82,33 @@ pub(crate) fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
         write_version_marker(&file_system)?;
     }
     Ok(file_system)
+}
+
+/// The files of version 1 in a migrated directory, until their deletion has started.
+pub(crate) struct MigrationBackup(Option<PathBuf>);
+
+impl MigrationBackup {
+    pub(crate) fn find(data_path: &Path) -> Self {
+        Self(
+            Some(data_path.join(MIGRATION_BACKUP_NAME))
+                .filter(|path| path.exists() || path.with_extension("partial").exists()),
+        )
+    }
+
+    /// Once a block of version 2 is certified, the migration cannot be cancelled, and the files only take space.
+    pub(crate) fn delete_if_obsolete(&mut self, applied_header: Option<&Header>) {
+        let is_obsolete =
+            |_: &mut PathBuf| applied_header.is_some_and(|header| header.height > 0 && !header.is_migration());
+        let Some(path) = self.0.take_if(is_obsolete) else { return };
+        let delete_files = move || {
+            // The rename keeps an incomplete backup from being restored.
+            let partial_path = path.with_extension("partial");
+            let renaming = if path.exists() { fs::rename(&path, &partial_path) } else { Ok(()) };
+            if let Err(error) = renaming.and_then(|()| fs::remove_dir_all(partial_path)) {
+                tracing::warn!("cannot delete {}: {error}", path.display());
+            }
+        };
+        // If no thread can start, the next start of the replica repeats the attempt.
+        let _ = std::thread::Builder::new().name("ssc-cleanup".into()).spawn(delete_files);
+    }
 }

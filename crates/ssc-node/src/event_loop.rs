@@ -17,6 +17,7 @@ use ssc_types::{
 
 use crate::NodeError;
 use crate::contention::ContentionMeter;
+use crate::data_directory::MigrationBackup;
 use crate::full_disk::check_available_space;
 use crate::halt::HaltedNode;
 use crate::idle_detector::IdleDetector;
@@ -73,6 +74,7 @@ pub(crate) struct EventLoop {
     contention: ContentionMeter,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
+    migration_backup: MigrationBackup,
     data_path: PathBuf,
     /// The encoded status of this round, so that a flood of requests shares one.
     status: Option<Bytes>,
@@ -105,6 +107,7 @@ impl EventLoop {
             follower,
             contention: ContentionMeter::new(clock.origin),
             has_input: true,
+            migration_backup: MigrationBackup::find(&data_path),
             data_path,
             key_path,
             key_error: None,
@@ -173,6 +176,7 @@ impl EventLoop {
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {
+        self.migration_backup.delete_if_obsolete(self.replica.get_applied_header());
         self.endpoint
             .wait(self.compute_timeout())
             .map_err(|cause| NodeError::from_system("poll the sockets", cause))?;

@@ -14,11 +14,11 @@ use crate::table::{Geometry, Run, Table, compare_keys, find_table};
 
 /// The version of the formats of manifests and tables, and of the flush and compaction plan.
 /// A change to any of them changes checkpoint roots, so a group must activate it at an agreed height.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 const POINTER_NAME: &str = "checkpoint";
 /// An empty file that marks the blobs beside those of the durable checkpoint as the progress of a state sync.
-pub(crate) const SYNC_MARKER_NAME: &str = "syncing";
+pub const SYNC_MARKER_NAME: &str = "syncing";
 
 /// A merge in progress. It advances by one step per checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod sync;
 mod table;
 mod tree;
 
+pub use checkpoint::SYNC_MARKER_NAME;
 pub use error::StoreError;
 pub use file_system::{DiskSpace, File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};

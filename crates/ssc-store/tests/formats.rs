@@ -47,8 +47,8 @@ fn state_digest_and_checkpoint_root_are_unchanged() {
     let summary = summary.unwrap();
     expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"]
         .assert_eq(&summary.state_digest.to_string());
-    expect!["56f5772e31d587175e937e93cc6af0760815b2b3bc83ea4bac66ffc72ed66d67"]
+    expect!["245fe0bef21f52468bb9bf0d5abfd6b8b9d216d228bec47426793578e2d5667d"]
         .assert_eq(&summary.checkpoint.root.to_string());
-    expect!["c89e2229dff9713b394d6e40dc37fd6880bdae7598175a3a4cbb20668c1ff8d1"]
+    expect!["f94611d6a9590dcc4586e6e823b89028cdbc1f8e05fd25ab0a1f835a4139ef09"]
         .assert_eq(&hash_file(&file_system, "checkpoint"));
 }

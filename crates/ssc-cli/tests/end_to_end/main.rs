@@ -14,6 +14,7 @@ mod identity;
 mod key_generation;
 mod lifecycle;
 mod lost_work;
+mod migration;
 mod monitoring;
 mod projects;
 mod recover;

@@ -1,0 +1,42 @@
+//! The cluster of [`write_scenario`] as an archive, with the recorded results of the old binary. Its keys are for tests only.
+
+use super::old_cluster::get_old_binary;
+use super::run_shell;
+use super::scenario::write_scenario;
+use crate::harness::Cluster;
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version1/killed_cluster.tar.xz");
+/// Records or plays back `ssc replay` of version 1.
+pub const RECORDED_BINARY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version1/recorded-ssc");
+
+#[test]
+#[ignore = "rewrites the fixture; run scripts/test-migration --write-fixture"]
+fn write_fixture() {
+    let hosts = write_scenario();
+    let cluster = &hosts.cluster;
+    run_shell(cluster, "cp -a .ssc copy");
+    let mut command = cluster.build_command();
+    command.args(["migrate", "--cluster", "copy/cluster.toml", "--old-binary", RECORDED_BINARY]);
+    assert!(command.env("SSC_RECORDED_BINARY", get_old_binary()).status().unwrap().success());
+    run_shell(
+        cluster,
+        &format!("tar --create --owner 0 --group 0 --numeric-owner .ssc recordings | xz -9e >'{ARCHIVE}'"),
+    );
+}
+
+/// Returns the stored cluster, with free ports in its otherwise unchanged cluster file.
+pub fn extract_fixture() -> (Cluster, ssc_node::ClusterDirectory) {
+    let cluster = Cluster::prepare();
+    run_shell(&cluster, &format!("tar --extract --xz --no-same-owner --file '{ARCHIVE}'"));
+    let reservation =
+        ssc_node::ClusterDirectory::create(cluster.get_path("ports"), &[4, 4], 0, Default::default()).unwrap();
+    let (path, mut members) = (cluster.get_path(".ssc/cluster.toml"), reservation.get_registry().iter_replicas());
+    let replace_address = |line: &str| match line.starts_with("address = ") {
+        true => format!("address = \"{}\"\n", members.next().unwrap().1.address),
+        false => format!("{line}\n"),
+    };
+    let text = String::from_iter(std::fs::read_to_string(&path).unwrap().lines().map(replace_address));
+    std::fs::write(path, text).unwrap();
+    drop(members);
+    (cluster, reservation)
+}

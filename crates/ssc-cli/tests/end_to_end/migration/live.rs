@@ -1,0 +1,178 @@
+//! Migrations with the real binary of version 1, which `scripts/test-migration` builds.
+
+use std::io::BufRead;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use serde_json::{Value, json};
+use ssc_client::PreparedRequest;
+
+use super::old_cluster::{OldCluster, build_old_command, get_old_binary, run_old};
+use super::scenario::{build_update, deploy_services, write_scenario};
+use super::{migrate_hosts_and_check_scenario, run_shell, start_migration};
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
+use crate::hosts::Hosts;
+
+const INITIAL_COUNT: u64 = 1_000_000_000;
+/// By source group. They differ, so that errors in the two directions do not cancel out.
+const AMOUNTS: [u64; 2] = [1, 1000];
+
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn unfinished_work_of_the_old_binary_continues() {
+    migrate_hosts_and_check_scenario(&write_scenario().cluster, &get_old_binary());
+}
+
+/// The transfers of one client: its source group, how many were acknowledged, and the one that was open at the kill.
+type Transfers = (usize, u64, PreparedRequest);
+
+fn start_counters() -> OldCluster {
+    let old = OldCluster::create();
+    deploy_services(&old.hosts.cluster);
+    for group in 0..2 {
+        old.run_action(
+            group,
+            build_update(&old.hosts.cluster.open_service("counter", group), "add", &(INITIAL_COUNT,)),
+        );
+    }
+    old
+}
+
+/// Transfers between the groups while `inject_faults` runs, which gets a function that waits for further transfers.
+fn run_load(old: &OldCluster, inject_faults: impl FnOnce(&dyn Fn(u64))) -> Vec<Transfers> {
+    let (is_stopping, total_count) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    let counters = &[0, 1].map(|group| old.hosts.cluster.open_service("counter", group));
+    let run_client = move |source: usize| {
+        let mut count = 0;
+        loop {
+            let action = build_update(&counters[source], "move_to", &(&counters[1 - source].name, AMOUNTS[source]));
+            let request = old.sign_request(source as u16, action);
+            while old.try_request(&request).is_none() || is_stopping.load(Ordering::Relaxed) {
+                if is_stopping.load(Ordering::Relaxed) {
+                    return (source, count, request);
+                }
+            }
+            count += 1;
+            total_count.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        let clients = Vec::from_iter((0..32).map(|index| scope.spawn(move || run_client(index % 2))));
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            inject_faults(&|count| {
+                let target_count = total_count.load(Ordering::Relaxed) + count;
+                wait_until("transfers complete", || total_count.load(Ordering::Relaxed) >= target_count);
+            })
+        }));
+        old.send_kill_signal();
+        is_stopping.store(true, Ordering::Relaxed);
+        result.unwrap();
+        clients.into_iter().map(|client| client.join().unwrap()).collect()
+    })
+}
+
+/// Sends the open transfers again, and checks that each transfer has run exactly once.
+fn check_transfers(cluster: &Cluster, transfers: Vec<Transfers>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (client, mut expected_counts) = (cluster.create_client(), [INITIAL_COUNT; 2]);
+    for (source, count, request) in transfers {
+        let reply: Result<u64, Value> = runtime.block_on(client.submit(request)).unwrap().decode_reply().unwrap();
+        let amount = (count + u64::from(reply.is_ok())) * AMOUNTS[source];
+        expected_counts[source] -= amount;
+        expected_counts[1 - source] += amount;
+    }
+    assert_eq!(
+        [0, 1].map(|group| cluster.open_service("counter", group).query("get_count", json!([]))),
+        expected_counts
+    );
+}
+
+fn migrate(hosts: &Hosts, options: &str) -> Value {
+    start_migration(&hosts.cluster, &get_old_binary(), options).wait_for_exit().parse_json(0)["replicas"].take()
+}
+
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration() {
+    let old = start_counters();
+    let mut transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(2000));
+    let hosts = old.kill_processes();
+    migrate(&hosts, "");
+    let output = build_old_command(&hosts.cluster, "node run --cluster .ssc/cluster.toml --replica 0.0").output();
+    Output::from(output.unwrap()).assert_error(1, "version 2");
+    migrate(&hosts, "--cancel");
+
+    let old = OldCluster::start(hosts);
+    transfers.extend(run_load(&old, |wait_for_transfers| {
+        for index in [3, 5] {
+            old.hosts.cluster.kill_replicas(index..index + 1);
+            wait_for_transfers(3000);
+        }
+    }));
+    let mut hosts = old.kill_processes();
+    let outcomes = migrate(&hosts, "");
+    for (replica, outcome) in outcomes.as_object().unwrap() {
+        assert!(
+            outcome["outcome"] == "converted" && *outcome == outcomes[format!("{}.0", &replica[..1])],
+            "{outcomes}"
+        );
+    }
+    hosts.cluster.start_dev(&[]);
+    check_transfers(&hosts.cluster, transfers);
+}
+
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn key_generation_that_is_killed_in_any_phase_completes() {
+    for marker in ["phase=Announcing", "phase=Dealing", "phase=Confirming", "enters the epoch"] {
+        let old = start_counters();
+        let mut rotation = None;
+        let transfers = run_load(&old, |wait_for_transfers| {
+            wait_for_transfers(100);
+            rotation = Some(Process::spawn(&mut build_old_command(&old.hosts.cluster, "registry rotate-key 0")));
+            while !std::fs::read_to_string(old.hosts.cluster.get_path(".ssc/logs/0.0.log")).unwrap().contains(marker) {}
+        });
+        drop(rotation);
+        let mut hosts = old.kill_processes();
+        migrate(&hosts, "");
+        hosts.cluster.start_dev(&[]);
+        check_transfers(&hosts.cluster, transfers);
+        let has_handed_over = |status: &Value| status["epoch"] == 1 && status["phase"] == "serving";
+        wait_until("the group hands over", || hosts.cluster.fetch_statuses(0).iter().all(has_handed_over));
+    }
+}
+
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn member_that_replaced_another_migrates_on_its_own_machine() {
+    let old = start_counters();
+    let (cluster, option) = (&old.hosts.cluster, "--cluster machine/cluster.toml");
+    run_shell(cluster, "mkdir machine; cp .ssc/cluster.toml machine");
+    let line = format!("node join {option} --replica 0.2 --address {}", old.hosts.coordinator_address);
+    let mut machine = Process::spawn(&mut build_old_command(cluster, &line));
+    let mut lines = machine.take_stdout().lines();
+    let event: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+    let transfers = run_load(&old, |wait_for_transfers| {
+        run_old(cluster, &format!("node replace {}", event["member"].as_str().unwrap()));
+        wait_for_transfers(500);
+    });
+    machine.stop(rustix::process::Signal::KILL);
+    let mut hosts = old.kill_processes();
+    let machine = start_migration(&hosts.cluster, &get_old_binary(), option);
+    assert_eq!(migrate(&hosts, "")["0.0"], machine.wait_for_exit().parse_json(0)["replicas"]["0.2"]);
+    let _machine = hosts.cluster.spawn_node("machine", &format!("run {option}"));
+    hosts.cluster.start_dev(&[]);
+    hosts.cluster.kill_replicas(0..1);
+    check_transfers(&hosts.cluster, transfers);
+}
+
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn unused_dev_cluster_of_single_replicas_migrates() {
+    let mut cluster = Cluster::prepare();
+    let mut process = Process::spawn(&mut build_old_command(&cluster, "dev --groups 2 --replicas 1"));
+    process.take_stdout().lines().next().unwrap().unwrap();
+    process.stop(rustix::process::Signal::TERM);
+    start_migration(&cluster, &get_old_binary(), "").wait_for_exit().parse_json(0);
+    cluster.start_dev(&[]);
+    assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([2])), 2);
+}

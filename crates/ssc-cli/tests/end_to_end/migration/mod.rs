@@ -1,0 +1,147 @@
+//! `ssc migrate` on a stored cluster of version 1. The tests in [`live`] need the old binary.
+
+mod fixture;
+mod live;
+mod old_cluster;
+mod scenario;
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use self::fixture::{RECORDED_BINARY, extract_fixture};
+use self::scenario::check_scenario;
+use crate::harness::{Cluster, Output, Process, SSC, build_command, wait_until};
+
+#[track_caller]
+fn run_shell(cluster: &Cluster, script: &str) -> String {
+    let output = Output::from(build_command("sh", &cluster.get_path("")).args(["-ec", script]).output().unwrap());
+    assert_eq!(output.exit_code, Some(0), "{output:#?}");
+    output.stdout
+}
+
+fn start_migration(cluster: &Cluster, old_binary: &str, options: &str) -> Process {
+    let mut command = cluster.build_command();
+    command.args(["migrate", "--json", "--old-binary", old_binary]).args(options.split_whitespace());
+    Process::spawn(command.stderr(std::process::Stdio::piped()))
+}
+
+fn run_migration(cluster: &Cluster, options: &str) -> Output {
+    start_migration(cluster, RECORDED_BINARY, options).wait_for_exit()
+}
+
+/// Checks that all members with data have the checkpoint of member 0.
+#[track_caller]
+fn assert_equal_checkpoints(get_outcome: impl Fn(usize, usize) -> Value) {
+    for (group, member) in (0..2).flat_map(|group| (0..4).map(move |member| (group, member))) {
+        assert_eq!(get_outcome(group, 0)["outcome"], "converted");
+        let expected =
+            if (group, member) == (1, 3) { json!({ "outcome": "unchanged" }) } else { get_outcome(group, 0) };
+        assert_eq!(get_outcome(group, member), expected, "replica {group}.{member}");
+    }
+}
+
+/// Moves member N of each group into the directory of host N.
+fn split_into_hosts(cluster: &Cluster) {
+    run_shell(
+        cluster,
+        "cd .ssc; for host in 0 1 2 3; do path=hosts/h$host; mkdir -p $path/keys $path/data; cp cluster.toml $path; \
+         mv keys/?.$host.key* $path/keys; mv data/?.$host $path/data; done",
+    );
+}
+
+fn migrate_hosts_and_check_scenario(cluster: &Cluster, old_binary: &str) {
+    split_into_hosts(cluster);
+    let options = [0, 1, 2, 3].map(|host| format!("--cluster .ssc/hosts/h{host}/cluster.toml"));
+    let processes = options.each_ref().map(|option| start_migration(cluster, old_binary, option));
+    let reports = processes.map(|process| process.wait_for_exit().parse_json(0));
+    assert_equal_checkpoints(|group, member| reports[member]["replicas"][format!("{group}.{member}")].clone());
+    let _hosts = [0, 1, 2, 3].map(|host| cluster.spawn_node(&format!("h{host}"), &format!("run {}", options[host])));
+    wait_until("all replicas serve", || {
+        (0..2).flat_map(|group| cluster.fetch_statuses(group)).all(|status| status["phase"] == "serving")
+    });
+    check_scenario(cluster);
+}
+
+fn hash_data_files(cluster: &Cluster) -> String {
+    run_shell(cluster, "find .ssc/data -type f | sort | xargs cksum")
+}
+
+#[test]
+fn hosts_exchange_their_logs_and_all_unfinished_work_continues() {
+    let (cluster, _ports) = extract_fixture();
+    migrate_hosts_and_check_scenario(&cluster, RECORDED_BINARY);
+    wait_until("the backups are deleted", || {
+        run_shell(&cluster, "ls .ssc/hosts/*/data/*").matches("version-1").count() == 0
+    });
+}
+
+#[test]
+fn interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled() {
+    let (cluster, _ports) = extract_fixture();
+    let original_files = hash_data_files(&cluster);
+    let report = run_migration(&cluster, "").parse_json(0);
+    assert_equal_checkpoints(|group, member| report["replicas"][format!("{group}.{member}")].clone());
+    let hash_state = || run_shell(&cluster, "cksum .ssc/data/*/checkpoint .ssc/data/*/state-* .ssc/data/*/log-*");
+    let expected_state = hash_state();
+    assert_eq!(run_migration(&cluster, "").parse_json(0)["replicas"]["0.0"]["outcome"], "unchanged");
+    assert_eq!(run_migration(&cluster, "--cancel").parse_json(0)["replicas"]["0.0"]["outcome"], "restored");
+    assert_eq!(hash_data_files(&cluster), original_files);
+
+    let mut delay = Duration::from_millis(2);
+    wait_until("a migration finishes before it is killed", || {
+        let process = start_migration(&cluster, RECORDED_BINARY, "");
+        delay += delay / 8;
+        std::thread::sleep(delay);
+        let output = process.stop(Signal::KILL);
+        assert!(matches!(output.exit_code, None | Some(0)), "{output:#?}");
+        output.exit_code.is_some()
+    });
+    assert_eq!(hash_state(), expected_state);
+}
+
+#[test]
+fn unsafe_migrations_are_refused() {
+    let (mut cluster, _ports) = extract_fixture();
+    let original_files = hash_data_files(&cluster);
+    start_migration(&cluster, SSC, "").wait_for_exit().assert_error(1, "is not version 1 of ssc");
+    start_migration(&cluster, "./missing", "").wait_for_exit().assert_error(1, "cannot run --old-binary");
+    run_migration(&cluster, "--without 0.9").assert_error(1, "replica 0.9, which the cluster does not have");
+    assert_eq!(hash_data_files(&cluster), original_files);
+    run_migration(&cluster, "--without 1.0")
+        .assert_error(1, "cannot migrate group 1: 3 members need an intact safety record");
+    run_migration(&cluster, "").parse_json(0);
+
+    cluster.start_dev(&[]);
+    run_migration(&cluster, "").assert_error(1, "stop all replicas first");
+    cluster.open_service("counter", 0).call("add", json!([1]));
+    cluster.stop_dev(Signal::TERM);
+    run_migration(&cluster, "--cancel").assert_error(1, "has blocks of version 2");
+}
+
+#[test]
+fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later() {
+    let (cluster, _ports) = extract_fixture();
+    split_into_hosts(&cluster);
+    let get_options = |host| format!("--cluster .ssc/hosts/h{host}/cluster.toml --replica 0.{host}");
+    let migrate_host = |host| run_migration(&cluster, &format!("{} --without 0.3 --timeout-s 0", get_options(host)));
+    migrate_host(0).assert_error(1, "the reports of 0.1,0.2 are missing");
+    (1..3).for_each(|host| migrate_host(host).assert_error(1, "are missing"));
+    run_shell(
+        &cluster,
+        "cp .ssc/hosts/*/data/migration/*.report .; for path in .ssc/hosts/*/data/migration; do cp ./*.report $path; done",
+    );
+    run_shell(&cluster, "truncate -s -1 .ssc/hosts/h0/data/migration/0.1-*");
+    migrate_host(0).assert_error(1, "is damaged; copy it again");
+    run_shell(&cluster, "cp 0.1-* .ssc/hosts/h0/data/migration");
+    let outcomes =
+        [0, 1, 2, 3].map(|host| migrate_host(host).parse_json(0)["replicas"][format!("0.{host}")]["outcome"].take());
+    assert_eq!(outcomes, ["converted", "converted", "converted", "needs_sync"]);
+
+    let [first, _others @ ..] =
+        [0, 1, 2, 3].map(|host| cluster.spawn_node(&format!("h{host}"), &format!("run {}", get_options(host))));
+    wait_until("all members serve", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
+    drop(first);
+    assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), 72);
+}

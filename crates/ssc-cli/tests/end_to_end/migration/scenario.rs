@@ -1,0 +1,214 @@
+//! Leaves every kind of unfinished work in a cluster of version 1, and checks that version 2 completes it.
+
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use ssc_client::{PreparedRequest, build_call, decode_cbor, verify_replies};
+use ssc_types::{
+    Action, Bytes, Command, Digest, GroupId, ImportPlan, Inspection, ServiceName, SnapshotDescription, SnapshotPage,
+    codec, extend_export_checksum,
+};
+
+use super::old_cluster::{OldCluster, Receipt, build_old_command, run_old};
+use super::run_shell;
+use crate::harness::{Cluster, Process, ROOT, Service, TEST_MODULE, wait_until};
+use crate::hosts::Hosts;
+
+const FAN_OUT_COUNT: usize = 100;
+/// Version 1 is killed before a timer or a sleep of this duration is due.
+const DELAY_MS: u64 = 3000;
+
+/// What a client of version 1 has kept.
+#[derive(Serialize, Deserialize)]
+struct ClientState {
+    small_outcome: Receipt,
+    large_outcome: Receipt,
+    snapshot_id: u64,
+    /// The only page of that snapshot, which is also the staged page of the import.
+    snapshot_entries: Bytes,
+}
+
+struct Services<'a> {
+    counters: [Service<'a>; 2],
+    /// In group 0. It has the events, the log, the timers and the fan-outs.
+    caller: Service<'a>,
+    /// One callee of the fan-outs in each group.
+    callees: [Service<'a>; 2],
+    paused: Service<'a>,
+    exported: Service<'a>,
+    imported: Service<'a>,
+    deleted: Service<'a>,
+}
+
+impl<'a> Services<'a> {
+    fn open(cluster: &'a Cluster) -> Self {
+        Self {
+            counters: [0, 1].map(|group| cluster.open_service("counter", group)),
+            caller: cluster.open_service("caller", 0),
+            callees: [0, 1].map(|group| cluster.open_service("callee", group)),
+            paused: cluster.open_service("paused", 1),
+            exported: cluster.open_service("exported", 1),
+            imported: cluster.open_service("imported", 1),
+            deleted: cluster.open_service("deleted", 0),
+        }
+    }
+}
+
+fn parse_name(service: &Service) -> ServiceName {
+    service.name.parse().unwrap()
+}
+
+pub fn build_update(service: &Service, method: &str, argument: &impl Serialize) -> Action {
+    Action::Update(build_call(&service.name, method, argument).unwrap())
+}
+
+/// Deploys the modules of the released commit, which the old SDK built.
+pub fn deploy_services(cluster: &Cluster) {
+    for name in ["counter", "test-service"] {
+        run_shell(cluster, &format!("git -C '{ROOT}' show 8abe893:examples/modules/{name}.wasm >{name}.wasm"));
+    }
+    let Services { counters, caller, callees, paused, exported, deleted, .. } = Services::open(cluster);
+    for counter in counters {
+        run_old(cluster, &format!("deploy {} counter.wasm", counter.name));
+    }
+    for service in callees.into_iter().chain([caller, paused, exported, deleted]) {
+        run_old(cluster, &format!("deploy {} test-service.wasm", service.name));
+    }
+}
+
+fn write_retained_state(old: &OldCluster, services: &Services) -> ClientState {
+    let (cluster, Services { counters, caller, callees, exported, imported, deleted, .. }) =
+        (&old.hosts.cluster, services);
+    run_old(cluster, &format!("call {} add [100] --idempotency-key first", counters[0].name));
+    let small_outcome = old.run_action(1, build_update(&counters[1], "add", &(50,)));
+    old.run_action(1, build_update(&callees[1], "replace_blob", &(Bytes::from(vec![7; 2000]),)));
+    let large_outcome = old.run_action(1, build_update(&callees[1], "replace_blob", &(Bytes::new(),)));
+    old.run_action(0, build_update(caller, "emit_events", &("old event", 1, 2)));
+    build_old_command(cluster, &format!("call {} append_and_fail [\"old-panic\",false,true]", caller.name))
+        .output()
+        .unwrap();
+    old.run_action(0, build_update(deleted, "emit_events", &("erased", 1, 2)));
+    for start in (0..20_000).step_by(1000) {
+        old.run_action(0, build_update(deleted, "set_numbers", &(Vec::from_iter(start..start + 1000), 1)));
+    }
+
+    old.run_action(1, build_update(exported, "append", &("before the snapshot",)));
+    run_old(cluster, &format!("service export {} .ssc/old.export", exported.name));
+    let manage = |service, command| old.run_action(1, Action::Manage { service: parse_name(service), command });
+    let snapshot = manage(exported, Command::StartExport { allows_incomplete: false });
+    let SnapshotDescription { id, module, formats, .. } = decode_cbor(snapshot.get_reply()).unwrap();
+    let inspection = Inspection::ReadSnapshot { service: parse_name(exported), id, cursor: Bytes::new() };
+    let SnapshotPage { entries, .. } = decode_cbor(old.run_action(1, Action::Inspect(inspection)).get_reply()).unwrap();
+    old.run_action(1, build_update(exported, "append", &("after the snapshot",)));
+    let (initial_checksum, checksum) = (Digest::default(), extend_export_checksum(&Digest::default(), &entries));
+    manage(
+        imported,
+        Command::StartImport(ImportPlan { module, formats, initial_checksum, checksum, may_replace: false }),
+    );
+    manage(imported, Command::ImportPage { checksum, index: 0, entries: entries.clone() });
+    ClientState { small_outcome, large_outcome, snapshot_id: id, snapshot_entries: entries }
+}
+
+/// Returns a killed cluster in which replica 0.3 is behind, replica 1.3 is empty, and group 0 is in epoch 1.
+pub fn write_scenario() -> Hosts {
+    let old = OldCluster::create();
+    let (cluster, mut connections) = (&old.hosts.cluster, Vec::new());
+    deploy_services(cluster);
+    run_old(cluster, "registry rotate-key 0");
+    let services = Services::open(cluster);
+    fs::write(cluster.get_path(".ssc/client-state"), codec::encode(&write_retained_state(&old, &services))).unwrap();
+    let Services { counters, caller, callees, paused, deleted, .. } = &services;
+    let describe = |service: &Service| run_old(cluster, &format!("service describe {}", service.name));
+
+    cluster.kill_replicas(3..4);
+    run_old(cluster, &format!("service pause {}", paused.name));
+    let mut start_update = |action| connections.push(old.send_request(&old.sign_request(0, action)).unwrap());
+    start_update(build_update(caller, "append_to_all", &([&paused.name], FAN_OUT_COUNT)));
+    wait_until("the calls are queued", || describe(paused)["queued_call_count"] == FAN_OUT_COUNT);
+    run_old(cluster, &format!("service pause {}", callees[0].name));
+    cluster.kill_replicas(4..8);
+    start_update(build_update(caller, "append_to_all", &([&callees[0].name, &callees[1].name], FAN_OUT_COUNT)));
+    let move_line = format!("call {} move_to [\"{}\",30] --idempotency-key move", counters[0].name, counters[1].name);
+    let _mover = Process::spawn(&mut build_old_command(cluster, &move_line));
+    wait_until("the calls are sent", || {
+        run_old(cluster, &format!("query {} get_count", counters[0].name))["reply"] == 70
+            && describe(&callees[0])["queued_call_count"] == FAN_OUT_COUNT
+    });
+    run_old(cluster, &format!("service resume {}", callees[0].name));
+    start_update(build_update(caller, "append_after_sleep", &("after the sleep", DELAY_MS)));
+    old.run_action(0, build_update(caller, "set_timers", &(DELAY_MS, false)));
+    wait_until("the sleep has started", || describe(caller)["timer_count"] == 3);
+    old.run_action(0, Action::Delete(parse_name(deleted)));
+    old.run_action(0, build_update(&counters[0], "add", &(1,)));
+    let hosts = old.kill_processes();
+    run_shell(&hosts.cluster, "rm -r .ssc/data/1.3 .ssc/logs/* .ssc/gateway.url");
+    hosts
+}
+
+/// Checks the migrated and running `cluster`.
+pub fn check_scenario(cluster: &Cluster) {
+    let services = Services::open(cluster);
+    let Services { counters, caller, callees, paused, deleted, .. } = &services;
+    let run = |line: String| cluster.run_line(&line);
+
+    // Calls that were in a stream or a queue run once, in order, and their callers resume.
+    let expected_lines = Vec::from_iter((0..FAN_OUT_COUNT).map(|index| index.to_string()));
+    let move_line = format!("call {} move_to [\"{}\",30] --idempotency-key move", counters[0].name, counters[1].name);
+    assert_eq!(run(move_line).parse_json(0)["reply"], json!({ "Ok": 80 }));
+    assert_eq!(run(format!("service describe {}", paused.name)).parse_json(0)["state"], "paused");
+    run(format!("service resume {}", paused.name)).parse_json(0);
+    wait_until("all invocations and timers finish", || {
+        let description = run(format!("service describe {}", caller.name)).parse_json(0);
+        description["suspended_bytes"] == 0 && description["timer_count"] == 0
+    });
+    for service in callees.iter().chain([paused]) {
+        assert_eq!(service.list_lines(), expected_lines);
+    }
+    let lines = caller.list_lines();
+    assert!(
+        lines.len() == 3 && ["after the sleep", "timer"].iter().all(|line| lines.contains(&line.to_string())),
+        "{lines:?}"
+    );
+
+    // The last acknowledged update was only locked.
+    assert_eq!(run(format!("call {} add [100] --idempotency-key first", counters[0].name)).parse_json(0)["reply"], 100);
+    assert_eq!(counters.each_ref().map(|counter| counter.query("get_count", json!([]))), [71, 80]);
+    assert_eq!(caller.call("emit_events", json!(["new event", 1, 1])), 2);
+    let events = run(format!("subscribe {} --from 0 --count 3", caller.name)).stdout;
+    assert_eq!(["old event", "new event"].map(|text| events.matches(text).count()), [2, 1], "{events}");
+    assert!(run(format!("logs {}", caller.name)).stdout.contains("old-panic"));
+    assert_eq!(deleted.run("query", "get_count", json!([])).exit_code, Some(4));
+    check_client_state(cluster, &services);
+
+    // The stored formats admit an upgrade, and the members can still generate a key.
+    cluster.deploy("caller", 0, TEST_MODULE);
+    run("registry rotate-key 0".into()).parse_json(0);
+    let is_current = |status: &Value| status["epoch"] == 2 && status["protocol_version"] == 2;
+    wait_until("all members enter the epoch", || cluster.fetch_statuses(0).iter().all(is_current));
+    assert_eq!(counters[1].call("move_to", json!([counters[0].name, 9])), json!({ "Ok": 80 }));
+}
+
+fn check_client_state(cluster: &Cluster, Services { exported, imported, .. }: &Services) {
+    let state: ClientState = codec::decode(&fs::read(cluster.get_path(".ssc/client-state")).unwrap()).unwrap();
+    let (client, key, registry, group) =
+        (cluster.create_client(), cluster.load_key(), cluster.load_registry(), GroupId(1));
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        for receipt in [&state.small_outcome, &state.large_outcome] {
+            let request = PreparedRequest::from_request(registry.cluster, group, receipt.request.clone());
+            verify_replies(&registry, group, &receipt.replies, |_| Some((request.get_id(), receipt.request.nonce)))
+                .unwrap();
+            assert_eq!(client.submit(request).await.unwrap().get_reply().unwrap(), receipt.get_reply());
+        }
+        let inspection =
+            Inspection::ReadSnapshot { service: parse_name(exported), id: state.snapshot_id, cursor: Bytes::new() };
+        let page: SnapshotPage = client.run_inspection(&key, group, inspection).await.unwrap();
+        assert!(page.entries.ends_with(&state.snapshot_entries), "{page:?}");
+        let checksum = extend_export_checksum(&Digest::default(), &state.snapshot_entries);
+        let command = Command::FinishImport { checksum, may_replace: false, is_paused: false };
+        client.manage_service(&key, parse_name(imported), command).await.unwrap().get_reply().unwrap();
+    });
+    let restored = cluster.open_service("restored", 0);
+    cluster.run_line(&format!("service import {} .ssc/old.export", restored.name)).parse_json(0);
+    assert_eq!([imported.list_lines(), restored.list_lines()], [["before the snapshot"]; 2]);
+}
