@@ -38,6 +38,7 @@ another exclusion list thus gives another block, and costs liveness instead of s
   old checkpoint, the sync found that manifest locally, and the replica stopped on its version. It now keeps only tables.
 - The first run of the stored cluster stopped on a record of a running idempotent request, whose conversion did not exist
   yet. Opening the state, which the migration does as a check, reads no such record; only completing the work finds it.
+- It also found that an export in progress lacked a record that version 2 requires, and was reported as expired.
 
 ## Left as it is
 

@@ -5,6 +5,7 @@
 
 mod counters;
 mod idempotency;
+mod snapshots;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -15,7 +16,8 @@ use ssc_types::{Bytes, Registry, StateWrite, Timestamp, codec};
 type Conversion = fn(&mut StateTree, &Registry) -> Result<()>;
 
 /// They run in this order, and each reads the writes of those before it.
-const CONVERSIONS: &[Conversion] = &[counters::convert_counters, idempotency::convert_idempotency_keys];
+const CONVERSIONS: &[Conversion] =
+    &[counters::convert_counters, idempotency::convert_idempotency_keys, snapshots::convert_snapshots];
 
 /// Converts the state after the last block of version 1.
 pub fn convert_state(tree: &mut StateTree, genesis: &Registry) -> Result<()> {

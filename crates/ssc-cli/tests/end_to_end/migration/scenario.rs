@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ssc_client::{PreparedRequest, build_call, decode_cbor, verify_replies};
 use ssc_types::{
-    Action, Bytes, Command, Digest, GroupId, ImportPlan, Inspection, ServiceName, SnapshotDescription, SnapshotPage,
-    codec, extend_export_checksum,
+    Action, Bytes, Command, Digest, GroupId, ImportPlan, Inspection, Provenance, ServiceName, SnapshotDescription,
+    SnapshotPage, StateEntry, codec, extend_export_checksum,
 };
 
 use super::old_cluster::{OldCluster, Receipt, build_old_command, run_old};
@@ -25,7 +25,8 @@ struct ClientState {
     small_outcome: Receipt,
     large_outcome: Receipt,
     snapshot_id: u64,
-    /// The only page of that snapshot, which is also the staged page of the import.
+    snapshot_time: ssc_types::Timestamp,
+    /// The storage in that snapshot, which is also the staged page of the import.
     snapshot_entries: Bytes,
 }
 
@@ -88,26 +89,33 @@ fn write_retained_state(old: &OldCluster, services: &Services) -> ClientState {
     build_old_command(cluster, &format!("call {} append_and_fail [\"old-panic\",false,true]", caller.name))
         .output()
         .unwrap();
-    old.run_action(0, build_update(deleted, "emit_events", &("erased", 1, 2)));
-    for start in (0..20_000).step_by(1000) {
-        old.run_action(0, build_update(deleted, "set_numbers", &(Vec::from_iter(start..start + 1000), 1)));
-    }
+    old.run_action(0, build_update(deleted, "set_numbers", &(Vec::from_iter(0..1000), 1)));
+    // Their erasure takes several blocks.
+    (0..80).for_each(|_| drop(old.run_action(0, build_update(deleted, "emit_events", &("erased", 1, 200)))));
+    let controller = run_old(cluster, "key generate .ssc/controller.key")["public_key"].take();
+    run_old(cluster, &format!("service add-controller {} {}", caller.name, controller.as_str().unwrap()));
 
     old.run_action(1, build_update(exported, "append", &("before the snapshot",)));
+    old.run_action(1, build_update(exported, "replace_blob", &(Bytes::from(vec![7; 9000]),)));
     run_old(cluster, &format!("service export {} .ssc/old.export", exported.name));
     let manage = |service, command| old.run_action(1, Action::Manage { service: parse_name(service), command });
     let snapshot = manage(exported, Command::StartExport { allows_incomplete: false });
-    let SnapshotDescription { id, module, formats, .. } = decode_cbor(snapshot.get_reply()).unwrap();
-    let inspection = Inspection::ReadSnapshot { service: parse_name(exported), id, cursor: Bytes::new() };
-    let SnapshotPage { entries, .. } = decode_cbor(old.run_action(1, Action::Inspect(inspection)).get_reply()).unwrap();
-    old.run_action(1, build_update(exported, "append", &("after the snapshot",)));
+    let SnapshotDescription { id, time, module, formats, .. } = decode_cbor(snapshot.get_reply()).unwrap();
+    let read_page = |cursor| -> SnapshotPage {
+        let inspection = Inspection::ReadSnapshot { service: parse_name(exported), id, cursor };
+        decode_cbor(old.run_action(1, Action::Inspect(inspection)).get_reply()).unwrap()
+    };
+    // The first page is that of the timers.
+    let entries = read_page(read_page(Bytes::new()).next.unwrap()).entries;
+    run_old(cluster, &format!("call {} append [\"after-the-snapshot\"] --idempotency-key late", exported.name));
+    old.run_action(1, build_update(exported, "replace_blob", &(Bytes::new(),)));
     let (initial_checksum, checksum) = (Digest::default(), extend_export_checksum(&Digest::default(), &entries));
     manage(
         imported,
         Command::StartImport(ImportPlan { module, formats, initial_checksum, checksum, may_replace: false }),
     );
     manage(imported, Command::ImportPage { checksum, index: 0, entries: entries.clone() });
-    ClientState { small_outcome, large_outcome, snapshot_id: id, snapshot_entries: entries }
+    ClientState { small_outcome, large_outcome, snapshot_id: id, snapshot_time: time, snapshot_entries: entries }
 }
 
 /// Returns a killed cluster in which replica 0.3 is behind, replica 1.3 is empty, and group 0 is in epoch 1.
@@ -136,9 +144,10 @@ pub fn write_scenario() -> Hosts {
             && describe(&callees[0])["queued_call_count"] == FAN_OUT_COUNT
     });
     run_old(cluster, &format!("service resume {}", callees[0].name));
+    start_update(build_update(caller, "sleep_with_result", &(&callees[0].name, "list_lines", DELAY_MS)));
     start_update(build_update(caller, "append_after_sleep", &("after the sleep", DELAY_MS)));
     old.run_action(0, build_update(caller, "set_timers", &(DELAY_MS, false)));
-    wait_until("the sleep has started", || describe(caller)["timer_count"] == 3);
+    wait_until("the sleeps have started", || describe(caller)["timer_count"] == 4);
     old.run_action(0, Action::Delete(parse_name(deleted)));
     old.run_action(0, build_update(&counters[0], "add", &(1,)));
     let hosts = old.kill_processes();
@@ -179,6 +188,7 @@ pub fn check_scenario(cluster: &Cluster) {
     assert_eq!(["old event", "new event"].map(|text| events.matches(text).count()), [2, 1], "{events}");
     assert!(run(format!("logs {}", caller.name)).stdout.contains("old-panic"));
     assert_eq!(deleted.run("query", "get_count", json!([])).exit_code, Some(4));
+    assert!(run("service list --key .ssc/controller.key".into()).stdout.contains(&caller.name));
     check_client_state(cluster, &services);
 
     // The stored formats admit an upgrade, and the members can still generate a key.
@@ -200,10 +210,17 @@ fn check_client_state(cluster: &Cluster, Services { exported, imported, .. }: &S
                 .unwrap();
             assert_eq!(client.submit(request).await.unwrap().get_reply().unwrap(), receipt.get_reply());
         }
-        let inspection =
-            Inspection::ReadSnapshot { service: parse_name(exported), id: state.snapshot_id, cursor: Bytes::new() };
-        let page: SnapshotPage = client.run_inspection(&key, group, inspection).await.unwrap();
-        assert!(page.entries.ends_with(&state.snapshot_entries), "{page:?}");
+        let (mut entries, mut next_cursor) = (Vec::<StateEntry>::new(), Some(Bytes::new()));
+        while let Some(cursor) = next_cursor {
+            let inspection = Inspection::ReadSnapshot { service: parse_name(exported), id: state.snapshot_id, cursor };
+            let page: SnapshotPage = client.run_inspection(&key, group, inspection).await.unwrap();
+            entries.append(&mut codec::decode(&page.entries).unwrap());
+            next_cursor = page.next;
+        }
+        let provenance =
+            Provenance { unassigned_key_time: Some(state.snapshot_time), ..Provenance::new(parse_name(exported)) };
+        assert_eq!(entries.remove(0), StateEntry::Head(provenance.into()));
+        assert_eq!(codec::encode(&entries), state.snapshot_entries);
         let checksum = extend_export_checksum(&Digest::default(), &state.snapshot_entries);
         let command = Command::FinishImport { checksum, may_replace: false, is_paused: false };
         client.manage_service(&key, parse_name(imported), command).await.unwrap().get_reply().unwrap();
