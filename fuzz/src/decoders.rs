@@ -76,7 +76,7 @@ fn build_batch_lists() -> Vec<Vec<u8>> {
 
 fn build_hellos() -> Vec<Vec<u8>> {
     [None, Some(ReplicaId { group: GroupId(0), member: 0 })]
-        .map(|id| encode_hello(&REGISTRY.clone().into(), id).into())
+        .map(|id| encode_hello(&REGISTRY.clone().into(), id.map(|id| (id, 1))).into())
         .into()
 }
 
@@ -134,7 +134,7 @@ fn check_frames(input: &[u8]) {
 /// A hello authenticates only the replica whose key was proved.
 fn check_hello(input: &[u8]) {
     let (proved_id, member) = REGISTRY.iter_replicas().next().unwrap();
-    let Ok((replica, _)) = decode_hello(REGISTRY.cluster, input) else { return };
+    let Ok((replica, _)) = decode_hello(REGISTRY.cluster, Some(1), input) else { return };
     if let Ok(crate::Remote::Replica(id)) =
         (Claim { replica, proved_key: Some(member.key) }).authenticate(&REGISTRY, None, None)
     {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use ssc_client::sync_parent_directory;
 use ssc_crypto::RegistryHistory;
-use ssc_node::{choose_listen_address, listen_at};
+use ssc_node::{choose_listen_address, get_execution_fingerprint, listen_at};
 use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, Event, EventKind, Priority, Remote};
 use ssc_types::{Bytes, PublicKey, ReplicaId};
 use tempfile::NamedTempFile;
@@ -60,8 +60,9 @@ pub fn exchange_reports(
     deadline: Instant,
     report_progress: &(dyn Fn(String) + Sync),
 ) -> Result<RegistryHistory> {
-    let mut endpoint =
-        Endpoint::new(member.genesis.clone(), Some((member.id, &member.identity)), EndpointSettings::default())?;
+    // The complement keeps replicas that already run from taking this process for their peer.
+    let settings = EndpointSettings { execution_fingerprint: !get_execution_fingerprint(), ..Default::default() };
+    let mut endpoint = Endpoint::new(member.genesis.clone(), Some((member.id, &member.identity)), settings)?;
     endpoint.merge_history(&member.history);
     let report_directory = arguments.get_report_directory();
     let mut exchange =

@@ -26,8 +26,13 @@ pub enum DirectoryVersion {
     Other(String),
 }
 
+/// Returns a digest of the results of a reference workload, which a test of `ssc-execution` keeps current.
+pub fn get_execution_fingerprint() -> u64 {
+    u64::from_str_radix(include_str!("execution_fingerprint.txt").trim(), 16).expect("the fingerprint is hexadecimal")
+}
+
 fn build_marker_name() -> String {
-    format!("{MARKER_PREFIX}{PROTOCOL_VERSION}")
+    format!("{MARKER_PREFIX}{PROTOCOL_VERSION}-{:016x}", get_execution_fingerprint())
 }
 
 /// Returns the version of the data directory at `path`.
@@ -110,5 +115,20 @@ impl MigrationBackup {
         };
         // If no thread can start, the next start of the replica repeats the attempt.
         let _ = std::thread::Builder::new().name("ssc-cleanup".into()).spawn(delete_files);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_of_the_same_version_with_other_execution_rules_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        (0..2).for_each(|_| drop(open_data_directory(directory.path()).unwrap()));
+        let other_name = format!("protocol-{PROTOCOL_VERSION}-0123456789abcdef");
+        fs::rename(directory.path().join(build_marker_name()), directory.path().join(&other_name)).unwrap();
+        let error = open_data_directory(directory.path()).unwrap_err().to_string();
+        assert!(error.contains(&format!("a build with other execution rules wrote it ({other_name})")), "{error}");
     }
 }

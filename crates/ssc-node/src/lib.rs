@@ -34,7 +34,9 @@ mod systemd;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};
-pub use data_directory::{DirectoryVersion, MIGRATION_BACKUP_NAME, read_directory_version, write_version_marker};
+pub use data_directory::{
+    DirectoryVersion, MIGRATION_BACKUP_NAME, get_execution_fingerprint, read_directory_version, write_version_marker,
+};
 pub use error::{ClusterError, NodeError};
 pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
 pub use initialization::{

@@ -142,7 +142,8 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
 
 /// Leaves descriptors for the state files and the peers, so that clients cannot use them all.
 fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
-    let mut settings = EndpointSettings::default();
+    let mut settings =
+        EndpointSettings { execution_fingerprint: crate::get_execution_fingerprint(), ..Default::default() };
     let descriptor_limit = usize::try_from(raise_descriptor_limit()).unwrap_or(usize::MAX);
     let peer_count = config.registry.iter_replicas().count();
     let reserved_count = config.settings.tree.max_open_files + settings.max_handshake_count + peer_count + 128;

@@ -36,6 +36,7 @@ pub(crate) struct Context {
     pub(crate) history: RegistryHistory,
     /// The ID and the key of the local replica.
     pub(crate) identity: Option<(ReplicaId, PublicKey)>,
+    pub(crate) execution_fingerprint: u64,
     pub(crate) probes: Vec<Probe>,
     /// By member of the local group, its key and the epoch of that group in its last verified hello.
     pub(crate) member_epochs: BTreeMap<MemberIndex, (PublicKey, Epoch)>,
@@ -231,7 +232,8 @@ impl Connection {
                 }
                 (Some(Frame::Message(hello)), None) => {
                     let registry = context.history.get_registry();
-                    let (replica, mut position) = decode_hello(registry.cluster, &hello)?;
+                    let fingerprint = context.identity.map(|_| context.execution_fingerprint);
+                    let (replica, mut position) = decode_hello(registry.cluster, fingerprint, &hello)?;
                     position.epochs.retain(|group, _| registry.get_group(*group).is_some());
                     let claim = Claim { replica, proved_key: get_proved_key(session) };
                     self.hello = Some((claim, RecordCursor { position, index: 0, invalid_record_count: 0 }));
@@ -381,7 +383,10 @@ impl Connection {
 
 /// Hands the hello to TLS, which sends it together with the end of the handshake.
 fn start_session(mut session: rustls::Connection, context: &Context, is_probe: bool) -> io::Result<Session> {
-    let hello = encode_hello(&context.history, context.identity.filter(|_| !is_probe).map(|(id, _)| id));
+    let hello = encode_hello(
+        &context.history,
+        context.identity.filter(|_| !is_probe).map(|(id, _)| (id, context.execution_fingerprint)),
+    );
     // `write_socket` bounds the buffered records.
     session.set_buffer_limit(None);
     session.writer().write_all(&[&(hello.len() as u32).to_le_bytes()[..], &hello].concat())?;

@@ -91,6 +91,7 @@ impl Endpoint {
         let context = Context {
             history: registry.clone().into(),
             identity: identity.map(|(id, key)| (id, key.get_public_key())),
+            execution_fingerprint: settings.execution_fingerprint,
             probes: Vec::new(),
             member_epochs: Default::default(),
             probe_config: build_client_config(None)?,

@@ -42,6 +42,17 @@ pub enum TransportError {
          and upgrade a cluster of version 1 with `ssc migrate`"
     )]
     VersionMismatch(u16),
+    /// The remote replica would compute other headers.
+    #[error(
+        "the remote replica has execution rules with fingerprint {actual:016x}; expected {expected:016x}; run one \
+         release on all replicas, and let `ssc migrate` finish before they start"
+    )]
+    ExecutionMismatch {
+        /// The local fingerprint.
+        expected: u64,
+        /// The fingerprint in the hello.
+        actual: u64,
+    },
     /// The remote side belongs to another cluster.
     #[error("the remote side belongs to cluster {actual}; expected cluster {expected}; check the cluster file")]
     ClusterMismatch {
@@ -98,6 +109,7 @@ impl TransportError {
             self,
             Self::MalformedHello
                 | Self::VersionMismatch(_)
+                | Self::ExecutionMismatch { .. }
                 | Self::ClusterMismatch { .. }
                 | Self::ReplicaMismatch { .. }
                 | Self::KeyMismatch(_)

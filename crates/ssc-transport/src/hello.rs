@@ -15,15 +15,16 @@ pub(crate) const MAX_HELLO_BYTES: usize = 1024 + 7 * MAX_GROUP_COUNT;
 
 const MAGIC: &[u8; 3] = b"ssc";
 
-/// Returns the hello of `replica`, or of a client if it is `None`.
-pub(crate) fn encode_hello(history: &RegistryHistory, replica: Option<ReplicaId>) -> Bytes {
+/// Returns the hello of `replica` with its execution fingerprint, or of a client if it is `None`.
+pub(crate) fn encode_hello(history: &RegistryHistory, replica: Option<(ReplicaId, u64)>) -> Bytes {
     let cluster = history.get_registry().cluster;
     codec::encode(&(MAGIC, PROTOCOL_VERSION.to_le_bytes(), cluster, replica, history.get_position()))
 }
 
-/// Returns the replica that `hello` names, and which records its sender has.
+/// Returns the replica that `hello` names, and which records its sender has. A client expects no fingerprint.
 pub(crate) fn decode_hello(
     expected_cluster: ClusterId,
+    expected_fingerprint: Option<u64>,
     hello: &[u8],
 ) -> Result<(Option<ReplicaId>, RegistryPosition), TransportError> {
     let (version, body) =
@@ -32,11 +33,16 @@ pub(crate) fn decode_hello(
     if version != PROTOCOL_VERSION {
         return Err(TransportError::VersionMismatch(version));
     }
-    let (cluster, replica, position) = codec::decode(body).map_err(|_| TransportError::MalformedHello)?;
+    let (cluster, replica, position): (_, Option<(ReplicaId, u64)>, _) =
+        codec::decode(body).map_err(|_| TransportError::MalformedHello)?;
     if cluster != expected_cluster {
         return Err(TransportError::ClusterMismatch { expected: expected_cluster, actual: cluster });
     }
-    Ok((replica, position))
+    let (replica, fingerprint) = replica.unzip();
+    match expected_fingerprint.zip(fingerprint) {
+        Some((expected, actual)) if expected != actual => Err(TransportError::ExecutionMismatch { expected, actual }),
+        _ => Ok((replica, position)),
+    }
 }
 
 /// What the remote side has named in its hello and proved in TLS.
@@ -96,20 +102,20 @@ mod tests {
         let prefix = [&b"ssc\x02\x00"[..], &[0x11; 16]].concat();
         assert_eq!(encode_hello(&registry.clone().into(), None), [&prefix[..], b"\x00\x01\x00"].concat());
         (registry.version, registry.groups[1].epoch) = (5, 7);
-        let hello = encode_hello(&registry.into(), Some(ReplicaId { group: GroupId(300), member: 2 }));
-        assert_eq!(hello, [&prefix[..], b"\x01\xac\x02\x02\x05\x01\x01\x07"].concat());
+        let hello = encode_hello(&registry.into(), Some((ReplicaId { group: GroupId(300), member: 2 }, 9)));
+        assert_eq!(hello, [&prefix[..], b"\x01\xac\x02\x02\x09\x05\x01\x01\x07"].concat());
     }
 
     #[test]
     fn other_versions_and_malformed_hellos_are_named() {
         let (registry, _) = ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]);
-        let decode = |hello: &[u8]| decode_hello(registry.cluster, hello).unwrap_err();
+        let decode = |hello: &[u8]| decode_hello(registry.cluster, None, hello).unwrap_err();
         assert_eq!(
             decode(b"ssc\x01\x00anything").to_string(),
             "the remote side uses protocol version 1; expected version 2; run one release on both sides, and upgrade a \
              cluster of version 1 with `ssc migrate`"
         );
-        let hello = encode_hello(&registry.clone().into(), Some(ReplicaId { group: GroupId(0), member: 0 }));
+        let hello = encode_hello(&registry.clone().into(), Some((ReplicaId { group: GroupId(0), member: 0 }, 9)));
         assert!((0..hello.len()).all(|length| matches!(decode(&hello[..length]), TransportError::MalformedHello)));
     }
 }

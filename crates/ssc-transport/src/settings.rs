@@ -34,6 +34,8 @@ pub struct EndpointSettings {
     pub max_total_replica_bytes: usize,
     /// The key that the endpoint of a client proves in each handshake. Without one, the client is anonymous.
     pub client_key: Option<SigningKey>,
+    /// The fingerprint of the execution rules of a replica. Two replicas connect only if theirs are equal.
+    pub execution_fingerprint: u64,
 }
 
 impl Default for EndpointSettings {
@@ -47,6 +49,7 @@ impl Default for EndpointSettings {
             max_total_client_bytes: 128 << 20,
             max_total_replica_bytes: 256 << 20,
             client_key: None,
+            execution_fingerprint: 0,
         }
     }
 }

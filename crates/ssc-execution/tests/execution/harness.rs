@@ -176,9 +176,17 @@ impl Cluster {
 
     /// Returns a cluster with one test service in each of `service_groups`, and their names.
     pub fn with_services<const N: usize>(limits: Limits, service_groups: [u16; N]) -> (Self, [String; N]) {
+        Self::with_module(limits, service_groups, TEST_SERVICE)
+    }
+
+    pub fn with_module<const N: usize>(
+        limits: Limits,
+        service_groups: [u16; N],
+        wasm: &'static [u8],
+    ) -> (Self, [String; N]) {
         let mut cluster = Self::new(usize::from(*service_groups.iter().max().unwrap()) + 1, limits);
         let names = std::array::from_fn(|index| cluster.find_name(service_groups[index], &format!("dev/s{index}")));
-        cluster.deploy_services(&names, TEST_SERVICE, ());
+        cluster.deploy_services(&names, wasm, ());
         (cluster, names)
     }
 
@@ -389,9 +397,14 @@ impl Cluster {
         self.time = current_time;
     }
 
+    /// Iterates over the header and the statistics of all recorded blocks.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (&Header, &BlockStatistics)> {
+        self.groups.iter().flat_map(|group| &group.blocks).map(|block| (&block.header, &block.statistics))
+    }
+
     /// Returns the sum of a statistic over all recorded blocks.
     pub fn sum_statistic(&self, get_value: impl Fn(&BlockStatistics) -> u64) -> u64 {
-        self.groups.iter().flat_map(|group| &group.blocks).map(|block| get_value(&block.statistics)).sum()
+        self.iter_blocks().map(|(_, statistics)| get_value(statistics)).sum()
     }
 
     /// Runs until no group has work, then checks that no queue, invocation, timer, credit or message remains.

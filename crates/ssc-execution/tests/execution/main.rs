@@ -7,6 +7,7 @@ mod credits;
 mod diagnostics;
 mod disk_space;
 mod events;
+mod fingerprint;
 mod harness;
 mod identity;
 mod induction;

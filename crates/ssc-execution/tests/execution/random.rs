@@ -56,6 +56,7 @@ struct TracedCall {
 struct Workload {
     cluster: Cluster,
     random: ChaCha8Rng,
+    module: &'static [u8],
     /// The first four are never deleted.
     names: [String; 6],
     ids: Vec<RequestId>,
@@ -65,12 +66,12 @@ struct Workload {
 }
 
 /// Returns the commands that replace a service with one that has a timer and a value.
-fn build_import(due_time: Timestamp, is_paused: bool) -> [Command; 4] {
+fn build_import(wasm: &[u8], due_time: Timestamp, is_paused: bool) -> [Command; 4] {
     let entries = codec::encode(&vec![
         StateEntry::Timer { due_time, method: "append".parse().unwrap(), argument: encode_cbor(&("imported",)) },
         StateEntry::Value { key: vec![1].into(), value: vec![2].into() },
     ]);
-    let (module, initial_checksum) = (Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), Digest::default());
+    let (module, initial_checksum) = (Digest::hash_parts(Domain::Module, &[wasm]), Digest::default());
     let checksum = extend_export_checksum(&initial_checksum, &entries);
     [
         Command::StartImport(ImportPlan { module, formats: Vec::new(), initial_checksum, checksum, may_replace: true }),
@@ -92,7 +93,7 @@ impl Workload {
             0 => cluster.submit_delete(&names[random.random_range(4..6)]),
             1..3 => {
                 // A custom section gives the same code another digest.
-                let wasm = Bytes::from([TEST_SERVICE, &[0, 2, 1, random.random_range(b'a'..b'd')]].concat());
+                let wasm = Bytes::from([self.module, &[0, 2, 1, random.random_range(b'a'..b'd')]].concat());
                 let module = Digest::hash_parts(Domain::Module, &[&wasm]);
                 cluster.submit_action(cluster.route_name(service), Some(OWNER), Action::UploadModule(wasm));
                 cluster.submit_deploy(service, module, ())
@@ -177,7 +178,8 @@ impl Workload {
             }
             _ => {
                 let service = &names[random.random_range(4..6)];
-                let commands = build_import(cluster.time.add_ms(random.random_range(0..300)), random.random());
+                let commands =
+                    build_import(self.module, cluster.time.add_ms(random.random_range(0..300)), random.random());
                 let commands = commands.into_iter().filter(|_| random.random_bool(0.8));
                 return ids.extend(commands.map(|command| cluster.submit_command(OWNER, service, command)));
             }
@@ -266,12 +268,14 @@ impl Workload {
     }
 }
 
-fn run_seed(seed: u64) {
+/// `module` is a build of the test service. The first seeds determine the fingerprint of the execution rules, so once
+/// a protocol version is released, a change of the workload must leave them as they are.
+pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
     println!("seed {seed}");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let (cluster, names) = Cluster::with_services(draw_limits(&mut random), [0, 0, 1, 2, 0, 1]);
+    let (cluster, names) = Cluster::with_module(draw_limits(&mut random), [0, 0, 1, 2, 0, 1], module);
     let mut workload =
-        Workload { cluster, random, names, ids: Vec::new(), traced_calls: Vec::new(), listing_ids: Vec::new() };
+        Workload { cluster, random, module, names, ids: Vec::new(), traced_calls: Vec::new(), listing_ids: Vec::new() };
     for round in 0..120 {
         workload.submit_diagnostics(round);
         (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
@@ -309,11 +313,12 @@ fn run_seed(seed: u64) {
         (0..2).for_each(|_| workload.cluster.run_block(index, Some(Default::default())));
         assert_eq!(workload.cluster.groups[index].statistics.storage_bytes, 0);
     }
+    workload.cluster
 }
 
 #[test]
 fn random_workloads_run_exactly_once_and_replay_identically() {
     let seeds = std::env::var("SSC_EXECUTION_SEEDS").unwrap_or_else(|_| "0..6".into());
     let (start, end) = seeds.split_once("..").expect("SSC_EXECUTION_SEEDS has the form A..B");
-    (start.parse().unwrap()..end.parse().unwrap()).for_each(run_seed);
+    (start.parse().unwrap()..end.parse().unwrap()).for_each(|seed| drop(run_seed(seed, TEST_SERVICE)));
 }

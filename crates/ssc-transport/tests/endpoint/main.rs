@@ -167,6 +167,20 @@ fn dialer_refuses_another_cluster_replica_or_key() {
 }
 
 #[test]
+fn replicas_with_different_execution_rules_refuse_each_other_and_serve_any_client() {
+    let build_settings = |execution_fingerprint| EndpointSettings { execution_fingerprint, ..Default::default() };
+    let mut fixture = Fixture::new(build_settings(0xab));
+    let error = fixture.dial_until_failure(fixture.create_peer(build_settings(0xcd)), SERVER);
+    let errors = format!("{error}; {:?}", fixture.server.find_error().map(ToString::to_string));
+    assert!(
+        ["execution rules", "00000000000000ab", "00000000000000cd"].iter().all(|text| errors.contains(text)),
+        "{errors}"
+    );
+    fixture.connect(&mut fixture.create_peer(build_settings(0xab)));
+    fixture.connect(&mut fixture.create_client());
+}
+
+#[test]
 fn acceptor_refuses_a_replica_without_its_pinned_key() {
     let mut fixture = Fixture::new(EndpointSettings::default());
     let unknown_replica = ReplicaId { group: GroupId(7), member: 0 };
