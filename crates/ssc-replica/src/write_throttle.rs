@@ -27,7 +27,7 @@ const SLOW_BLOCK_COUNT: u32 = 48;
 /// Each other block grows the batches by this fraction, or by the second one while the group is slow.
 const GROWTH_DIVISORS: [u64; 2] = [8, 32];
 /// Bounds the effect of a wrong estimate.
-const MAX_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(800);
 /// The write rate is the mean over about this much time in which jobs ran.
 const RATE_WINDOW: Duration = Duration::from_secs(2);
 /// Batches shrink if a large log write takes longer than this, and longer than 1.5 small ones.

@@ -20,3 +20,8 @@ fn group_refuses_growth_before_its_disks_fill_and_finishes_refunds() {
 fn false_report_of_one_member_refuses_nothing() {
     check_case(DiskCase::FalseReport, "growth_refused", false);
 }
+
+#[test]
+fn slow_disks_throttle_blocks_and_change_no_view() {
+    check_case(DiskCase::Slow, "block_throttled", true);
+}
