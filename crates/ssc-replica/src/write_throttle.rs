@@ -18,7 +18,7 @@ const ACCEPTED_STALL: Duration = Duration::from_millis(50);
 /// Batches shrink above this interval.
 const TARGET_INTERVAL: Duration = Duration::from_millis(80);
 /// The files are planned to take this much longer than estimated, so that an error shortens the last intervals.
-const SAFETY_FACTOR: f64 = 1.25;
+const SAFETY_FACTOR: f64 = 1.6;
 /// The size of a batch, as a fraction of that of a block which meets the target.
 const MIN_BATCH_DIVISOR: u64 = 4;
 const MAX_BATCH_DIVISOR: u64 = 16;
@@ -27,9 +27,9 @@ const SLOW_BLOCK_COUNT: u32 = 48;
 /// Each other block grows the batches by this fraction, or by the second one while the group is slow.
 const GROWTH_DIVISORS: [u64; 2] = [8, 32];
 /// Bounds the effect of a wrong estimate.
-const MAX_INTERVAL: Duration = Duration::from_millis(800);
+const MAX_INTERVAL: Duration = Duration::from_millis(650);
 /// The write rate is the mean over about this much time in which jobs ran.
-const RATE_WINDOW: Duration = Duration::from_secs(2);
+const RATE_WINDOW: Duration = Duration::from_secs(8);
 /// Batches shrink if a large log write takes longer than this, and longer than 1.5 small ones.
 const TARGET_LOG_WRITE_DURATION: Duration = Duration::from_millis(80);
 const LARGE_LOG_WRITE_BYTES: usize = 512 << 10;
@@ -172,7 +172,7 @@ mod tests {
     #[test]
     fn backlog_is_spread_over_the_remaining_blocks_and_shrinks_batches() {
         let throttle = create_throttle(20_000_000);
-        assert_eq!(throttle.compute_interval().as_micros().div_ceil(10_000), 25);
+        assert_eq!(throttle.compute_interval().as_micros().div_ceil(10_000), 32);
         assert!(throttle.get_max_batch_cost_us() < 400);
         let throttle = create_throttle(300_000);
         assert_eq!(
