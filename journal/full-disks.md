@@ -1,0 +1,51 @@
+# Full disks
+
+## Problem
+
+With each replica on a 600 MiB file system, no write was refused. All four exited with `ENOSPC`, and again at each restart.
+Admission knew only `group_storage_bytes`, and retained outcomes counted against nothing.
+
+## What members report
+
+Only the chosen option was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Each replica declines requests by its own disk | Calls and timers bypass admission, and a decline cannot tell a deletion from a write |
+| A flag "full" through blocks | It arrives some blocks late, and a block can write 50 MB |
+| A budget of bytes to write | It needs reports in proportion to the writes, and a burst is refused although space exists |
+| **The capacity of the directory** | Used plus available space does not change with own writes, so reports are rare, and a deletion takes effect without one |
+
+Reports are signed because a batch does not name its sender. The (f + 1)-th smallest lies between two honest values.
+
+## Shared file systems
+
+A file system ID in the report would let a liar claim to share a disk, and would miss other groups. A file of claims needs
+a common writable directory and outlives a crash. Byte-range locks on the top directory have neither problem.
+
+A fixed reserve of 384 MiB per replica would make 420 idle replicas claim 158 GiB. So the required space is at most
+`flush_bytes` plus five times the state. The price is that the log of a tiny state is not fully reserved.
+
+## A disk that something else fills
+
+The first plan was to make every job retryable. It would not have covered a failed `fdatasync`, the key file or an empty
+directory. Closing the replica and opening it again covers all of them with the recovery code that crashes already test.
+
+## Measurements
+
+One group of 4 on tmpfs, default limits, rows of 100 kB from the `bulk_load` example, one run each.
+
+| File system | Accepted | Peak use, with 750 MB of further overwrites offered | Halts |
+|---|---|---|---|
+| 600 MiB per replica | 145 MB | 424 MiB | 0 |
+| 2,400 MiB for all four | 148 MB | 1,645 MiB | 0 |
+
+No peer was syncing, for which about 110 MiB of the remainder are reserved.
+
+The guess that 3/8 of the storage would hold all garbage was wrong at this size: two memtables and the least garbage that
+starts a merge are already 64 MiB. The full group refused 82% of those overwrites, and accepted about 20 MB/s. After them,
+a deletion freed space only with its merge.
+
+## Not covered
+
+Calls from other groups must be accepted, so the queue of a paused service is bounded by credits and not by the disks.
