@@ -30,6 +30,15 @@ another exclusion list thus gives another block, and costs liveness instead of s
   last header names. A lagging member's replay seals it in a temporary directory, which is deleted at the exit. With a pipe
   as `--reference`, the process waits after the last block while those files are linked.
 
+## Measurements
+
+In the stored test cluster, the last block of both groups has no certificate in any log, so a cut at the highest
+certificate would have dropped it.
+
+One group of four after a short Beryl run, with 18 MiB of tables and reports of 16 MiB, took 4.2 s with one process per
+member over loopback, in memory, on a host with a load average near 50. A member wrote 5.8 MB of state files and linked
+12.9 MB. No larger state was measured.
+
 ## What failed
 
 - A member without state would wait for a header that names the new checkpoint, which the schedule would do half a checkpoint

@@ -18,9 +18,10 @@ fn hash_results(seed: u64) -> Digest {
 }
 
 #[test]
-#[ignore = "the rules of version 2 are not pinned yet"]
 fn execution_rules_are_unchanged() {
-    let digest = Digest::hash_value(Domain::Header, &Vec::from_iter((0..REFERENCE_SEED_COUNT).map(hash_results)));
+    let threads = Vec::from_iter((0..REFERENCE_SEED_COUNT).map(|seed| std::thread::spawn(move || hash_results(seed))));
+    let digests = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
+    let digest = Digest::hash_value(Domain::Header, &digests);
     let line = format!("{}\n", &digest.to_string()[..16]);
     let read_line = || std::fs::read_to_string(FINGERPRINT_PATH).unwrap();
     if std::env::var_os("UPDATE_EXPECT").is_some() && read_line() != line {
