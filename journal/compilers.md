@@ -64,3 +64,13 @@ are slow under Winch too (0.93 s), since each gets a trampoline, hence the limit
 
 The estimate is a heuristic, and the first one failed on four shapes, so others may exist. A compilation cannot be
 cancelled. Running Cranelift in a child process with a time and memory limit would close that gap. It was not built.
+
+## Unreachable code
+
+A valid module stopped every replica: after `unreachable`, the barrier analysis took an earlier `i64` local for the address
+of a store, and the rewritten module did not validate. Thousands of `wasm-smith` modules had passed, because that generator
+never uses the polymorphic stack of unreachable code. A generator that inserts such code found the defect in its default run.
+
+Clearing the operands at `unreachable` would have fixed this input. The rewrite now omits all code after an unconditional
+branch or trap, so that neither it nor a compiler sees a polymorphic stack, and an upload validates the rewritten module too.
+Then 40,000 modules of each of the three generators loaded, agreed between Winch, Cranelift and wasmi, and reset exactly.

@@ -22,3 +22,12 @@ on a loaded host, and the second also has a new pacer, which moved the unaffecte
 | Decoding them | 113 ms | 16 ms | Arithmetic instead of parsing a string |
 | Echo of a map of 5,000 entries | 24 ms | 10 ms | Both |
 | JSON echo of 1 MB | 77 ms | 44 ms | `const-hex`. The response still holds the value three times: as the reply, in the request and in the proof |
+
+## Fairness among users
+
+128 unfinished uploads of one address took the whole budget for bodies. A fixed limit per address would only raise the number
+of addresses that this takes. An address may instead hold a quarter of what is unused, so large uploads are refused first,
+and small requests still fit after 100 addresses have filled their shares.
+
+Replicas saw all users of a gateway as one flow. Shedding in the gateway would need the capacity of each replica, which
+changes. The top byte of a request's tag now names a flow, which costs direct clients nothing.

@@ -133,3 +133,11 @@ variants with a single binding factor, which do not prove that f + 1 honest repl
 
 A group of one runs the same code with threshold 1. Its whole block takes about 125 µs, of which plain Ed25519 signing
 would save most, but it needs no second path through consensus.
+
+## Nonces in memory snapshots
+
+A resumed snapshot holds nonces whose commitments are published, and no fresh randomness can change those. Deterministic
+nonces are not secure in FROST. A challenge to the peers before each share would detect a resumption, for a round trip per block.
+Linux gives an unprivileged process no portable notice of a resumed virtual machine. So a signer discards its nonces when either
+clock moves by more than 2 s between two inputs. That covers process snapshots and machines whose clock follows the host, and
+costs one batch of commitments after an idle period. A machine that resumes with frozen clocks remains an assumption.
