@@ -48,6 +48,8 @@ member over loopback, in memory, on a host with a load average near 50. A member
 - The first run of the stored cluster stopped on a record of a running idempotent request, whose conversion did not exist
   yet. Opening the state, which the migration does as a check, reads no such record; only completing the work finds it.
 - It also found that an export in progress lacked a record that version 2 requires, and was reported as expired.
+- A planted fault that ignored the locks passed the scenario with unfinished work, whose last acknowledged update is not
+  its last block. A separate test kills an idle group right after one reply.
 
 ## Left as it is
 

@@ -86,7 +86,7 @@ fn check_transfers(cluster: &Cluster, transfers: Vec<Transfers>) {
     );
 }
 
-fn migrate(hosts: &Hosts, options: &str) -> Value {
+fn migrate_cluster(hosts: &Hosts, options: &str) -> Value {
     start_migration(&hosts.cluster, &get_old_binary(), options).wait_for_exit().parse_json(0)["replicas"].take()
 }
 
@@ -96,10 +96,10 @@ fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration(
     let old = start_counters();
     let mut transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(2000));
     let hosts = old.kill_processes();
-    migrate(&hosts, "");
+    migrate_cluster(&hosts, "");
     let output = build_old_command(&hosts.cluster, "node run --cluster .ssc/cluster.toml --replica 0.0").output();
     Output::from(output.unwrap()).assert_error(1, "version 2");
-    migrate(&hosts, "--cancel");
+    migrate_cluster(&hosts, "--cancel");
 
     let old = OldCluster::start(hosts);
     transfers.extend(run_load(&old, |wait_for_transfers| {
@@ -109,7 +109,7 @@ fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration(
         }
     }));
     let mut hosts = old.kill_processes();
-    let outcomes = migrate(&hosts, "");
+    let outcomes = migrate_cluster(&hosts, "");
     for (replica, outcome) in outcomes.as_object().unwrap() {
         assert!(
             outcome["outcome"] == "converted" && *outcome == outcomes[format!("{}.0", &replica[..1])],
@@ -133,7 +133,7 @@ fn key_generation_that_is_killed_in_any_phase_completes() {
         });
         drop(rotation);
         let mut hosts = old.kill_processes();
-        migrate(&hosts, "");
+        migrate_cluster(&hosts, "");
         hosts.cluster.start_dev(&[]);
         check_transfers(&hosts.cluster, transfers);
         let has_handed_over = |status: &Value| status["epoch"] == 1 && status["phase"] == "serving";
@@ -158,7 +158,7 @@ fn member_that_replaced_another_migrates_on_its_own_machine() {
     machine.stop(rustix::process::Signal::KILL);
     let mut hosts = old.kill_processes();
     let machine = start_migration(&hosts.cluster, &get_old_binary(), option);
-    assert_eq!(migrate(&hosts, "")["0.0"], machine.wait_for_exit().parse_json(0)["replicas"]["0.2"]);
+    assert_eq!(migrate_cluster(&hosts, "")["0.0"], machine.wait_for_exit().parse_json(0)["replicas"]["0.2"]);
     let _machine = hosts.cluster.spawn_node("machine", &format!("run {option}"));
     hosts.cluster.start_dev(&[]);
     hosts.cluster.kill_replicas(0..1);
@@ -175,4 +175,16 @@ fn unused_dev_cluster_of_single_replicas_migrates() {
     start_migration(&cluster, &get_old_binary(), "").wait_for_exit().parse_json(0);
     cluster.start_dev(&[]);
     assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([2])), 2);
+}
+
+/// An idle group writes the certificate of its last block up to 100 ms after the reply.
+#[test]
+#[ignore = "needs the binary of version 1; run scripts/test-migration"]
+fn acknowledged_update_survives_although_no_log_has_its_certificate() {
+    let old = start_counters();
+    old.run_action(0, build_update(&old.hosts.cluster.open_service("counter", 0), "add", &(1,)));
+    let mut hosts = old.kill_processes();
+    migrate_cluster(&hosts, "");
+    hosts.cluster.start_dev(&[]);
+    assert_eq!(hosts.cluster.open_service("counter", 0).query("get_count", json!([])), INITIAL_COUNT + 1);
 }

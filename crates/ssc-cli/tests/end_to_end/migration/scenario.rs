@@ -180,7 +180,6 @@ pub fn check_scenario(cluster: &Cluster) {
         "{lines:?}"
     );
 
-    // The last acknowledged update was only locked.
     assert_eq!(run(format!("call {} add [100] --idempotency-key first", counters[0].name)).parse_json(0)["reply"], 100);
     assert_eq!(counters.each_ref().map(|counter| counter.query("get_count", json!([]))), [71, 80]);
     assert_eq!(caller.call("emit_events", json!(["new event", 1, 1])), 2);
