@@ -82,6 +82,7 @@ pub(crate) struct Batch {
     pub encoded: Bytes,
     pub payload: Payload,
     pub cost_us: u64,
+    pub signature_count: u32,
     /// The size of its slices.
     pub slice_bytes: usize,
 }
@@ -122,7 +123,9 @@ impl Batch {
             + u64::from(payload.disk_report.is_some()) * DISK_REPORT_COST_US
             + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
-        Self { digest, encoded, payload, cost_us, slice_bytes }
+        let request_signatures = payload.requests.iter().map(|(_, request)| request.count_signatures() as u32);
+        let signature_count = request_signatures.sum::<u32>() + payload.slices.len() as u32;
+        Self { digest, encoded, payload, cost_us, signature_count, slice_bytes }
     }
 
     /// Returns the part of the cost that is not for slices.

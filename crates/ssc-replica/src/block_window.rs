@@ -121,6 +121,11 @@ impl BlockWindow {
         self.iter_lacking(digest).map(|entry| entry.is_certified).max()
     }
 
+    /// Returns whether the batch has been requested for a block.
+    pub fn is_fetching(&self, digest: &Digest) -> bool {
+        self.blocks.values().any(|entry| entry.fetch_count > 0 && entry.iter_missing().any(|missing| missing == digest))
+    }
+
     /// Gives a valid batch to the blocks that lack it.
     pub fn add_batch(&mut self, batch: &Arc<Batch>) {
         for entry in self.iter_lacking(&batch.digest) {

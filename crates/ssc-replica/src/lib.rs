@@ -12,6 +12,7 @@
 mod action;
 mod admission;
 mod approvals;
+mod attestations;
 mod batch;
 mod batch_pool;
 mod block_log;
@@ -32,6 +33,7 @@ mod request_queue;
 mod serve_budget;
 mod step_detector;
 mod subscribers;
+mod unverified_batches;
 mod waiters;
 mod write_throttle;
 

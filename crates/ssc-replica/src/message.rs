@@ -74,6 +74,8 @@ pub enum PeerMessage {
     ShareRequest(Box<ShareRequest>),
     /// Answers a [`Self::ShareRequest`].
     ShareContribution(ShareContribution),
+    /// The sender has verified the batches with these digests.
+    Attestation(Vec<Digest>),
 }
 
 impl PeerMessage {

@@ -19,6 +19,7 @@ mod syncing;
 #[cfg(test)]
 mod tests;
 mod throttling;
+mod verification;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,11 +31,10 @@ use ssc_consensus::Consensus;
 use ssc_crypto::RandomSource;
 use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
-use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now, ReplicaCounters, ReplicaDurations};
+use ssc_types::{Height, JOINING_MEMBER_OFFSET, MonotonicTime, Now, ReplicaCounters, ReplicaDurations};
 
 use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
 use crate::admission::Admission;
-use crate::batch::Batch;
 use crate::batch_pool::BatchPool;
 use crate::block_log::{BlockKey, BlockLog};
 use crate::block_window::BlockWindow;
@@ -50,6 +50,7 @@ use crate::pipeline::Pipeline;
 use crate::request_queue::RequestQueue;
 use crate::serve_budget::ServeBudget;
 use crate::subscribers::Subscribers;
+use crate::unverified_batches::UnverifiedBatches;
 use crate::waiters::Waiters;
 use crate::write_throttle::WriteThrottle;
 use syncing::State;
@@ -103,10 +104,7 @@ pub struct Replica {
     /// When a block was last applied, or there was last no work.
     last_progress_time: MonotonicTime,
 
-    /// Batches of peers, with their senders, whose signatures are verified together.
-    unverified_batches: Vec<(MemberIndex, Batch)>,
-    /// When they are verified at the latest.
-    verification_deadline: Option<MonotonicTime>,
+    unverified_batches: UnverifiedBatches,
     pool: BatchPool,
     pacer: Pacer,
     write_throttle: WriteThrottle,
@@ -209,8 +207,7 @@ impl Replica {
             drain_deadline: None,
             approvals: Default::default(),
             last_progress_time: now.monotonic,
-            unverified_batches: Vec::new(),
-            verification_deadline: None,
+            unverified_batches: UnverifiedBatches::new(id.member, group),
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
             write_throttle: WriteThrottle::new(now.monotonic),
@@ -290,6 +287,7 @@ impl Replica {
         self.run_consensus(now)?;
         self.follow_opened_state(now);
         self.follow_epoch(now)?;
+        self.accept_proved_batches(now);
         self.apply_blocks(now)?;
         self.update_availability(now);
         self.advance_drain(now);
@@ -301,7 +299,7 @@ impl Replica {
         self.monitor_disk(now);
         self.send_own_batch(now);
         self.send_ready(now);
-        if self.unverified_batches.is_empty() || self.has_just_verified {
+        if !self.unverified_batches.has_pending_verification() || self.has_just_verified {
             self.propose_block(now);
         }
         self.run_tick(now);
@@ -330,6 +328,7 @@ impl Replica {
             return Ok(());
         } else if let Some(key) = executable_block.filter(|_| !can_verify || self.has_just_verified) {
             self.has_just_verified = false;
+            self.unverified_batches.restart_waits();
             self.execute_block(now, key)?;
         } else {
             self.has_just_verified = true;

@@ -9,7 +9,7 @@ use ssc_crypto::{KeyGeneration, KeyGenerationMessage, KeyGenerationPhase, Signin
 use ssc_messaging::{MessageList, Slice, StreamMessage};
 use ssc_replica::{BatchList, BatchReference, PeerMessage, ReplicaConfig};
 use ssc_store::BlobPart;
-use ssc_types::{Bytes, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
+use ssc_types::{Bytes, Digest, ReplicaId, Request, RequestOutcome, Scope, ServerMessage, codec};
 
 use crate::event::ProcessIndex;
 use crate::random::Random;
@@ -54,14 +54,16 @@ pub enum Behaviour {
     Replayer,
     /// Deals a share of the next group key that one member cannot decrypt.
     FalseDealer,
+    /// Forges the requests and slices of its batches, and attests those batches.
+    FalseAttester,
 }
 
 impl Behaviour {
     #[rustfmt::skip]
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Twin, Self::Equivocator, Self::Mute, Self::ShareWithholder, Self::ShareCorrupter, Self::SliceWithholder,
         Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::TimeLiar, Self::RecoveryLiar,
-        Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer, Self::FalseDealer,
+        Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer, Self::FalseDealer, Self::FalseAttester,
     ];
 }
 
@@ -80,6 +82,8 @@ pub struct Adversary {
     sent_messages: Vec<Bytes>,
     /// The last certificate that it has sent in a progress report.
     stale_lock: Lock,
+    /// The last batch that it has sent with invalid signatures.
+    forged_batch_digest: Option<Digest>,
 }
 
 impl Adversary {
@@ -94,6 +98,7 @@ impl Adversary {
             visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX },
             sent_messages: Vec::new(),
             stale_lock: Lock::Genesis,
+            forged_batch_digest: None,
         }
     }
 
@@ -145,6 +150,16 @@ impl Adversary {
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
+            (FalseAttester, Batch(batch)) => {
+                *batch = rewrite_batch(batch, |_, requests, slices| {
+                    requests.iter_mut().for_each(|request| request.nonce.0[0] ^= 1);
+                    slices.iter_mut().for_each(|slice| slice.head.ack_index += 1);
+                });
+                self.forged_batch_digest = Some(Digest(blake3::hash(batch).into()));
+            }
+            (FalseAttester, PeerMessage::Attestation(_) | PeerMessage::Ready(_) | PeerMessage::Load(_)) => {
+                message = PeerMessage::Attestation(self.forged_batch_digest.as_slice().repeat(5));
+            }
             (SliceForger, Batch(batch)) => *batch = self.forge_batch(batch),
             (SliceForger, Stream(StreamMessage::Slice { slice, .. })) if random.draw_bool(0.3) => {
                 self.forge_acknowledgement(slice);
@@ -247,20 +262,17 @@ impl Adversary {
 
     /// Alters each slice so that its signature is valid and only induction can refuse it.
     fn forge_batch(&self, batch: &[u8]) -> Bytes {
-        type ControlMessages =
-            (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>, Option<ssc_replica::DiskReport>);
-        let (serial_number, requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
-            codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
-        for slice in &mut slices {
-            if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
-                let mut messages = slice.messages.0.to_vec();
-                messages[slice.messages.0.len() - 8] ^= 1;
-                slice.messages = MessageList(messages.into());
-            } else {
-                self.forge_acknowledgement(slice);
+        rewrite_batch(batch, |serial_number, _, slices| {
+            for slice in slices {
+                if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
+                    let mut messages = slice.messages.0.to_vec();
+                    messages[slice.messages.0.len() - 8] ^= 1;
+                    slice.messages = MessageList(messages.into());
+                } else {
+                    self.forge_acknowledgement(slice);
+                }
             }
-        }
-        codec::encode(&(serial_number, requests, slices, rest))
+        })
     }
 
     /// Replaces the own dealing, if `message` ends with it, by one that encrypts a share with the wrong key.
@@ -293,6 +305,16 @@ impl Adversary {
             _ => reply,
         }
     }
+}
+
+/// Returns `batch` after `alter_entries` has got its serial number, requests and slices.
+fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut [Request], &mut [Slice])) -> Bytes {
+    type ControlMessages =
+        (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>, Option<ssc_replica::DiskReport>);
+    let (serial_number, mut requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
+        codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
+    alter_entries(serial_number, &mut requests, &mut slices);
+    codec::encode(&(serial_number, requests, slices, rest))
 }
 
 fn corrupt_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {

@@ -1,22 +1,21 @@
-//! Admission of requests, own batches, and the verification of the batches of peers.
+//! Admission of requests, and own batches.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use ssc_crypto::{find_invalid_signatures, verify_signatures};
+use ssc_crypto::find_invalid_signatures;
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
 use ssc_types::{
-    Action, Bytes, ClientMessage, DeclineReason, Digest, FLOW_INDEX_SHIFT, FlowIndex, MemberIndex, MonotonicTime, Now,
-    Request, ServerMessage,
+    Action, ClientMessage, DeclineReason, Digest, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Now, Request,
+    ServerMessage,
 };
 
 use super::Replica;
 use crate::action::ClientId;
 use crate::admission::BatchedRequests;
 use crate::batch::{Batch, FULL_BATCH_BYTES, collect_statements, limit_request_cost_us};
-use crate::error::PeerError;
 use crate::message::PeerMessage;
 use crate::request_queue::{FlowId, QueuedRequest};
 use crate::waiters::Waiter;
@@ -25,9 +24,6 @@ use crate::waiters::Waiter;
 const RETRY_AFTER_MS: u32 = 50;
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
-/// How long, and up to which total cost, batches wait for others with which they can be verified.
-const MAX_VERIFICATION_DELAY: Duration = Duration::from_millis(20);
-const MAX_UNVERIFIED_COST_US: u64 = 2000;
 
 /// The client of an `Overloaded` replica holds back its requests for all services.
 fn get_shedding_reason(flow: FlowId) -> DeclineReason {
@@ -248,71 +244,5 @@ impl Replica {
             is_valid
         });
         payload
-    }
-
-    /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.
-    pub(super) fn handle_batch(&mut self, now: Now, sender: MemberIndex, encoded: Bytes) -> Result<(), PeerError> {
-        let digest = Batch::compute_digest(&encoded);
-        let demand = self.window.find_demand(&digest);
-        let is_known = self.pool.get(&digest).is_some()
-            || self.unverified_batches.iter().any(|(_, batch)| batch.digest == digest)
-            || (demand.is_none() && self.pool.find_certified_height(&digest).is_some());
-        let unverified = self.unverified_batches.iter().filter(|(member, _)| *member == sender);
-        let unverified_sizes = unverified.map(|(_, batch)| batch.encoded.len());
-        let has_quota = !self.pool.is_suspended(now.monotonic, sender)
-            && self.pool.has_quota(sender, unverified_sizes.chain([encoded.len()]));
-        if is_known || (demand.is_none() && !has_quota) {
-            return Ok(());
-        }
-        let batch = Batch::decode(digest, encoded, self.config.registry.cluster, self.config.id.group)
-            .inspect_err(|_| self.reject_batch(now, sender, &digest))?;
-        match demand {
-            Some(true) => self.window.add_batch(&Arc::new(batch)),
-            _ => self.unverified_batches.push((sender, batch)),
-        }
-        Ok(())
-    }
-
-    fn reject_batch(&mut self, now: Now, sender: MemberIndex, digest: &Digest) {
-        self.window.add_invalid_batch(digest);
-        self.pool.suspend_sender(now.monotonic, sender);
-    }
-
-    /// A verification has a fixed cost, so a follower collects the small batches of a block until they are needed.
-    pub(super) fn is_verification_due(&mut self, now: Now) -> bool {
-        if self.unverified_batches.is_empty() {
-            return false;
-        }
-        let deadline = *self.verification_deadline.get_or_insert(now.monotonic + MAX_VERIFICATION_DELAY);
-        self.get_leader() == self.config.id
-            || self.unverified_batches.len() + 1 >= self.outbox.get_connected_peers().len()
-            || self.unverified_batches.iter().map(|(_, batch)| batch.cost_us).sum::<u64>() >= MAX_UNVERIFIED_COST_US
-            || self.unverified_batches.iter().any(|(_, batch)| self.window.find_demand(&batch.digest).is_some())
-            || self.check_due(now, deadline)
-    }
-
-    /// Verifies the signatures of all received batches together.
-    pub(super) fn verify_batches(&mut self, now: Now) {
-        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        let batches = std::mem::take(&mut self.unverified_batches);
-        self.verification_deadline = None;
-        let verify = |batches: &[(MemberIndex, Batch)]| {
-            let mut statements = Vec::new();
-            batches.iter().all(|(_, batch)| collect_statements(&batch.payload, cluster, group, &mut statements))
-                && verify_signatures(&statements)
-        };
-        let are_all_valid = verify(&batches);
-        for entry in batches {
-            let is_valid = are_all_valid || verify(std::slice::from_ref(&entry));
-            let (sender, batch) = (entry.0, Arc::new(entry.1));
-            if is_valid {
-                batch.payload.slices.iter().for_each(|slice| self.exchange.observe_slice(now, sender, slice));
-                self.window.add_batch(&batch);
-                self.pool.insert(now.monotonic, sender, batch);
-            } else {
-                tracing::warn!(sender, "a batch has an invalid signature");
-                self.reject_batch(now, sender, &batch.digest);
-            }
-        }
     }
 }

@@ -102,6 +102,7 @@ impl Replica {
         self.consensus.reconfigure(now, config);
         self.held_messages.clear();
         self.locked_chain.clear();
+        self.unverified_batches.attestations.reset_all_members();
         let start_height = self.consensus.get_certified_height();
         self.window.blocks.retain(|&(height, _), _| height <= start_height);
         for peer in (0..self.config.get_group().members.len() as MemberIndex)

@@ -225,7 +225,8 @@ impl Replica {
                 .is_some_and(|pipeline| pipeline.executor.get_header().block_digest == slot.parent_digest);
             let has_work = has_batches || (is_parent_executed && self.has_runnable_work(now));
             let time = self.compute_proposal_time(&proposed);
-            let is_due = slot.is_required || (has_work && self.check_due(now, time));
+            let is_due = slot.is_required
+                || (has_work && self.check_due(now, time) && !self.is_proposal_awaiting_attestations(&proposed));
             if !is_due {
                 return;
             }

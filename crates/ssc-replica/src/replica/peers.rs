@@ -45,6 +45,7 @@ impl Replica {
             return;
         }
         self.outbox.set_connected(peer.member, false);
+        self.unverified_batches.attestations.reset_member(peer.member);
         self.consensus.handle_peer_disconnected(now, peer.member);
         self.catch_up.finish_request(now.monotonic, peer.member, true);
         if let Some(sync) = self.state.get_sync_mut() {
@@ -75,6 +76,8 @@ impl Replica {
             PeerMessage::KeyGeneration(message) => self.relay_key_generation_message(now, member, message),
             PeerMessage::ShareRequest(request) => self.serve_share_request(now, member, &request),
             PeerMessage::ShareContribution(contribution) => self.handle_share_contribution(now, member, &contribution),
+            PeerMessage::Attestation(_) if !self.is_in_own_epoch(member) => {}
+            PeerMessage::Attestation(digests) => self.unverified_batches.attestations.handle_message(member, &digests),
             PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,

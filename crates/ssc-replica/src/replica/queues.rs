@@ -8,7 +8,7 @@ impl Replica {
     pub(super) fn list_queues(&self) -> Vec<QueueStatus> {
         let members = 0..self.config.get_group().members.len() as MemberIndex;
         let pooled_batches = members.flat_map(|member| self.pool.iter_sender(member));
-        let unverified_sizes = self.unverified_batches.iter().map(|(_, batch)| batch.encoded.len());
+        let unverified_sizes = self.unverified_batches.iter_entries().map(|entry| entry.batch.encoded.len());
         let block_sizes = self.window.blocks.values().map(|entry| entry.list.compute_size() as usize);
         let mut queues = vec![
             QueueStatus::from_sizes("admitted_requests", self.request_queue.iter_sizes()),

@@ -1,16 +1,18 @@
 //! Faulty peers and slow disks against a group of 4 replicas whose messages and jobs take no time.
 
+mod attestations;
+
 use ssc_consensus::Message;
 use ssc_crypto::deal_cluster;
 use ssc_execution::Payload;
 use ssc_store::MemoryFileSystem;
 use ssc_types::{
-    Authentication, ClientMessage, DeclineReason, GroupId, Limits, MethodCall, Nonce, Registry, ReplicaId, Request,
-    ServerMessage, Timestamp, codec,
+    Authentication, ClientMessage, DeclineReason, GroupId, Limits, MemberIndex, MethodCall, Nonce, Registry, ReplicaId,
+    Request, ServerMessage, Timestamp, codec,
 };
 
 use super::*;
-use crate::batch::{BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
+use crate::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
 use crate::{ClientId, Job, Lane};
 
 const OPERATOR_KEYS: [ssc_types::PublicKey; 2] = [ssc_types::PublicKey([1; 32]), ssc_types::PublicKey([2; 32])];
@@ -228,7 +230,7 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
         let request = Request { authentication, ..group.build_query(0) };
         let batch = group.build_batch(request);
         group.deliver_message(&PeerMessage::Batch(batch.encoded));
-        assert_eq!(group.replicas[1].unverified_batches.len(), expected_count, "after {delay:?}");
+        assert_eq!(group.replicas[1].unverified_batches.iter_entries().count(), expected_count, "after {delay:?}");
         let now = group.get_now();
         group.replicas[1].verify_batches(now);
     }

@@ -1,0 +1,84 @@
+//! Large batches, which only f + 1 members verify.
+
+use super::*;
+
+const SIGNATURE_COUNT: usize = 100;
+
+impl Group {
+    fn build_signed_query(&mut self) -> Request {
+        let (mut request, config) = (self.build_query(0), &self.replicas[0].config);
+        let (key, cluster) = (&config.keys.identity, config.registry.cluster);
+        request.authentication = Some(Authentication::new(key.get_public_key(), Default::default()));
+        let signature = key.sign(&request.compute_id(cluster, GroupId(0)).build_statement(cluster, GroupId(0)));
+        Request { authentication: Some(Authentication::new(key.get_public_key(), signature)), ..request }
+    }
+
+    /// Submits one large batch to member 1, and returns the time until its replies.
+    fn commit_large_batch(&mut self) -> Duration {
+        let now = self.get_now();
+        self.client_messages.clear();
+        for tag in 0..SIGNATURE_COUNT as u64 {
+            let request = self.build_signed_query();
+            self.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
+        }
+        assert!(
+            self.run_until(SECOND, |group| matches!(group.client_messages[..], [(_, ServerMessage::Replies(_)), ..]))
+        );
+        self.time - now.monotonic
+    }
+}
+
+/// A forged batch is pooled only if its verification is skipped, which takes two faulty members of four.
+#[test]
+fn only_the_attestations_of_two_current_members_replace_a_verification() {
+    let joining_member = usize::from(JOINING_MEMBER_OFFSET);
+    for (attester, attester_epoch, expected_count) in [(3, 0, 0), (joining_member, 0, 0), (2, 9, 0), (2, 0, 1)] {
+        let mut group = Group::start();
+        let request = Request { nonce: Nonce::default(), ..group.build_signed_query() };
+        let requests = vec![(Default::default(), request); SIGNATURE_COUNT];
+        let Batch { digest, encoded, .. } = Batch::encode(0, Payload { requests, ..Payload::default() });
+        group.is_dropped = |_, _, _| true;
+        let now = group.get_now();
+        for message in [PeerMessage::Epoch(attester_epoch), PeerMessage::Attestation(vec![digest; 2])] {
+            group.replicas[1].handle_peer_message(now, build_id(attester), codec::encode(&message)).unwrap();
+        }
+        group.deliver_message(&PeerMessage::Batch(encoded));
+        assert!(group.run_until(SECOND, |group| group.replicas[1].unverified_batches.iter_entries().count() == 0));
+        let pooled = group.replicas[1].pool.get(&digest);
+        assert_eq!(pooled.iter().count(), expected_count, "attester {attester} in epoch {attester_epoch}");
+    }
+}
+
+#[test]
+fn a_small_batch_does_not_overtake_a_large_one_of_its_sender() {
+    let mut group = Group::start();
+    group.is_dropped = |_, _, _| true;
+    let digests = [SIGNATURE_COUNT, 1].map(|request_count| {
+        let requests = vec![(Default::default(), group.build_signed_query()); request_count];
+        let batch = Batch::encode(0, Payload { requests, ..Payload::default() });
+        group.deliver_message(&PeerMessage::Batch(batch.encoded));
+        batch.digest
+    });
+    assert!(group.run_until(SECOND, |group| group.replicas[1].unverified_batches.iter_entries().count() == 0));
+    assert!(
+        Vec::from_iter(group.replicas[1].pool.iter_sender(3).map(|pooled| pooled.batch.digest)).ends_with(&digests)
+    );
+}
+
+#[test]
+fn only_the_verifier_attests_a_large_batch() {
+    let mut group = Group::start();
+    group.is_dropped = |from, _, message| from != 2 && matches!(message, PeerMessage::Attestation(_));
+    (0..3).for_each(|_| _ = group.commit_large_batch());
+    assert_eq!(group.dropped_message_count, 0);
+}
+
+#[test]
+fn a_silent_verifier_delays_batches_briefly_and_is_then_replaced() {
+    let mut group = Group::start();
+    let healthy_latency = (0..3).map(|_| group.commit_large_batch()).min().unwrap();
+    group.is_dropped = |from, _, message| from == 2 && matches!(message, PeerMessage::Attestation(_));
+    let latencies = Vec::from_iter((0..40).map(|_| group.commit_large_batch()));
+    assert!(latencies[0] > healthy_latency && latencies[0] <= healthy_latency + 6 * STEP_DURATION, "{latencies:?}");
+    assert!(latencies[39] <= healthy_latency, "{latencies:?} after {healthy_latency:?}");
+}
