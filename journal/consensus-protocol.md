@@ -9,7 +9,7 @@ about 40 blocks/s on one core. A replica that lost its disk must not fork the lo
 ## Choice
 
 Two phases with a stable leader, where the second phase is the signing round, and Jolteon's view change. The rules are
-in `docs/consensus.md`. With 7 replicas a block takes 28 messages, 242-265 µs on a signing follower and 312-351 µs on the
+in `crates/ssc-consensus/src/consensus.md`. With 7 replicas a block takes 28 messages, 242-265 µs on a signing follower and 312-351 µs on the
 leader. All-to-all votes would save one message delay and raise the votes per block from 6 to 42; they were not built.
 
 | Decision | Reason |

@@ -38,7 +38,7 @@ Four were not found in up to a minute of seeds each:
 
 ### Kept as patches
 
-`scripts/plant-faults` now repeats this for 25 faults; `docs/simulator.md` has the results. Patches keep the faults out of the
+`scripts/plant-faults` now repeats this for 25 faults; `crates/ssc-sim/src/simulator.md` has the results. Patches keep the faults out of the
 production code, at 4 to 6 s of rebuilding each.
 
 | Fault | Problem | Change |

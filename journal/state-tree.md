@@ -12,13 +12,13 @@ A group needs a commitment to up to 70 GB of state, at about 1 µs per operation
 
 fjall's files depend on thread timing, so it would need a separate commitment and a sync by key ranges. Even without
 those it took 1.3 to 16 times the CPU of the tree, whose figures include hashing every write and every file
-(`docs/storage.md` has the table). fjall's figures include a journal that the tree does not need. With its default
+(`crates/ssc-store/src/storage.md` has the table). fjall's figures include a journal that the tree does not need. With its default
 partitioning of filters and indexes and a cache of a tenth of the state, a get took 70 µs, so the comparison partitions
 them on all levels.
 
 The tree misses the 1 µs budget: 1.7 to 2.8 µs per put, 2.1 to 6.8 µs per get, 8 to 19 µs per short scan. A repetition
 after the memtable was partitioned (`execution-speed.md`) gave 1.4 to 2.5, 1.4 to 5.2 and 7 to 22 µs, and fjall took 1.6
-to 24 times as long; `docs/storage.md` now has that table.
+to 24 times as long; `crates/ssc-store/src/storage.md` now has that table.
 
 ## When jobs are installed
 

@@ -18,7 +18,7 @@ A range proof needs inner nodes over the backlog. Recomputing them is linear in 
 state entry also stores the right children that its messages complete: 32 bytes per message, and a logarithmic number of
 reads per proof.
 
-Measured with `measure_streams` (all rows are in `docs/streams.md`): 0.4 µs per message at each end, plus 1.9 µs per
+Measured with `measure_streams` (all rows are in `crates/ssc-messaging/src/streams.md`): 0.4 µs per message at each end, plus 1.9 µs per
 slice. With two messages per slice that is 1.3 µs, so the 1 µs target is met only from four messages per slice on.
 
 ## Fixed bytes: the target is missed at 60 groups

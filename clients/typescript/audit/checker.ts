@@ -3,7 +3,7 @@
 import type { Behavior, Entry, EntryKind, Outcome, Position } from "./bindings/audit-service.js";
 import { type Answer, ID_STRIDE, type Operation, type RoundRecord, type Service } from "./record.js";
 
-/** The rules of docs/audit.md. */
+/** The rules of clients/typescript/audit/README.md. */
 export const RULES = [
   "Durability",
   "Certification",

@@ -11,7 +11,7 @@ import type { Workload } from "./workload.js";
 
 const INTERRUPTIONS = ["Kill", "Pause", "Partition"] as const;
 
-/** docs/audit.md describes them. */
+/** clients/typescript/audit/README.md describes them. */
 export const FAULTS = [
   ...INTERRUPTIONS.map((interruption) => `Minority${interruption}` as const),
   ...INTERRUPTIONS.map((interruption) => `Outage${interruption}` as const),

@@ -1,5 +1,5 @@
 /**
- * The black-box audit (docs/audit.md). It uses only the `ssc` binary and the public TypeScript client.
+ * The black-box audit (README.md). It uses only the `ssc` binary and the public TypeScript client.
  *
  * A run consists of rounds. Each applies load and faults, waits for all answers, reads the logs of the services and
  * checks its record. Only the end of each log is carried into the next round, so memory does not grow with the duration.

@@ -4,7 +4,8 @@ import { dirname, join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 
 const USAGE = `usage: node audit.mjs --ssc FILE --module FILE [OPTION...]
-Checks the promises of ssc under load and faults, and exits with 1 after a violation. See docs/audit.md.
+Checks the promises of ssc under load and faults, and exits with 1 after a violation.
+See clients/typescript/audit/README.md.
 
   --ssc FILE          The ssc binary
   --module FILE       examples/modules/audit-service.wasm

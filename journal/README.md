@@ -1,0 +1,69 @@
+# Journal
+
+One file per design decision: the problem, the options with their measurements, and what failed. The files are history, and
+name commits and pages as they were. [The manual](../docs/README.md) describes the system as it is.
+
+| Consensus and keys | Decision |
+|---|---|
+| [consensus-protocol](consensus-protocol.md) | Two phases with a stable leader, and corrections to the starting rules |
+| [threshold-scheme](threshold-scheme.md) | FROST instead of threshold BLS; nonces in memory snapshots |
+| [vote-collection](vote-collection.md) | The leader collects votes; all-to-all votes only across sites |
+| [signature-verification](signature-verification.md) | A vectorized library for batches of signatures |
+| [batches](batches.md) | Unsigned batches, and the detection of censorship |
+| [pacing](pacing.md) | A group clocks its blocks on its certificates |
+| [admission](admission.md) | An admission window that follows measured delays |
+| [node-event-loop](node-event-loop.md) | One event loop owns the sockets and the replica |
+| [time](time.md) | Separate times for blocks, timers and retention |
+
+| Execution and streams | Decision |
+|---|---|
+| [execution-model](execution-model.md) | Durable awaits and an exact reset of each instance |
+| [execution-state](execution-state.md) | The records and the scheduler of execution |
+| [compilers](compilers.md) | Winch first, Cranelift for hot modules; no unreachable code |
+| [guest-sdk](guest-sdk.md) | The SDK's encoding, allocator and executor |
+| [value-round-trips](value-round-trips.md) | A write fails unless its value decodes again |
+| [storage-schema](storage-schema.md) | Schemas derived from serde, and checked by the group |
+| [lifecycle](lifecycle.md) | Pauses, exports, rollouts and the deletion of modules |
+| [lost-work](lost-work.md) | Refusing commands that would discard work |
+| [stream-certification](stream-certification.md) | Pulled streams with verifiable prefixes |
+| [credits](credits.md) | Credits from fixed budgets, without grants |
+| [rollbacks](rollbacks.md) | Acknowledgements that detect a rolled-back group |
+
+| Storage | Decision |
+|---|---|
+| [state-tree](state-tree.md) | A deterministic LSM tree, the log and state sync |
+| [disk-space](disk-space.md) | Retention, merging and memory at a large state |
+| [full-disks](full-disks.md) | Refusing growth by the members' disk reports |
+| [slow-disks](slow-disks.md) | Spreading the wait for a checkpoint over blocks |
+| [migration](migration.md) | The old binary executes the log tail of version 1 |
+
+| Clients and operations | Decision |
+|---|---|
+| [client-retries](client-retries.md) | Coalescing, and a budget for retries |
+| [gateway](gateway.md) | A gateway that clients need not trust |
+| [identity](identity.md) | Device keys, idempotency keys and wrong clocks |
+| [events](events.md) | Leases instead of subscribers in the state |
+| [dev-loop](dev-loop.md) | A vendored SDK and an in-process test cluster |
+| [diagnostics](diagnostics.md) | Logs and traces as certified reads |
+| [monitoring](monitoring.md) | Metrics, roles and the sample of hot services |
+| [registry](registry.md) | Registry records that prove themselves |
+| [key-generation](key-generation.md) | Keys without a dealer |
+| [membership](membership.md) | A new key and a handover for each change of members |
+| [drain](drain.md) | Handing over leadership and requests before a stop |
+| [lost-quorum](lost-quorum.md) | Restarting a group that lost more than f disks |
+
+| Speed | Decision |
+|---|---|
+| [baseline](baseline.md) | The first measured commit |
+| [execution-speed](execution-speed.md) | Caches, and two passes over a flat profile |
+| [fleet](fleet.md) | What limits a cluster on separate machines |
+| [pipeline-skeleton](pipeline-skeleton.md) | CPU time per item instead of a new consensus pattern |
+
+| Testing | Decision |
+|---|---|
+| [simulator](simulator.md) | Production code under seeded faults |
+| [recovery](recovery.md) | Faults on real processes |
+| [load-generator](load-generator.md) | An open-loop generator on the public client |
+| [history-checker](history-checker.md) | Checking every benchmark run |
+| [audit](audit.md) | A black-box check that shares no code with the benchmark |
+| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [services](review-services.md) and [storage](review-storage.md) | What reviews by a model found |
