@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use ssc_runtime::{End, Entry, Handle, HandleResult, Host, HostError, OutgoingCall, Runtime, Transaction, WaitMode};
+use ssc_runtime::{
+    End, Entry, Handle, HandleResult, Host, HostError, OutgoingCall, Runtime, StorageValue, Transaction, WaitMode,
+};
 use ssc_types::{Bytes, Caller, Direction, MethodName, Refusal, ScanVisitor, ServiceName, Timestamp};
 
 const COUNTER: &[u8] = include_bytes!("../../../examples/modules/counter.wasm");
@@ -39,8 +41,8 @@ impl Host for TestHost {
     fn get_time(&self) -> Timestamp {
         Timestamp(0)
     }
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        Ok(self.values.get(key).cloned())
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
+        Ok(self.values.get(key).map(|value| StorageValue::Borrowed(value)))
     }
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
         self.values.insert(key.into(), Bytes::copy_from_slice(value));

@@ -21,10 +21,7 @@ impl BlockContext<'_> {
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
         service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
-        if effects.storage.has_writes() {
-            self.state.queries.invalidate_service(service.id);
-        }
-        self.state.spare_writes = effects.storage.commit_writes(self.tree, &mut self.state.rows);
+        self.state.service_states.commit_writes(&effects.storage);
 
         let mut one_way_key = key;
         if effects.one_way_slots.live_count > 0 {

@@ -8,8 +8,8 @@ use crate::cost::TASK_FUEL;
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
-use crate::row_cache::PREFETCHED_SERVICE_COUNT;
 use crate::service_load::LoadSample;
+use crate::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
 
 pub struct BlockContext<'a> {
@@ -54,11 +54,13 @@ impl BlockContext<'_> {
         let admission = self.admit_requests(payloads)?;
         self.prefetch_state(admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
         self.run_tasks()?;
+        self.state.service_states.flush_writes(self.tree)?;
         self.write_error_reports()?;
         self.record_pending_requests(&admission.accepted);
         let must_replay_reads = self.prepare_reads(&admission.reads)? || !admission.diagnostic_queries.is_empty();
         if must_replay_reads || needs_replies {
             self.answer_reads(admission.reads)?;
+            self.state.service_states.flush_writes(self.tree)?;
         }
         let BlockStatistics { fuel_used, query_fuel_used, .. } = self.output.statistics;
         self.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
@@ -96,11 +98,11 @@ impl BlockContext<'_> {
 
     /// Loads the records and rows of the services that run next into the CPU cache, so that their misses overlap.
     fn prefetch_services(&mut self) {
-        let GroupState { scheduler, services, rows, .. } = &mut *self.state;
+        let GroupState { scheduler, services, service_states, .. } = &mut *self.state;
         let names = scheduler.take_activated(PREFETCHED_SERVICE_COUNT);
         let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
             names.filter_map(|name| services.find_cached_id(name)).collect();
-        rows.prefetch_services(&ids);
+        service_states.prefetch_services(&ids);
     }
 
     fn run_next_task(&mut self) -> Result<bool, ExecutionError> {

@@ -13,21 +13,17 @@ use ssc_types::{
 
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
+use crate::host::CallLedgers;
 use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, decode_record};
 use crate::modules::ResidentModules;
-use crate::query_cache::QueryCache;
-use crate::row_cache::RowCache;
 use crate::scheduler::Scheduler;
+use crate::service_state::ServiceStates;
 use crate::services::ServiceTable;
-use crate::storage::SpareWrites;
 use crate::task::InvocationKey;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
-
-/// The query cache gets this fraction of the capacity that the state tree reserves, and the row cache the rest.
-const QUERY_CACHE_DIVISOR: u64 = 4;
 
 /// The one record that every block rewrites.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -57,8 +53,13 @@ pub struct Counters {
 impl Counters {
     /// Returns a new number for an invocation, a timer or a wait.
     pub fn allocate_sequence(&mut self) -> u64 {
-        self.last_sequence += 1;
-        self.last_sequence
+        self.allocate_sequences(1) + 1
+    }
+
+    /// Allocates `count` numbers, and returns the predecessor of the first.
+    pub fn allocate_sequences(&mut self, count: u64) -> u64 {
+        self.last_sequence += count;
+        self.last_sequence - count
     }
 }
 
@@ -88,9 +89,8 @@ pub struct GroupState {
     pub waiters: CreditWaiters,
     pub streams: Streams,
     pub outbox: Outbox,
-    pub spare_writes: SpareWrites,
-    pub rows: RowCache,
-    pub queries: QueryCache,
+    /// All that guests write. The other fields are the ledgers of the group.
+    pub service_states: ServiceStates,
     #[cfg(feature = "injection")]
     pub injections: Option<crate::Injections>,
 }
@@ -121,7 +121,6 @@ impl GroupState {
                 }
             }
         })?;
-        let cache_bytes = tree.get_reserved_cache_bytes();
         Ok(Self {
             history: self::registry::load_history(registry, tree)?,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
@@ -135,13 +134,23 @@ impl GroupState {
             credits,
             waiters,
             streams: Streams::load(registry, group, tree)?,
-            spare_writes: SpareWrites::default(),
-            rows: RowCache::new((cache_bytes - cache_bytes / QUERY_CACHE_DIVISOR) as usize),
-            queries: QueryCache::new(cache_bytes / QUERY_CACHE_DIVISOR),
+            service_states: ServiceStates::new(tree.get_reserved_cache_bytes()),
             #[cfg(feature = "injection")]
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
         })
+    }
+
+    /// Returns the parts that a running guest can reach.
+    pub fn split_for_guest(&mut self) -> (&mut ServiceStates, CallLedgers<'_>) {
+        let ledgers = CallLedgers {
+            credits: &mut self.credits,
+            waiters: &self.waiters,
+            unavailable_groups: &self.counters.unavailable_groups,
+            #[cfg(feature = "injection")]
+            injections: self.injections.as_ref(),
+        };
+        (&mut self.service_states, ledgers)
     }
 
     /// Writes everything that the block changed, except for the streams.

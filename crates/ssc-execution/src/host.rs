@@ -1,30 +1,35 @@
-//! The environment of one transaction. It only reads the state tree, and collects the transaction's effects.
+//! The environment of one transaction: the storage of its service, and a read-only view of the block. It collects the
+//! transaction's effects.
 //!
-//! Calls acquire their credits at once, and a discarded transaction returns them. Results are taken from the slots
-//! directly, because a discarded transaction also ends its invocation.
+//! A host that has the [`CallLedgers`] gives exact answers: calls acquire their credits at once, and a discarded
+//! transaction returns them. A host without them is *speculative*, and shares nothing mutable with other services. It
+//! assumes that every call gets credit, and *abandons* the transaction at any other question about the group.
+//!
+//! Results are taken from the slots directly, because a discarded transaction also ends its invocation.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ssc_messaging::{Callee, CreditWait};
-use ssc_runtime::{Handle, HandleResult, Host, HostError, OutgoingCall};
+use ssc_messaging::{Callee, CreditWait, CreditWaiters, Credits};
+use ssc_runtime::{
+    Entry, Handle, HandleResult, Host, HostError, Module, OutgoingCall, Runtime, RuntimeError, StorageValue,
+    Transaction,
+};
 use ssc_store::StateTree;
 use ssc_types::{
-    Bytes, Caller, Direction, FailureReason, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, ScanVisitor,
+    Bytes, Caller, Direction, FailureReason, GroupId, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, ScanVisitor,
     ServiceName, Timestamp,
 };
 
-use crate::context::BlockOutput;
 use crate::error_reports::Refusals;
 use crate::events::EventEffects;
-use crate::group_state::GroupState;
 use crate::invocation::{Slot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
-use crate::row_cache::{KeyRange, KeySpace};
+use crate::row_cache::KeyRange;
 use crate::service_log::LogBuffer;
 use crate::services::Service;
-use crate::storage::{SpareWrites, StorageBuffer};
+use crate::storage::{StorageEffects, StorageView};
 use crate::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::timers::{MethodTimer, TimerEffects};
 use crate::waits::TimerKey;
@@ -42,9 +47,9 @@ pub struct NewCall {
 }
 
 /// What a transaction does if it commits.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Effects {
-    pub storage: StorageBuffer,
+    pub storage: StorageEffects,
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub has_read_device: Cell<bool>,
@@ -60,26 +65,16 @@ pub struct Effects {
     pub wait_counts: BTreeMap<Callee, usize>,
     wait_count: usize,
     sleep_count: u64,
+    /// Its timers and waits have the sequence numbers from 1 to this one, until the group assigns theirs.
+    pub sequence_count: u64,
+    pub refused_call_count: u64,
+    /// Whether a speculative host has given an answer that cannot be validated.
+    pub is_abandoned: bool,
+    /// Whether it did so because it could not read the state.
+    pub has_failed_read: bool,
 }
 
 impl Effects {
-    pub fn new(service: &Service, spare: SpareWrites) -> Self {
-        Self {
-            storage: StorageBuffer::new(KeySpace::new(service.id, service.storage_bytes), spare),
-            depends_on_block: Cell::new(false),
-            has_read_device: Cell::new(false),
-            log: LogBuffer::default(),
-            calls: Vec::new(),
-            one_way_slots: Slots::default(),
-            timers: TimerEffects::default(),
-            refusals: Refusals::default(),
-            events: EventEffects::default(),
-            wait_counts: BTreeMap::new(),
-            wait_count: 0,
-            sleep_count: 0,
-        }
-    }
-
     /// Returns whether a commit changes nothing but the log.
     pub fn is_empty(&self) -> bool {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
@@ -87,7 +82,12 @@ impl Effects {
     }
 
     pub fn get_growth_bytes(&self) -> i64 {
-        self.storage.get_growth_bytes() + self.timers.growth_bytes
+        self.storage.growth_bytes + self.timers.growth_bytes
+    }
+
+    fn allocate_sequence(&mut self) -> u64 {
+        self.sequence_count += 1;
+        self.sequence_count
     }
 }
 
@@ -112,19 +112,97 @@ pub struct TransactionState<'a> {
     pub effects: Effects,
 }
 
-pub struct TransactionHost<'a, 'b> {
+impl<'a> TransactionState<'a> {
+    /// Returns the state of the first transaction of a request.
+    #[inline]
+    pub fn new(
+        name: &'a ServiceName,
+        service: Service,
+        caller: &'a Caller,
+        argument: &'a [u8],
+        slots: &'a mut Slots,
+    ) -> Self {
+        let key = InvocationKey { service_id: service.id, invocation_id: 0 };
+        let (reservations, effects) = Default::default();
+        Self { name, service, key, caller, depth: 0, argument, slots, reservations, effects }
+    }
+}
+
+/// What all transactions of a block may read, on any thread.
+#[derive(Clone, Copy)]
+pub struct BlockView<'a> {
     pub registry: &'a Registry,
     pub time: Timestamp,
+    pub timer_time: Timestamp,
     pub tree: &'a StateTree,
-    pub state: &'a mut GroupState,
-    pub output: &'a mut BlockOutput,
+}
+
+/// The ledgers of the group that decide whether a call or a wait for credit is accepted.
+pub struct CallLedgers<'a> {
+    pub credits: &'a mut Credits,
+    pub waiters: &'a CreditWaiters,
+    pub unavailable_groups: &'a BTreeSet<GroupId>,
+    #[cfg(feature = "injection")]
+    pub injections: Option<&'a crate::Injections>,
+}
+
+impl CallLedgers<'_> {
+    fn count_credits(&self, callee: Callee, service_id: u64) -> Result<u64, Refusal> {
+        if self.unavailable_groups.contains(&callee.group) {
+            return Err(Refusal::GroupUnavailable);
+        }
+        Ok(self.credits.count_available(callee, service_id))
+    }
+
+    /// Acquires the credit for a call of the service `service_id`, or returns the refusal of that call.
+    pub fn acquire_credit(&mut self, callee: Callee, service_id: u64, bytes: u32) -> Result<(), Refusal> {
+        if self.count_credits(callee, service_id)? == 0 {
+            return Err(Refusal::NoCredit);
+        }
+        self.credits.acquire_credit(callee, service_id, bytes);
+        Ok(())
+    }
+}
+
+pub struct TransactionHost<'a, 'b> {
+    pub block: BlockView<'a>,
+    pub storage: StorageView<'a, StateTree>,
+    pub ledgers: Option<CallLedgers<'a>>,
     pub transaction: &'a mut TransactionState<'b>,
 }
 
 impl TransactionHost<'_, '_> {
+    /// Runs the guest, and leaves its effects in the transaction.
+    #[inline]
+    pub fn run_entry(
+        &mut self,
+        (runtime, module): (&Runtime, &mut Module),
+        entry: Entry,
+        fuel_limit: u64,
+    ) -> Result<Transaction, RuntimeError> {
+        let result = runtime.run(module, entry, fuel_limit, self);
+        self.transaction.effects.storage = self.storage.effects.clone();
+        result
+    }
+
+    /// Lets a speculative transaction continue with `answer`, which may be wrong.
+    fn abandon_speculation<T>(&mut self, answer: T) -> T {
+        self.transaction.effects.is_abandoned = true;
+        answer
+    }
+
+    fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
+        let result = self.storage.set_value(key, value).map_err(HostError::State);
+        match convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects) {
+            // A write reads the old value only for its size, so a probe can continue to its further reads.
+            Err(HostError::Trap(..)) => Ok(0),
+            result => result,
+        }
+    }
+
     fn check_handle_limit(&self, slots: &Slots) -> Result<(), Refusal> {
         let has_room =
-            u64::from(slots.live_count) < self.registry.limits.max_handle_count && slots.last_handle < MAX_HANDLE;
+            u64::from(slots.live_count) < self.block.registry.limits.max_handle_count && slots.last_handle < MAX_HANDLE;
         if has_room { Ok(()) } else { Err(Refusal::LimitExceeded) }
     }
 
@@ -137,32 +215,29 @@ impl TransactionHost<'_, '_> {
         let TransactionState { service, effects, .. } = &self.transaction;
         let timer_count =
             (service.timer_count + effects.sleep_count).strict_add_signed(effects.timers.get_count_change());
-        if delay_ms > max_delay_ms || (timer_count >= self.registry.limits.max_service_timer_count && !is_replacement) {
+        if delay_ms > max_delay_ms
+            || (timer_count >= self.block.registry.limits.max_service_timer_count && !is_replacement)
+        {
             return Err(Refusal::LimitExceeded);
         }
         Ok(TimerKey {
-            due_time: self.state.clock.timer_time.add_ms(delay_ms),
-            sequence: self.state.counters.allocate_sequence(),
+            due_time: self.block.timer_time.add_ms(delay_ms),
+            sequence: self.transaction.effects.allocate_sequence(),
         })
-    }
-
-    fn count_credits(&self, callee: Callee) -> Result<u64, Refusal> {
-        if self.state.counters.unavailable_groups.contains(&callee.group) {
-            return Err(Refusal::GroupUnavailable);
-        }
-        Ok(self.state.credits.count_available(callee, self.transaction.service.id))
     }
 
     fn accept_call(&mut self, call: OutgoingCall<'_>) -> Result<Handle, Refusal> {
         let OutgoingCall { service, method, argument, is_one_way, start_deadline } = call;
         #[cfg(feature = "injection")]
-        self.state.injections.as_ref().map_or(Ok(()), |injections| injections.check_call(&service, &method))?;
+        if let Some(CallLedgers { injections: Some(injections), .. }) = &self.ledgers {
+            injections.check_call(&service, &method)?;
+        }
         let transaction = &*self.transaction;
-        if u64::from(transaction.depth) >= self.registry.limits.max_call_depth {
+        if u64::from(transaction.depth) >= self.block.registry.limits.max_call_depth {
             return Err(Refusal::LimitExceeded);
         }
         self.check_handle_limit(if is_one_way { &transaction.effects.one_way_slots } else { transaction.slots })?;
-        let callee = Callee::resolve(self.registry, &service);
+        let callee = Callee::resolve(self.block.registry, &service);
         let bytes = compute_task_bytes(argument.len());
         if let Some(reservation) = self.transaction.reservations.get_mut(&callee)
             && reservation.call_count > 0
@@ -170,11 +245,12 @@ impl TransactionHost<'_, '_> {
         {
             reservation.call_count -= 1;
             reservation.bytes -= u64::from(bytes);
-        } else if self.count_credits(callee)? == 0 {
-            return Err(Refusal::NoCredit);
+            let ledgers = self.ledgers.as_mut().expect("a speculative transaction has no reservation");
+            ledgers.credits.acquire_credit(callee, self.transaction.service.id, bytes);
+        } else if let Some(ledgers) = &mut self.ledgers {
+            ledgers.acquire_credit(callee, self.transaction.service.id, bytes)?;
         }
-        let TransactionState { slots, effects, key, .. } = &mut *self.transaction;
-        self.state.credits.acquire_credit(callee, key.service_id, bytes);
+        let TransactionState { slots, effects, .. } = &mut *self.transaction;
         let slots = if is_one_way { &mut effects.one_way_slots } else { &mut **slots };
         let handle = slots.push_slot(SlotState::Call { callee, bytes }, is_one_way);
         let argument = match effects.calls.last() {
@@ -192,14 +268,15 @@ impl TransactionHost<'_, '_> {
         argument_bytes: usize,
         timeout_ms: u64,
     ) -> Result<Handle, Refusal> {
-        let limits = &self.registry.limits;
+        let limits = &self.block.registry.limits;
         if argument_bytes > MAX_PAYLOAD_BYTES {
             return Err(Refusal::ArgumentTooLarge);
         }
         self.check_handle_limit(self.transaction.slots)?;
-        let callee = Callee::resolve(self.registry, service);
+        let callee = Callee::resolve(self.block.registry, service);
+        let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Err(Refusal::NoCredit)) };
         let effects = &mut self.transaction.effects;
-        let (total_count, callee_count) = self.state.waiters.count_waiters(callee);
+        let (total_count, callee_count) = ledgers.waiters.count_waiters(callee);
         let callee_count = callee_count + effects.wait_counts.get(&callee).unwrap_or(&0);
         if (total_count + effects.wait_count + callee_count) as u64 >= limits.max_credit_waiter_count {
             return Err(Refusal::NoCredit);
@@ -209,23 +286,38 @@ impl TransactionHost<'_, '_> {
         let wait = CreditWait {
             callee,
             bytes: compute_task_bytes(argument_bytes),
-            sequence: self.state.counters.allocate_sequence(),
-            deadline: self.state.clock.timer_time.add_ms(timeout_ms.min(limits.max_wait_ms)),
+            sequence: effects.allocate_sequence(),
+            deadline: self.block.timer_time.add_ms(timeout_ms.min(limits.max_wait_ms)),
         };
         Ok(self.transaction.slots.push_slot(SlotState::CreditWait(wait), false))
     }
 
     fn accept_sleep(&mut self, duration_ms: u64) -> Result<Handle, Refusal> {
         self.check_handle_limit(self.transaction.slots)?;
-        let timer_key = self.allocate_timer_key(duration_ms, self.registry.limits.max_wait_ms, false)?;
+        let timer_key = self.allocate_timer_key(duration_ms, self.block.registry.limits.max_wait_ms, false)?;
         self.transaction.effects.sleep_count += 1;
         Ok(self.transaction.slots.push_slot(SlotState::Sleep(timer_key), false))
     }
 
     fn count_refusal(&mut self, result: Result<Handle, Refusal>) -> Result<Result<Handle, Refusal>, HostError> {
-        self.output.statistics.refused_call_count += u64::from(result.is_err());
+        self.transaction.effects.refused_call_count += u64::from(result.is_err());
         Ok(result)
     }
+}
+
+/// Turns the read error of a speculative transaction into a trap, because the runtime discards its instance after an
+/// error. The exact run of the transaction reports the error if it persists.
+#[inline]
+fn convert_read_error<T>(
+    result: Result<T, HostError>,
+    is_speculative: bool,
+    effects: &mut Effects,
+) -> Result<T, HostError> {
+    if is_speculative && let Err(HostError::State(_)) = result {
+        (effects.is_abandoned, effects.has_failed_read) = (true, true);
+        return Err(HostError::Trap(FailureReason::Aborted, String::new()));
+    }
+    result
 }
 
 fn find_open_slot(slots: &mut Slots, handle: Handle) -> Result<&mut Slot, HostError> {
@@ -254,24 +346,20 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_time(&self) -> Timestamp {
         self.transaction.effects.depends_on_block.set(true);
-        self.time
+        self.block.time
     }
 
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        Ok(self.transaction.effects.storage.get_value(self.tree, &mut self.state.rows, key)?)
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
+        let result = self.storage.get_value(key).map_err(HostError::State);
+        convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
 
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
-        Ok(self.transaction.effects.storage.set_value(
-            self.tree,
-            &mut self.state.rows,
-            key,
-            Some(Bytes::copy_from_slice(value)),
-        )?)
+        self.set_value(key, Some(value))
     }
 
     fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
-        Ok(self.transaction.effects.storage.set_value(self.tree, &mut self.state.rows, key, None)?)
+        self.set_value(key, None)
     }
 
     fn scan_values(
@@ -282,7 +370,11 @@ impl Host for TransactionHost<'_, '_> {
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
         let range = KeyRange { start, end, direction };
-        self.transaction.effects.storage.scan_values(self.tree, &mut self.state.rows, range, visit)
+        convert_read_error(
+            self.storage.scan_values(range, visit),
+            self.ledgers.is_none(),
+            &mut self.transaction.effects,
+        )
     }
 
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {
@@ -297,9 +389,11 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         self.transaction.effects.depends_on_block.set(true);
-        let callee = Callee::resolve(self.registry, service);
+        let callee = Callee::resolve(self.block.registry, service);
         let reserved_count = self.transaction.reservations.get(&callee).map_or(0, |reservation| reservation.call_count);
-        Ok(self.count_credits(callee).unwrap_or(0).max(reserved_count).min(MAX_HANDLE.into()) as u32)
+        let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Ok(1)) };
+        let available_count = ledgers.count_credits(callee, self.transaction.service.id).unwrap_or(0);
+        Ok(available_count.max(reserved_count).min(MAX_HANDLE.into()) as u32)
     }
 
     fn wait_for_credit(
@@ -323,7 +417,7 @@ impl Host for TransactionHost<'_, '_> {
         argument: &[u8],
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError> {
-        let max_delay_ms = self.registry.limits.max_timer_delay_ms;
+        let max_delay_ms = self.block.registry.limits.max_timer_delay_ms;
         // A refused timer must not cancel its predecessor.
         let is_replacement = !name.is_empty() && delay_ms <= max_delay_ms && self.cancel_timer(name)?;
         Ok(self.allocate_timer_key(delay_ms, max_delay_ms, is_replacement).map(|timer_key| {
@@ -333,7 +427,11 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError> {
-        Ok(self.transaction.effects.timers.cancel_timer(self.tree, self.transaction.service.id, name)?)
+        // The state tree lacks the timers of earlier speculative transactions.
+        if self.ledgers.is_none() {
+            return self.abandon_speculation(Ok(false));
+        }
+        Ok(self.transaction.effects.timers.cancel_timer(self.block.tree, self.transaction.service.id, name)?)
     }
 
     fn observe_refusal(&mut self, subject: std::fmt::Arguments, refusal: Refusal) {
@@ -358,7 +456,7 @@ impl Host for TransactionHost<'_, '_> {
                 // The end of the transaction deletes the blob. The size 0 marks it as read.
                 slot.state = SlotState::StoredOutcome { bytes: 0 };
                 let key = build_blob_key(self.transaction.key, handle);
-                HandleResult::Outcome(decode_record(&key, &read_required(self.tree, &key)?)?)
+                HandleResult::Outcome(decode_record(&key, &read_required(self.block.tree, &key)?)?)
             }
             SlotState::Refused(refusal) => HandleResult::Refused(refusal),
             _ => HandleResult::Ready,
@@ -394,6 +492,5 @@ impl Host for TransactionHost<'_, '_> {
     fn write_log(&mut self, message: &str) {
         self.transaction.effects.depends_on_block.set(true);
         self.transaction.effects.log.push_line(message.to_owned(), false);
-        self.output.push_log_line(self.transaction.name, message);
     }
 }

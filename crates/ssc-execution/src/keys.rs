@@ -154,6 +154,13 @@ pub fn build_storage_prefix(mut service_id: u64) -> Key {
     key
 }
 
+/// Returns the key in the state tree of the storage key `key` of a service.
+pub fn build_storage_key(service_id: u64, key: &[u8]) -> Key {
+    let mut tree_key = build_storage_prefix(service_id);
+    tree_key.extend_from_slice(key);
+    tree_key
+}
+
 /// Returns the exclusive end of all storage keys of a service.
 pub fn build_storage_end(service_id: u64) -> Key {
     let mut key = build_storage_prefix(service_id);

@@ -192,6 +192,8 @@ impl BlockContext<'_> {
         depth: u32,
         instruction: Instruction,
     ) -> Result<(), ExecutionError> {
+        // Commands read the storage of their service from the state tree.
+        self.state.service_states.flush_writes(self.tree)?;
         if !self.may_manage(&caller, name)? {
             return Ok(self.send_outcome(origin, reject_unauthorized(&caller, name))?);
         }

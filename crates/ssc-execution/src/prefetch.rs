@@ -4,18 +4,14 @@
 //! a block first *probes* its new tasks and its queries: it runs each without effects, up to the first value that is
 //! not in memory, and starts that read. Once all these reads are complete, the next round repeats the stopped probes.
 
-use ssc_runtime::{Entry, Handle, HandleResult, Host, HostError, OutgoingCall};
-use ssc_store::StateTree;
-use ssc_types::{
-    Action, Bytes, Caller, Direction, FailureReason, MethodCall, MethodName, Refusal, Request, ScanVisitor,
-    ServiceName, Timestamp,
-};
+use ssc_runtime::Entry;
+use ssc_types::{Action, Caller, MethodCall, Request, ServiceName};
 
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::delegation::build_caller;
-use crate::row_cache::{KeyRange, KeySpace, RowCache};
-use crate::storage::StorageBuffer;
+use crate::host::{BlockView, NewCall, TransactionHost, TransactionState};
+use crate::invocation::Slots;
 use crate::task::Task;
 
 /// Blocks are probed from this [`StateTree::get_recent_disk_read_count`] on, and with at most this many probes per
@@ -92,7 +88,7 @@ impl BlockContext<'_> {
         remaining_fuel: &mut u64,
         calls: &mut Vec<Probe>,
     ) -> Result<bool, ExecutionError> {
-        let Self { tree, state, modules, time, .. } = self;
+        let Self { registry, tree, state, modules, time, .. } = self;
         let service = state.services.find_service(*tree, &probe.call.service)?;
         let Some(service) = service.filter(|service| state.counters.resident_modules.is_resident(service.module_id))
         else {
@@ -100,137 +96,23 @@ impl BlockContext<'_> {
         };
         let (runtime, module) = modules.load_module(*tree, service.module_id)?;
         let Some(method) = module.find_method(probe.call.method.as_str()) else { return Ok(true) };
-        let storage = StorageBuffer::new(KeySpace::without_loads(service.id), Default::default());
-        let (rows, old_call_count) = (&mut state.rows, calls.len());
-        let mut host = ProbeHost { probe, time: *time, tree, rows, storage, calls, is_stopped: false };
-        let fuel_used = runtime.run(module, Entry::Method(method), MAX_PROBE_FUEL, &mut host)?.fuel_used;
-        *remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
-        let is_stopped = host.is_stopped;
-        if is_stopped {
-            calls.truncate(old_call_count);
+        let block = BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree };
+        let (MethodCall { service: name, argument, .. }, mut slots) = (&probe.call, Slots::default());
+        let transaction = &mut TransactionState::new(name, service, &probe.caller, argument, &mut slots);
+        let result = state.service_states.probe_storage(block.tree, &service, |storage| {
+            let mut host = TransactionHost { block, storage, ledgers: None, transaction };
+            host.run_entry((runtime, module), Entry::Method(method), MAX_PROBE_FUEL)
+        });
+        *remaining_fuel = remaining_fuel.saturating_sub(result?.fuel_used);
+        if transaction.effects.has_failed_read {
+            return Ok(false);
         }
-        Ok(!is_stopped)
-    }
-}
-
-/// Accepts every call and wait, and discards all effects.
-struct ProbeHost<'a> {
-    probe: &'a Probe,
-    time: Timestamp,
-    tree: &'a StateTree,
-    rows: &'a mut RowCache,
-    storage: StorageBuffer,
-    calls: &'a mut Vec<Probe>,
-    is_stopped: bool,
-}
-
-impl ProbeHost<'_> {
-    /// Returns a trap, because the runtime discards its instance after a state error.
-    fn stop_probe(&mut self) -> HostError {
-        self.is_stopped = true;
-        HostError::Trap(FailureReason::Aborted, String::new())
-    }
-
-    /// A write reads the old value only for its size, so the probe continues without it.
-    fn set_value(&mut self, key: &[u8], value: Option<Bytes>) -> Result<(), HostError> {
-        let _ = self.storage.set_value(self.tree, self.rows, key, value);
-        Ok(())
-    }
-}
-
-/// No handle of a probe becomes ready, so all can be the same.
-const PROBE_HANDLE: Handle = 1;
-
-impl Host for ProbeHost<'_> {
-    fn get_argument(&self) -> &[u8] {
-        &self.probe.call.argument
-    }
-
-    fn get_caller(&self) -> &Caller {
-        &self.probe.caller
-    }
-
-    fn get_service_name(&self) -> &ServiceName {
-        &self.probe.call.service
-    }
-
-    fn get_time(&self) -> Timestamp {
-        self.time
-    }
-
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        self.storage.get_value(self.tree, self.rows, key).map_err(|_| self.stop_probe())
-    }
-
-    fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
-        self.set_value(key, Some(Bytes::copy_from_slice(value))).map(|()| 0)
-    }
-
-    fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
-        self.set_value(key, None).map(|()| 0)
-    }
-
-    fn scan_values(
-        &mut self,
-        start: &[u8],
-        end: Option<&[u8]>,
-        direction: Direction,
-        visit: &mut ScanVisitor,
-    ) -> Result<(), HostError> {
-        let range = KeyRange { start, end, direction };
-        self.storage.scan_values(self.tree, self.rows, range, visit).map_err(|_| self.stop_probe())
-    }
-
-    fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {
-        let OutgoingCall { service, method, argument, .. } = call;
-        if argument.len() <= MAX_CALL_ARGUMENT_BYTES && self.calls.len() < MAX_PROBE_COUNT {
-            let call = MethodCall { service, method, argument: Bytes::copy_from_slice(argument) };
-            self.calls.push(Probe { caller: Caller::Service(self.probe.call.service.clone()), call });
+        for NewCall { service, payload, .. } in transaction.effects.calls.drain(..) {
+            if payload.argument.len() <= MAX_CALL_ARGUMENT_BYTES && calls.len() < MAX_PROBE_COUNT {
+                let call = MethodCall { service, method: payload.method, argument: payload.argument };
+                calls.push(Probe { caller: Caller::Service(name.clone()), call });
+            }
         }
-        Ok(Ok(PROBE_HANDLE))
+        Ok(true)
     }
-
-    fn get_one_way_failure_count(&self) -> u64 {
-        0
-    }
-
-    fn get_credit(&mut self, _: &ServiceName) -> Result<u32, HostError> {
-        Ok(1)
-    }
-
-    fn wait_for_credit(&mut self, _: ServiceName, _: u32, _: u64) -> Result<Result<Handle, Refusal>, HostError> {
-        Ok(Ok(PROBE_HANDLE))
-    }
-
-    fn start_sleep(&mut self, _: u64) -> Result<Result<Handle, Refusal>, HostError> {
-        Ok(Ok(PROBE_HANDLE))
-    }
-
-    fn cancel_timer(&mut self, _: &[u8]) -> Result<bool, HostError> {
-        Ok(false)
-    }
-
-    fn set_timer(&mut self, _: &[u8], _: MethodName, _: &[u8], _: u64) -> Result<Result<(), Refusal>, HostError> {
-        Ok(Ok(()))
-    }
-
-    fn take_result(&mut self, _: Handle) -> Result<Option<HandleResult>, HostError> {
-        Ok(None)
-    }
-
-    fn drop_handle(&mut self, _: Handle) -> Result<(), HostError> {
-        Ok(())
-    }
-
-    fn emit_event(&mut self, _: &[u8]) -> u64 {
-        0
-    }
-
-    fn has_been_subscribed(&self) -> bool {
-        false
-    }
-
-    fn revoke_subscriptions(&mut self) {}
-
-    fn write_log(&mut self, _: &str) {}
 }

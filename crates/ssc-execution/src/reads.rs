@@ -5,8 +5,6 @@
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
 //! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashMap;
 use ssc_runtime::{End, Entry, MethodKind};
 use ssc_types::{
@@ -18,13 +16,13 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::delegation::build_caller;
-use crate::host::{Effects, TransactionState};
+use crate::host::TransactionState;
 use crate::invocation::Slots;
 use crate::keys::Table;
 use crate::query_cache::QueryResult;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::services::Service;
-use crate::task::{InvocationKey, RequestOrigin};
+use crate::task::RequestOrigin;
 use crate::transaction::{build_failure, reject_missing_service};
 
 /// The fuel limit of the first pass is `max_query_fuel` divided by this.
@@ -68,7 +66,7 @@ impl BlockContext<'_> {
                 can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
             }
         }
-        self.state.rows.prefetch_services(&service_ids);
+        self.state.service_states.prefetch_services(&service_ids);
         Ok(can_change_state)
     }
 
@@ -290,7 +288,7 @@ impl BlockContext<'_> {
         fuel_limit: u64,
     ) -> Result<QueryResult, ExecutionError> {
         let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
-        if is_public && let Some(result) = self.state.queries.find_result(call, &service, fuel_limit) {
+        if is_public && let Some(result) = self.state.service_states.queries.find_result(call, &service, fuel_limit) {
             self.output.statistics.transaction_count += 1;
             return Ok(result);
         }
@@ -299,17 +297,8 @@ impl BlockContext<'_> {
             let message = format!("service {name} has no query method {method}");
             return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), 0));
         };
-        let mut transaction = TransactionState {
-            name,
-            service,
-            key: InvocationKey { service_id: service.id, invocation_id: 0 },
-            caller,
-            depth: 0,
-            argument,
-            slots: &mut Slots::default(),
-            reservations: BTreeMap::new(),
-            effects: Effects::new(&service, Default::default()),
-        };
+        let mut slots = Slots::default();
+        let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
         let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
         // A replay skips public queries, and a query that runs out of the fuel of the first pass runs again.
         let is_deferred = fuel_limit < self.limits.max_query_fuel
@@ -330,7 +319,7 @@ impl BlockContext<'_> {
         };
         let result = QueryResult::new(outcome, result.fuel_used);
         if is_public && !transaction.effects.depends_on_block.get() {
-            self.state.queries.insert_result(call, &service, &result);
+            self.state.service_states.queries.insert_result(call, &service, &result);
         }
         Ok(result)
     }

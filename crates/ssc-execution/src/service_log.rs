@@ -43,6 +43,10 @@ impl LogBuffer {
         self.lines.push_back((text, is_failure));
     }
 
+    pub fn iter_lines(&self) -> impl Iterator<Item = &str> {
+        self.lines.iter().map(|(text, _)| text.as_str())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lines.is_empty()
     }

@@ -1,14 +1,14 @@
-//! The view that one transaction has of its service's storage: buffered writes over the row cache and the state tree.
+//! The view that one transaction has of its service's storage: the write log over the row cache and the state tree.
 
-use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow};
+use std::ops::{ControlFlow, Range};
 
-use ssc_runtime::HostError;
-use ssc_types::{Bytes, Direction, FailureReason, ScanVisitor, StateError, StateRead, StateWrite};
+use ssc_runtime::{HostError, StorageValue};
+use ssc_types::{Direction, FailureReason, ScanVisitor, StateError, StateRead};
 
 use crate::cost::ENTRY_OVERHEAD_BYTES;
 use crate::keys::Key;
-use crate::row_cache::{KeyRange, KeySpace, RowCache};
+use crate::row_cache::{KeyRange, RowHint, RowReader};
+use crate::write_log::{StoredEntry, WriteLog};
 
 /// How many of its own deletions the scans of one transaction may skip. Fuel covers only the entries they return.
 const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
@@ -18,128 +18,103 @@ pub fn compute_entry_bytes(key: &[u8], value: &[u8]) -> u64 {
     (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as u64
 }
 
-#[derive(Debug)]
-struct Write {
-    /// `None` for a deletion.
-    value: Option<Bytes>,
-    was_stored: bool,
+/// The writes of one transaction.
+#[derive(Clone, Debug, Default)]
+pub struct StorageEffects {
+    /// Their indices in the write log of the service.
+    pub write_range: Range<usize>,
+    /// By how much they change the size of the storage.
+    pub growth_bytes: i64,
+    /// The size of the last value of each key.
+    pub written_bytes: u64,
 }
 
-/// The empty map of a committed transaction. Reusing its root node saves an allocation of more than 1 KiB, which is
-/// too large for the thread cache of common allocators.
-#[derive(Debug, Default)]
-pub struct SpareWrites(BTreeMap<Key, Write>);
+impl StorageEffects {
+    pub fn has_writes(&self) -> bool {
+        !self.write_range.is_empty()
+    }
+}
 
-#[derive(Debug)]
-pub struct StorageBuffer {
-    space: KeySpace,
-    /// By the service's key.
-    writes: BTreeMap<Key, Write>,
-    /// The last key that was read and the length of its stored value, which saves a read before a write.
-    last_read: Option<(Key, Option<usize>)>,
-    growth_bytes: i64,
+pub struct StorageView<'a, State> {
+    rows: RowReader<'a, State>,
+    log: &'a mut WriteLog,
+    pub effects: StorageEffects,
+    /// The last key that was read, other than from the writes of this transaction.
+    last_read_key: Key,
+    /// The length of its value and its row, which save a search before a write.
+    last_read: Option<(Option<usize>, RowHint)>,
     skipped_count: u64,
 }
 
-impl StorageBuffer {
-    pub fn new(space: KeySpace, spare: SpareWrites) -> Self {
-        Self { space, writes: spare.0, last_read: None, growth_bytes: 0, skipped_count: 0 }
+impl<'a, State: StateRead> StorageView<'a, State> {
+    /// Begins a transaction after the writes in `log`.
+    #[inline]
+    pub fn new(rows: RowReader<'a, State>, log: &'a mut WriteLog) -> Self {
+        let write_count = log.get_write_count();
+        let effects = StorageEffects { write_range: write_count..write_count, ..StorageEffects::default() };
+        Self { rows, log, effects, last_read_key: Key::new(), last_read: None, skipped_count: 0 }
     }
 
-    /// Returns by how much the writes change the size of the storage.
-    pub fn get_growth_bytes(&self) -> i64 {
-        self.growth_bytes
-    }
-
-    /// Returns the size of the written values.
-    pub fn compute_written_bytes(&self) -> u64 {
-        self.writes.values().map(|write| write.value.as_ref().map_or(0, Bytes::len) as u64).sum()
-    }
-
-    /// Iterates over the written keys, as they are in the state tree.
-    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
-        self.writes.keys().map(|key| self.space.build_key(key))
-    }
-
-    pub fn has_writes(&self) -> bool {
-        !self.writes.is_empty()
-    }
-
-    pub fn get_value(
-        &mut self,
-        state: &impl StateRead,
-        rows: &mut RowCache,
-        key: &[u8],
-    ) -> Result<Option<Bytes>, StateError> {
-        if let Some(write) = self.writes.get(key) {
-            return Ok(write.value.clone());
-        }
-        let value = rows.get_value(state, &self.space, key)?;
-        self.last_read = Some((Key::from_slice(key), value.as_ref().map(Bytes::len)));
+    pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
+        let index = if self.effects.write_range.end == 0 { None } else { self.log.find_key(key).index };
+        let (value, hint) = match index {
+            Some(index) if index >= self.effects.write_range.start => return Ok(self.log.get_value(index)),
+            Some(index) => (self.log.get_value(index), RowHint::default()),
+            None => self.rows.get_value(key)?,
+        };
+        self.last_read_key.clear();
+        self.last_read_key.extend_from_slice(key);
+        self.last_read = Some((value.as_deref().map(<[u8]>::len), hint));
         Ok(value)
     }
 
-    /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the stored value if that
-    /// had to be read, which depends on no cache.
-    pub fn set_value(
-        &mut self,
-        state: &impl StateRead,
-        rows: &mut RowCache,
-        key: &[u8],
-        value: Option<Bytes>,
-    ) -> Result<usize, StateError> {
-        let fixed_bytes = self.space.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
-        let measure = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
-        self.growth_bytes += measure(value.as_ref().map(Bytes::len));
-        if let Some(write) = self.writes.get_mut(key) {
-            self.growth_bytes -= measure(write.value.as_ref().map(Bytes::len));
-            write.value = value;
-            return Ok(0);
-        }
-        let (stored_length, was_read) = match &self.last_read {
-            Some((read_key, length)) if &read_key[..] == key => (*length, true),
-            _ => (rows.get_value_length(state, &self.space, key)?, false),
-        };
-        self.growth_bytes -= measure(stored_length);
-        self.writes.insert(Key::from_slice(key), Write { value, was_stored: stored_length.is_some() });
-        Ok(if was_read { 0 } else { stored_length.unwrap_or(0) })
-    }
-
-    pub fn scan_values(
-        &mut self,
-        state: &impl StateRead,
-        rows: &mut RowCache,
-        key_range: KeyRange,
-        visit: &mut ScanVisitor,
-    ) -> Result<(), HostError> {
-        if self.writes.is_empty() {
-            return Ok(rows.scan_values(state, &self.space, key_range, visit)?);
-        }
-        let KeyRange { start, end, direction } = key_range;
-        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start)));
-        let mut range = self.writes.range::<[u8], _>((Bound::Included(start), end));
-        let is_forward = direction == Direction::Forward;
-        let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
-        let mut emit_entry = |key: &[u8], value: Option<&[u8]>| match value {
-            Some(value) => visit(key, value),
+    /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the old value if this
+    /// transaction has neither written nor just read it, which depends on no cache.
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, StateError> {
+        let lookup = self.log.find_key(key);
+        let last_read = self.last_read.filter(|_| self.last_read_key[..] == *key);
+        let (old_length, stored) = match lookup.index {
+            Some(index) => (self.log.get_value(index).map(|value| value.len()), self.log.get_stored_entry(index)),
             None => {
-                self.skipped_count += 1;
-                ControlFlow::Continue(())
+                let (length, hint) = last_read.map_or_else(|| self.rows.get_value_length(key), Ok)?;
+                (length, StoredEntry { exists: length.is_some(), hint })
             }
         };
+        self.log.push_write(lookup, key, value, stored);
+
+        let (effects, new_length) = (&mut self.effects, value.map(<[u8]>::len));
+        let is_rewrite = lookup.index.is_some_and(|index| index >= effects.write_range.start);
+        let fixed_bytes = self.rows.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
+        let measure_entry = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
+        effects.write_range.end += 1;
+        effects.growth_bytes += measure_entry(new_length) - measure_entry(old_length);
+        effects.written_bytes += new_length.unwrap_or(0) as u64;
+        effects.written_bytes -= old_length.filter(|_| is_rewrite).unwrap_or(0) as u64;
+        Ok(old_length.filter(|_| !is_rewrite && last_read.is_none()).unwrap_or(0))
+    }
+
+    pub fn scan_values(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        if self.effects.write_range.end == 0 {
+            return Ok(self.rows.scan_values(key_range, visit)?);
+        }
+        let (is_forward, mut range) = (key_range.direction == Direction::Forward, self.log.iter_range(key_range));
+        let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
         let mut merge_entry = |stored: Option<(&[u8], &[u8])>| {
             let is_next =
                 |key: &[u8]| stored.is_none_or(|(stored, _)| if is_forward { key <= stored } else { key >= stored });
-            while let Some((key, write)) = writes.next_if(|(key, _)| is_next(key)) {
-                emit_entry(key, write.value.as_deref())?;
-                if stored.is_some_and(|(stored, _)| stored == &key[..]) {
+            while let Some((key, index, value)) = writes.next_if(|(key, ..)| is_next(key)) {
+                match value {
+                    Some(value) => visit(key, &value)?,
+                    None => self.skipped_count += u64::from(index >= self.effects.write_range.start),
+                }
+                if stored.is_some_and(|(stored, _)| stored == key) {
                     return ControlFlow::Continue(());
                 }
             }
-            stored.map_or(ControlFlow::Continue(()), |(key, value)| emit_entry(key, Some(value)))
+            stored.map_or(ControlFlow::Continue(()), |(key, value)| visit(key, value))
         };
         let mut flow = ControlFlow::Continue(());
-        rows.scan_values(state, &self.space, key_range, &mut |key, value| {
+        self.rows.scan_values(key_range, &mut |key, value| {
             flow = merge_entry(Some((key, value)));
             flow
         })?;
@@ -153,31 +128,19 @@ impl StorageBuffer {
         }
         Ok(())
     }
-
-    pub fn commit_writes(mut self, state: &mut impl StateWrite, rows: &mut RowCache) -> SpareWrites {
-        let mut tree_key = self.space.build_key(&[]);
-        while let Some((key, write)) = self.writes.pop_first() {
-            rows.set_value(&self.space, &key, write.value.as_deref());
-            tree_key.truncate(self.space.get_prefix_length());
-            tree_key.extend_from_slice(&key);
-            match (write.value, write.was_stored) {
-                (Some(value), true) => state.put(&tree_key, value),
-                (Some(value), false) => state.put_new(&tree_key, value),
-                (None, true) => state.delete(&tree_key),
-                (None, false) => {}
-            }
-        }
-        SpareWrites(self.writes)
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::prelude::*;
-    use ssc_types::MemoryState;
+    use ssc_types::{Bytes, MemoryState, StateWrite};
 
     use super::*;
     use crate::keys::build_storage_prefix;
+    use crate::service_state::ServiceStates;
+    use crate::services::Service;
 
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
@@ -185,8 +148,11 @@ mod tests {
 
     proptest! {
         #[test]
-        fn buffer_matches_an_ordered_map(
-            transactions in prop::collection::vec(prop::collection::vec((generate_key(), any::<Option<u8>>()), 0..12), 1..4),
+        fn view_matches_an_ordered_map(
+            transactions in prop::collection::vec(
+                (prop::collection::vec((generate_key(), any::<Option<u8>>()), 0..12), 0..4u8),
+                1..8,
+            ),
             (start, end) in (generate_key(), prop::option::of(generate_key())),
             (is_forward, max_count) in (any::<bool>(), 1..14usize),
         ) {
@@ -194,15 +160,17 @@ mod tests {
             for other_service_id in [126, 128, 255, 127 + (1 << 14)] {
                 state.put(&build_storage_prefix(other_service_id), Bytes::new());
             }
-            let rows = &mut RowCache::new(2000);
-            for writes in transactions {
-                let mut buffer = StorageBuffer::new(KeySpace::new(127, 0), SpareWrites::default());
+            let (mut states, service) = (ServiceStates::new(20_000), Service { id: 127, ..Service::default() });
+            for (writes, ending) in transactions {
+                let committed_model = model.clone();
+                states.activate_service(&mut state, service.id)?;
+                let mut view = states.begin_transaction(&state, &service)?;
                 for (key, length) in writes {
                     if length.is_some_and(|length| length % 2 == 0) {
-                        prop_assert_eq!(buffer.get_value(&state, rows, &key)?, model.get(&key).cloned());
+                        prop_assert_eq!(view.get_value(&key)?.map(StorageValue::into_bytes), model.get(&key).cloned());
                     }
-                    let value = length.map(|length| Bytes::from(vec![length; length.into()]));
-                    buffer.set_value(&state, rows, &key, value.clone())?;
+                    let value = length.map(|length| Bytes::from(vec![length; usize::from(length) * 20]));
+                    view.set_value(&key, value.as_deref())?;
                     match value {
                         Some(value) => model.insert(key, value),
                         None => model.remove(&key),
@@ -216,15 +184,23 @@ mod tests {
                 }
                 expected.truncate(max_count);
                 let mut entries = Vec::new();
-                buffer.scan_values(&state, rows, KeyRange { start: &start, end: end.as_deref(), direction }, &mut |key, value| {
+                view.scan_values(KeyRange { start: &start, end: end.as_deref(), direction }, &mut |key, value| {
                     entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
                     if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
                 })?;
                 prop_assert_eq!(entries, expected);
-                size_bytes += buffer.get_growth_bytes();
+                let effects = view.effects;
                 let expected_bytes: u64 = model.iter().map(|(key, value)| compute_entry_bytes(key, value) + 2).sum();
-                prop_assert_eq!(size_bytes, expected_bytes as i64);
-                buffer.commit_writes(&mut state, rows);
+                prop_assert_eq!(size_bytes + effects.growth_bytes, expected_bytes as i64);
+                if ending == 0 {
+                    model = committed_model;
+                    continue;
+                }
+                size_bytes += effects.growth_bytes;
+                states.commit_writes(&effects);
+                if ending == 1 {
+                    states.flush_writes(&mut state)?;
+                }
             }
         }
     }

@@ -87,6 +87,10 @@ impl TimerEffects {
         self.cancelled.values().map(move |timer| timer.key.build_method_key(service_id))
     }
 
+    pub fn iter_new_keys(&mut self) -> impl Iterator<Item = &mut TimerKey> {
+        self.unnamed.iter_mut().chain(self.named.values_mut()).map(|(key, _)| key)
+    }
+
     /// Adds `timer`, whose name no pending timer has.
     pub fn add_timer(&mut self, key: TimerKey, timer: MethodTimer) {
         self.growth_bytes += timer.measure_size() as i64;

@@ -22,7 +22,7 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
 use crate::error_reports::ErrorKind;
-use crate::host::{Effects, Reservation, TransactionHost, TransactionState};
+use crate::host::{Effects, Reservation, TransactionState};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::{decode_record, read_required};
@@ -197,7 +197,7 @@ impl BlockContext<'_> {
             argument,
             reservations: self.release_reservations(service.id, &mut invocation.slots),
             slots: &mut invocation.slots,
-            effects: Effects::new(&service, std::mem::take(&mut self.state.spare_writes)),
+            effects: Effects::default(),
         };
         let Transaction { fuel_used, end } =
             self.run_guest(frame.module_id, entry, self.limits.max_transaction_fuel, &mut transaction)?;
@@ -206,7 +206,7 @@ impl BlockContext<'_> {
 
         // The new module may admit other subscribers.
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
-        let mut verdict = self.judge_transaction(&mut transaction, entry, frame.await_count, end);
+        let mut verdict = self.compute_verdict(&mut transaction, entry, frame.await_count, end);
         if let Origin::Request(origin @ RequestOrigin { holds_idempotency_key: true, .. }) = &frame.origin {
             let has_effects = match verdict {
                 Verdict::Commit(_) => !transaction.effects.is_empty(),
@@ -243,9 +243,10 @@ impl BlockContext<'_> {
             if service.snapshot_id != 0 {
                 let timer_keys = transaction.effects.timers.iter_deleted_keys(service.id);
                 let event_keys = self.list_replaced_event_keys(&service, &transaction.effects.events);
+                let storage_keys = self.state.service_states.list_written_keys(&transaction.effects.storage);
                 self.save_preimages(
                     &mut transaction.service,
-                    transaction.effects.storage.iter_keys().chain(event_keys).chain(timer_keys),
+                    storage_keys.into_iter().chain(event_keys).chain(timer_keys),
                 )?;
             }
             new_service = self.commit_effects(transaction);
@@ -286,20 +287,6 @@ impl BlockContext<'_> {
         self.make_module_resident(module_id).map(|fuel| self.charge_fuel(fuel))
     }
 
-    pub fn run_guest(
-        &mut self,
-        module_id: u64,
-        entry: Entry,
-        fuel_limit: u64,
-        transaction: &mut TransactionState,
-    ) -> Result<Transaction, ExecutionError> {
-        let Self { registry, time, tree, state, modules, output, .. } = self;
-        let (runtime, module) = modules.load_module(*tree, module_id)?;
-        output.statistics.transaction_count += 1;
-        let mut host = TransactionHost { registry, time: *time, tree, state, output, transaction };
-        Ok(runtime.run(module, entry, fuel_limit, &mut host)?)
-    }
-
     /// Prepares `slots` for a transaction, and returns the credits that were reserved for each callee.
     fn release_reservations(
         &mut self,
@@ -320,13 +307,7 @@ impl BlockContext<'_> {
         reservations
     }
 
-    fn judge_transaction(
-        &self,
-        transaction: &mut TransactionState,
-        entry: Entry,
-        await_count: u32,
-        end: End,
-    ) -> Verdict {
+    fn compute_verdict(&self, transaction: &mut TransactionState, entry: Entry, await_count: u32, end: End) -> Verdict {
         let has_committed = await_count > 0;
         let discard = |reason, message| Verdict::Discard(build_failure(reason, has_committed, message));
         let is_deployment = matches!(entry, Entry::Init | Entry::PostUpgrade);

@@ -143,17 +143,7 @@ impl Guest<'_> {
         if self.is_query { Err(create_trap(format!("a query may not use {name}"))) } else { Ok(()) }
     }
 
-    /// Returns the length of `value`, and copies it to `destination` or keeps it for `copy_result`.
-    pub fn return_value(&mut self, destination: Span, value: Bytes) -> Result<i32, Interruption> {
-        let length = value.len();
-        self.fuel.charge_cost(fuel::compute_copy_cost(length))?;
-        if !destination.write_to(&mut self.instance.memory, &value)? {
-            *self.pending_result = Some(PendingResult::Value(value));
-        }
-        Ok(length as i32)
-    }
-
-    /// Like [`Self::return_value`], for the content of [`InstanceState::buffer`].
+    /// Returns the length of [`InstanceState::buffer`], and copies it to `destination` or keeps it for `copy_result`.
     pub fn return_buffer(&mut self, destination: Span) -> Result<i32, Interruption> {
         let InstanceState { memory, buffer, .. } = self.instance;
         self.fuel.charge_cost(fuel::compute_copy_cost(buffer.len()))?;

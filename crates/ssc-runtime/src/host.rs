@@ -45,6 +45,37 @@ pub enum HandleResult {
     Ready,
 }
 
+/// The value of a storage entry. Neither variant needs a copy before the one into the guest's memory.
+#[derive(Clone, Debug)]
+pub enum StorageValue<'a> {
+    /// A value in a buffer of the host.
+    Borrowed(&'a [u8]),
+    /// A value with its own reference count.
+    Shared(Bytes),
+}
+
+impl StorageValue<'_> {
+    /// Returns the value as `Bytes`, for which a borrowed one is copied.
+    pub fn into_bytes(self) -> Bytes {
+        match self {
+            Self::Borrowed(value) => Bytes::copy_from_slice(value),
+            Self::Shared(value) => value,
+        }
+    }
+}
+
+impl std::ops::Deref for StorageValue<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(value) => value,
+            Self::Shared(value) => value,
+        }
+    }
+}
+
 /// The environment of one transaction. Every method must be deterministic.
 ///
 /// Before it calls a method, the runtime charges fuel, validates names and sizes, and fails a query that writes,
@@ -66,7 +97,7 @@ pub trait Host {
     fn get_time(&self) -> Timestamp;
 
     /// Returns the value of `key` in the storage of the service, including the writes of this transaction.
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError>;
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError>;
 
     /// Sets the value of `key`.
     ///

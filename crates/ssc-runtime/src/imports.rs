@@ -142,10 +142,13 @@ fn check_key(key: Span) -> ImportResult<()> {
 fn storage_get(guest: &mut Guest, key: Span, destination: Span) -> ImportResult<i32> {
     check_key(key)?;
     guest.fuel.charge_cost(fuel::STORAGE_READ)?;
-    match guest.host.get_value(key.read_from(&guest.instance.memory)?)? {
-        Some(value) => guest.return_value(destination, value),
-        None => Ok(NO_VALUE),
+    let Some(value) = guest.host.get_value(key.read_from(&guest.instance.memory)?)? else { return Ok(NO_VALUE) };
+    let length = value.len();
+    guest.fuel.charge_cost(fuel::compute_copy_cost(length))?;
+    if !destination.write_to(&mut guest.instance.memory, &value)? {
+        *guest.pending_result = Some(PendingResult::Value(value.into_bytes()));
     }
+    Ok(length as i32)
 }
 
 fn storage_put(guest: &mut Guest, key: Span, value: Span) -> ImportResult<()> {

@@ -1,5 +1,7 @@
 //! A loaded module, and its promotion from Winch to Cranelift.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use ssc_types::Bytes;
 use wasmtime::InstancePre;
@@ -20,14 +22,14 @@ const MAX_OPTIMIZATION_COST: u64 = 600_000;
 pub struct Module {
     compiled: InstancePre<StoreState>,
     compiler: Compiler,
-    template: InstanceTemplate,
+    template: Arc<InstanceTemplate>,
     /// Absent until the first transaction, and after one that ended in an error or a panic.
     instance: Option<Box<Instance>>,
-    methods: HashMap<Box<str>, Method>,
+    methods: Arc<HashMap<Box<str>, Method>>,
     init_index: Option<usize>,
     post_upgrade_index: Option<usize>,
     resume_index: Option<usize>,
-    interface: Option<Box<str>>,
+    interface: Option<Arc<str>>,
     /// Present until it is taken, if the module is within the limits for Cranelift.
     compile_job: Option<CompileJob>,
     fuel_until_hot: u64,
@@ -78,17 +80,35 @@ impl Module {
         Ok(Self {
             compiled,
             compiler,
-            template: InstanceTemplate::new(&parsed),
+            template: Arc::new(InstanceTemplate::new(&parsed)),
             instance: None,
-            methods: methods.collect(),
+            methods: Arc::new(methods.collect()),
             init_index: find_entry(EntryPoint::Init),
             post_upgrade_index: find_entry(EntryPoint::PostUpgrade),
             resume_index: find_entry(EntryPoint::Resume),
-            interface: parsed.interface.map(Box::from),
+            interface: parsed.interface.map(Arc::from),
             compile_job: can_optimize.then(|| CompileJob { runtime: runtime.clone(), rewritten: rewritten.into() }),
             fuel_until_hot: optimization_cost.saturating_mul(HOT_FUEL_PER_COST),
             load_cost: LoadCost::new(&parsed, wasm.len()),
         })
+    }
+
+    /// Returns a module for another thread, which shares the present code and gets its own instance.
+    pub fn fork_module(&self) -> Self {
+        Self {
+            compiled: self.compiled.clone(),
+            template: self.template.clone(),
+            instance: None,
+            methods: self.methods.clone(),
+            interface: self.interface.clone(),
+            compile_job: None,
+            ..*self
+        }
+    }
+
+    /// Counts `fuel`, which a fork has used, towards the optimization of this module.
+    pub fn add_fork_fuel(&mut self, fuel: u64) {
+        self.fuel_until_hot = self.fuel_until_hot.saturating_sub(fuel);
     }
 
     /// Returns the update or query with this name.

@@ -47,6 +47,12 @@ pub trait StateWrite: StateRead {
     /// Like [`Self::put`], for a key that has no value. Deleting it before the next flush leaves no tombstone.
     fn put_new(&mut self, key: &[u8], value: Bytes);
 
+    /// Like [`Self::put`], or [`Self::put_new`] if `is_new`, for a value that has no allocation of its own.
+    fn put_slice(&mut self, key: &[u8], value: &[u8], is_new: bool) {
+        let value = Bytes::copy_from_slice(value);
+        if is_new { self.put_new(key, value) } else { self.put(key, value) }
+    }
+
     /// Like [`Self::put`], but the entry disappears when the block time exceeds `expiry`.
     fn put_expiring(&mut self, key: &[u8], value: Bytes, expiry: Timestamp);
 

@@ -5,8 +5,6 @@
 //! with trials for the account key and for the first signer. Only a difference is a refusal, because the effects of the
 //! first update may make the method fail for everybody.
 
-use std::collections::BTreeMap;
-
 use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{CallOutcome, Caller, DeviceUse, FailureReason, MethodCall, PublicKey, ServiceName, StateWrite};
 
@@ -14,11 +12,11 @@ use super::{KeyRecord, KeyReference};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
-use crate::host::{Effects, TransactionState};
+use crate::host::TransactionState;
 use crate::invocation::Slots;
 use crate::keys::{Key, read_record};
 use crate::services::Service;
-use crate::task::{CallPayload, InvocationKey};
+use crate::task::CallPayload;
 use crate::transaction::build_failure;
 
 /// What a discarded transaction would have done.
@@ -118,17 +116,8 @@ impl BlockContext<'_> {
         let Some(method) = module.find_method(method.as_str()) else { return Ok(Trial::default()) };
         let caller =
             device.map_or(Caller::User(account), |device| Caller::Device { account, device: Box::new(device) });
-        let mut transaction = TransactionState {
-            name,
-            service,
-            key: InvocationKey { service_id: service.id, invocation_id: 0 },
-            caller: &caller,
-            depth: 0,
-            argument,
-            slots: &mut Slots::default(),
-            reservations: BTreeMap::new(),
-            effects: Effects::new(&service, Default::default()),
-        };
+        let mut slots = Slots::default();
+        let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
         let (log_line_count, refused_call_count) = (self.output.logs.len(), self.output.statistics.refused_call_count);
         let Transaction { fuel_used, end } = self.run_guest(
             service.module_id,
@@ -149,7 +138,7 @@ impl BlockContext<'_> {
             has_read_device: effects.has_read_device.get(),
             outcome,
             has_effects,
-            written_keys: effects.storage.iter_keys().collect(),
+            written_keys: self.state.service_states.list_written_keys(&effects.storage),
             calls: effects.calls.iter().map(|call| (call.service.clone(), call.payload.clone())).collect(),
         };
         self.discard_effects(transaction, 0);

@@ -2,7 +2,7 @@
 //!
 //! The rejection lists the *objections* of all checks, because forcing the deployment overrides all of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ssc_runtime::{End, Entry, Method, MethodKind};
 use ssc_types::{Bytes, Caller, FieldFormat, MethodName, RejectionReason, ServiceName, Upgrade};
@@ -11,11 +11,10 @@ use super::schema::ModuleSchema;
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
-use crate::host::{Effects, TransactionState};
+use crate::host::TransactionState;
 use crate::invocation::Slots;
 use crate::keys::{Key, Table, read_required, scan_records};
 use crate::services::Service;
-use crate::task::InvocationKey;
 
 /// The arguments without a parameter: no bytes, and the CBOR of null, `[]` and `{}`.
 const EMPTY_ARGUMENTS: [&[u8]; 4] = [&[], &[0xf6], &[0x80], &[0xa0]];
@@ -150,17 +149,8 @@ impl BlockContext<'_> {
         fuel_limit: u64,
     ) -> CommandResult<End> {
         let service = Service { module_id, ..Service::default() };
-        let mut transaction = TransactionState {
-            name,
-            service,
-            key: InvocationKey::default(),
-            caller: &Caller::Service(name.clone()),
-            depth: 0,
-            argument,
-            slots: &mut Slots::default(),
-            reservations: BTreeMap::new(),
-            effects: Effects::new(&service, Default::default()),
-        };
+        let (caller, mut slots) = (Caller::Service(name.clone()), Slots::default());
+        let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
         let (entry, line_count) = (Entry::Method(Method { kind: MethodKind::Query, ..method }), self.output.logs.len());
         let result = self.run_guest(module_id, entry, fuel_limit, &mut transaction)?;
         self.output.logs.truncate(line_count);

@@ -10,12 +10,14 @@ mod page;
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-use foldhash::HashMap;
+pub use page::RowHint;
 use page::{Page, RowValue};
 use smallvec::SmallVec;
-use ssc_types::{Bytes, Direction, ScanVisitor, StateError, StateRead, prefetch_value};
+use ssc_runtime::StorageValue;
+use ssc_types::{Direction, ScanVisitor, StateError, StateRead};
 
-use crate::keys::{Key, build_storage_end, build_storage_prefix, join_key, read_required};
+use crate::keys::{Key, build_storage_end, build_storage_key, read_required};
+use crate::services::Service;
 
 /// A load stops at either limit. A page is split at 1.5 times the rows or twice the bytes.
 const PAGE_ROW_COUNT: usize = if cfg!(test) { 2 } else { 128 };
@@ -27,46 +29,32 @@ const LOAD_COST_BYTES: i64 = 8 << 10;
 /// What a miss pays towards the next load, while the cache has room and once it is full.
 const FILLING_MISS_CREDIT_BYTES: i64 = 8 << 10;
 const FULL_MISS_CREDIT_BYTES: i64 = 128;
-/// The misses of this many services overlap.
-pub const PREFETCHED_SERVICE_COUNT: usize = 16;
 const MAX_PREFETCHED_PAGE_COUNT: usize = 2;
 /// A scan prefetches this many rows ahead.
 const SCAN_LOOKAHEAD_COUNT: usize = 6;
 
-/// Identifies the storage of one service.
-#[derive(Clone, Debug)]
-pub struct KeySpace {
+/// The storage of one service in the state tree.
+struct KeySpace<'a, State> {
+    state: &'a State,
     service_id: u64,
+    /// It affects only which pages are loaded.
     storage_bytes: u64,
-    may_load_pages: bool,
-    prefix: Key,
 }
 
-impl KeySpace {
-    /// `storage_bytes` affects only which pages are loaded.
-    pub fn new(service_id: u64, storage_bytes: u64) -> Self {
-        Self { service_id, storage_bytes, may_load_pages: true, prefix: build_storage_prefix(service_id) }
+impl<State: StateRead> KeySpace<'_, State> {
+    fn get_prefix_length(&self) -> usize {
+        2 + (self.service_id | 1).ilog2() as usize / 7
     }
 
-    /// Returns a key space whose misses neither load a page nor pay for one.
-    pub fn without_loads(service_id: u64) -> Self {
-        Self { may_load_pages: false, ..Self::new(service_id, 0) }
+    fn build_key(&self, key: &[u8]) -> Key {
+        build_storage_key(self.service_id, key)
     }
 
-    /// Returns by how much a key in the state tree is longer than the service's key.
-    pub fn get_prefix_length(&self) -> usize {
-        self.prefix.len()
-    }
-
-    /// Returns the key in the state tree of the service's `key`.
-    pub fn build_key(&self, key: &[u8]) -> Key {
-        join_key(&self.prefix, key)
-    }
-
-    fn scan_tree(&self, state: &impl StateRead, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
+    fn scan_tree(&self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
         let end = range.end.map_or_else(|| build_storage_end(self.service_id), |end| self.build_key(end));
-        state.scan(&self.build_key(range.start), &end, range.direction, &mut |key, value| {
-            visit(&key[self.prefix.len()..], value)
+        let prefix_length = self.get_prefix_length();
+        self.state.scan(&self.build_key(range.start), &end, range.direction, &mut |key, value| {
+            visit(&key[prefix_length..], value)
         })
     }
 }
@@ -106,57 +94,177 @@ fn build_range_from(key: &[u8]) -> KeyRange<'_> {
     KeyRange { start: key, end: None, direction: Direction::Forward }
 }
 
-/// The cached pages of all services.
+/// The memory of the row caches of many services. Each thread has one, of which the first owns the others' pages.
 #[derive(Debug, Default)]
-pub struct RowCache {
-    capacity_bytes: usize,
-    size_bytes: usize,
-    /// The disjoint pages of each service, in key order. Service IDs are never reused.
-    services: HashMap<u64, SmallVec<[Page; 1]>>,
+pub struct CacheBudget {
+    capacity_bytes: i64,
+    size_bytes: i64,
     /// The service and the start of each page, in the order in which the eviction visits them.
     eviction_queue: VecDeque<(u64, Box<[u8]>)>,
     load_credit_bytes: i64,
 }
 
-impl RowCache {
-    pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, ..Self::default() }
+impl CacheBudget {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self { capacity_bytes: capacity_bytes as i64, ..Self::default() }
     }
 
-    pub fn get_value(
-        &mut self,
-        state: &impl StateRead,
-        space: &KeySpace,
-        key: &[u8],
-    ) -> Result<Option<Bytes>, StateError> {
-        let page = self.find_or_load_page(state, space, build_range_from(key))?;
-        match page.map(|page| page.read_value(key)) {
-            Some(None) => Ok(None),
-            Some(Some(RowValue::Inline(value))) => Ok(Some(Bytes::copy_from_slice(value))),
-            Some(Some(RowValue::Large(_))) | None => state.get(&space.build_key(key)),
+    /// Returns the service whose [`RowCache::evict_page`] must be called next, while the capacity is exceeded.
+    #[inline]
+    pub fn find_eviction_candidate(&self) -> Option<u64> {
+        (self.size_bytes > self.capacity_bytes).then(|| self.eviction_queue[0].0)
+    }
+
+    /// Returns whether a page may be loaded: the misses have paid for the earlier loads, and no eviction is due.
+    fn pay_for_miss(&mut self) -> bool {
+        let is_filling = self.size_bytes + (PAGE_BYTES as i64) < self.capacity_bytes - self.capacity_bytes / 8;
+        self.load_credit_bytes += if is_filling { FILLING_MISS_CREDIT_BYTES } else { FULL_MISS_CREDIT_BYTES };
+        self.load_credit_bytes > 0 && self.size_bytes < self.capacity_bytes
+    }
+}
+
+/// The cached pages of one service.
+#[derive(Debug, Default)]
+pub struct RowCache {
+    /// Disjoint, and in key order.
+    pages: SmallVec<[Page; 1]>,
+}
+
+impl RowCache {
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// Loads the pages into the CPU cache, unless there are too many to guess which is used next.
+    pub fn prefetch_pages(&self) {
+        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
+            self.pages.iter().for_each(Page::prefetch_contents);
         }
     }
 
-    pub fn get_value_length(
+    /// Mirrors a write to the state tree. `None` is a deletion.
+    pub fn set_value(
         &mut self,
-        state: &impl StateRead,
-        space: &KeySpace,
-        key: &[u8],
-    ) -> Result<Option<usize>, StateError> {
-        Ok(match self.find_or_load_page(state, space, build_range_from(key))? {
-            Some(page) => page.find_row(key).map(|index| page.get_row(index).1.get_length()),
-            None => state.get(&space.build_key(key))?.map(|value| value.len()),
+        budget: &mut CacheBudget,
+        service_id: u64,
+        (key, hint): (&[u8], RowHint),
+        value: Option<&[u8]>,
+    ) {
+        let Ok(index) = build_range_from(key).locate_page(&self.pages) else { return };
+        let page = &mut self.pages[index];
+        budget.size_bytes -= page.compute_memory_bytes();
+        page.set_value(key, hint, value);
+        let is_oversized = page.get_row_count() > PAGE_ROW_COUNT * 3 / 2 || page.get_live_bytes() > 2 * PAGE_BYTES;
+        let upper = is_oversized.then(|| page.split_off_half());
+        budget.size_bytes += page.compute_memory_bytes();
+        if let Some(upper) = upper {
+            self.insert_page(budget, service_id, index + 1, upper);
+        }
+    }
+
+    /// Removes the page of [`CacheBudget::find_eviction_candidate`], or queues it again if it was used.
+    pub fn evict_page(&mut self, budget: &mut CacheBudget) {
+        let (service_id, start) = budget.eviction_queue.pop_front().expect("there is a candidate");
+        let index = build_range_from(&start).locate_page(&self.pages).expect("a page contains its start");
+        if std::mem::take(&mut self.pages[index].is_referenced) {
+            return budget.eviction_queue.push_back((service_id, start));
+        }
+        budget.size_bytes -= self.pages.remove(index).compute_memory_bytes();
+        if 4 * self.pages.len() < self.pages.capacity() {
+            self.pages.shrink_to_fit();
+        }
+    }
+
+    fn insert_page(&mut self, budget: &mut CacheBudget, service_id: u64, index: usize, page: Page) {
+        budget.size_bytes += page.compute_memory_bytes();
+        budget.eviction_queue.push_back((service_id, page.start.clone()));
+        self.pages.insert(index, page);
+    }
+
+    #[inline]
+    fn find_or_load_page(
+        &mut self,
+        budget: &mut CacheBudget,
+        space: &KeySpace<impl StateRead>,
+        range: KeyRange,
+    ) -> Result<Option<&mut Page>, StateError> {
+        let mut location = range.locate_page(&self.pages);
+        if let Err(index) = location
+            && budget.pay_for_miss()
+        {
+            self.load_page(budget, space, range, index)?;
+            location = range.locate_page(&self.pages);
+        }
+        Ok(location.ok().map(|index| {
+            let page = &mut self.pages[index];
+            page.is_referenced = true;
+            page
+        }))
+    }
+
+    /// Loads a page from the gap before the page at `index`, in which `missed` begins.
+    #[cold]
+    fn load_page(
+        &mut self,
+        budget: &mut CacheBudget,
+        space: &KeySpace<impl StateRead>,
+        missed: KeyRange,
+        index: usize,
+    ) -> Result<(), StateError> {
+        let (lower, upper) = self.pages.split_at(index);
+        let start = lower.last().and_then(|page| page.end.as_deref()).unwrap_or_default();
+        let end = upper.first().map(|page| &*page.start);
+        let range = match missed.direction {
+            _ if space.storage_bytes <= SMALL_SERVICE_BYTES => KeyRange { start, end, direction: Direction::Forward },
+            Direction::Forward => KeyRange { end, ..missed },
+            Direction::Reverse => KeyRange { start, ..missed },
+        };
+        let (page, read_bytes) = read_page(space, range)?;
+        budget.load_credit_bytes = budget.load_credit_bytes.min(0) - LOAD_COST_BYTES - read_bytes as i64;
+        self.insert_page(budget, space.service_id, index, page);
+        Ok(())
+    }
+}
+
+/// Reads the storage of one service in the state tree through its row cache.
+pub struct RowReader<'a, State> {
+    space: KeySpace<'a, State>,
+    cache: &'a mut RowCache,
+    budget: &'a mut CacheBudget,
+}
+
+impl<'a, State: StateRead> RowReader<'a, State> {
+    pub fn new(state: &'a State, service: &Service, cache: &'a mut RowCache, budget: &'a mut CacheBudget) -> Self {
+        Self { space: KeySpace { state, service_id: service.id, storage_bytes: service.storage_bytes }, cache, budget }
+    }
+
+    /// Returns by how much a key in the state tree is longer than the service's key.
+    pub fn get_prefix_length(&self) -> usize {
+        self.space.get_prefix_length()
+    }
+
+    #[inline]
+    pub fn get_value(&mut self, key: &[u8]) -> Result<(Option<StorageValue<'_>>, RowHint), StateError> {
+        let page = self.cache.find_or_load_page(self.budget, &self.space, build_range_from(key))?;
+        Ok(match page.map(|page| page.read_value(key)) {
+            Some(None) => (None, RowHint::default()),
+            Some(Some((RowValue::Inline(value), hint))) => (Some(StorageValue::Borrowed(value)), hint),
+            Some(Some((RowValue::Large, _))) | None => {
+                (self.space.state.get(&self.space.build_key(key))?.map(StorageValue::Shared), RowHint::default())
+            }
         })
     }
 
-    /// Visits the entries of `range` until `visit` breaks. From the first uncached key on, it scans `state`.
-    pub fn scan_values(
-        &mut self,
-        state: &impl StateRead,
-        space: &KeySpace,
-        range: KeyRange,
-        visit: &mut ScanVisitor,
-    ) -> Result<(), StateError> {
+    #[inline]
+    pub fn get_value_length(&mut self, key: &[u8]) -> Result<(Option<usize>, RowHint), StateError> {
+        Ok(match self.cache.find_or_load_page(self.budget, &self.space, build_range_from(key))? {
+            Some(page) => page.find_value_length(key),
+            None => (self.space.state.get(&self.space.build_key(key))?.map(|value| value.len()), RowHint::default()),
+        })
+    }
+
+    /// Visits the entries of `range` until `visit` breaks. From the first uncached key on, it scans the state tree.
+    pub fn scan_values(&mut self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
         let mut position: Option<Key> = None;
         loop {
             let remainder = match (&position, range.direction) {
@@ -167,131 +275,22 @@ impl RowCache {
             if remainder.is_empty() {
                 return Ok(());
             }
-            let Some(page) = self.find_or_load_page(state, space, remainder)? else {
-                return space.scan_tree(state, remainder, visit);
+            let Some(page) = self.cache.find_or_load_page(self.budget, &self.space, remainder)? else {
+                return self.space.scan_tree(remainder, visit);
             };
-            match scan_page(state, space, page, remainder, visit)? {
+            match scan_page(&self.space, page, remainder, visit)? {
                 Some(bound) => position = Some(Key::from_slice(bound)),
                 None => return Ok(()),
-            }
-        }
-    }
-
-    /// Loads the pages of services into the CPU cache, unless one has too many to guess which is used next.
-    pub fn prefetch_services(&self, service_ids: &[u64]) {
-        for ids in service_ids.chunks(PREFETCHED_SERVICE_COUNT) {
-            let mut services = [&[][..]; PREFETCHED_SERVICE_COUNT];
-            for (pages, id) in services.iter_mut().zip(ids) {
-                *pages =
-                    Some(self.get_pages(*id)).filter(|pages| pages.len() <= MAX_PREFETCHED_PAGE_COUNT).unwrap_or(&[]);
-                prefetch_value(*pages);
-            }
-            services.into_iter().flatten().for_each(Page::prefetch_contents);
-        }
-    }
-
-    /// Mirrors a write to the state tree. `None` is a deletion.
-    pub fn set_value(&mut self, space: &KeySpace, key: &[u8], value: Option<&[u8]>) {
-        let Some(pages) = self.services.get_mut(&space.service_id) else { return };
-        let Ok(index) = build_range_from(key).locate_page(pages) else { return };
-        let page = &mut pages[index];
-        self.size_bytes -= page.compute_memory_bytes();
-        page.set_value(key, value);
-        let is_oversized = page.get_row_count() > PAGE_ROW_COUNT * 3 / 2 || page.get_live_bytes() > 2 * PAGE_BYTES;
-        let upper = is_oversized.then(|| page.split_off_half());
-        self.size_bytes += page.compute_memory_bytes();
-        if let Some(upper) = upper {
-            self.insert_page(space.service_id, index + 1, upper);
-        }
-        self.evict_pages();
-    }
-
-    fn find_or_load_page(
-        &mut self,
-        state: &impl StateRead,
-        space: &KeySpace,
-        range: KeyRange,
-    ) -> Result<Option<&mut Page>, StateError> {
-        let locate_page = |cache: &Self| range.locate_page(cache.get_pages(space.service_id));
-        let mut location = locate_page(self);
-        if let Err(index) = location
-            && space.may_load_pages
-            && self.pay_for_miss()
-        {
-            self.load_page(state, space, range, index)?;
-            location = locate_page(self);
-        }
-        Ok(location.ok().map(|index| {
-            let page = &mut self.services.get_mut(&space.service_id).expect("the service has the page")[index];
-            page.is_referenced = true;
-            page
-        }))
-    }
-
-    fn get_pages(&self, service_id: u64) -> &[Page] {
-        self.services.get(&service_id).map_or(&[], |pages| pages)
-    }
-
-    /// Returns whether the misses have paid for the earlier loads.
-    fn pay_for_miss(&mut self) -> bool {
-        let has_room = self.size_bytes + PAGE_BYTES < self.capacity_bytes - self.capacity_bytes / 8;
-        self.load_credit_bytes += if has_room { FILLING_MISS_CREDIT_BYTES } else { FULL_MISS_CREDIT_BYTES };
-        self.load_credit_bytes > 0
-    }
-
-    /// Loads a page from the gap before the page at `index`, in which `missed` begins.
-    fn load_page(
-        &mut self,
-        state: &impl StateRead,
-        space: &KeySpace,
-        missed: KeyRange,
-        index: usize,
-    ) -> Result<(), StateError> {
-        let (lower, upper) = self.get_pages(space.service_id).split_at(index);
-        let start = lower.last().and_then(|page| page.end.as_deref()).unwrap_or_default();
-        let end = upper.first().map(|page| &*page.start);
-        let range = match missed.direction {
-            _ if space.storage_bytes <= SMALL_SERVICE_BYTES => KeyRange { start, end, direction: Direction::Forward },
-            Direction::Forward => KeyRange { end, ..missed },
-            Direction::Reverse => KeyRange { start, ..missed },
-        };
-        let (page, read_bytes) = read_page(state, space, range)?;
-        self.load_credit_bytes = self.load_credit_bytes.min(0) - LOAD_COST_BYTES - read_bytes as i64;
-        self.insert_page(space.service_id, index, page);
-        self.evict_pages();
-        Ok(())
-    }
-
-    fn insert_page(&mut self, service_id: u64, index: usize, page: Page) {
-        self.size_bytes += page.compute_memory_bytes();
-        self.eviction_queue.push_back((service_id, page.start.clone()));
-        self.services.entry(service_id).or_default().insert(index, page);
-    }
-
-    fn evict_pages(&mut self) {
-        while self.size_bytes > self.capacity_bytes {
-            let (service_id, start) = self.eviction_queue.pop_front().expect("the size is that of the queued pages");
-            let pages = self.services.get_mut(&service_id).expect("a queued page is cached");
-            let index = build_range_from(&start).locate_page(pages).expect("a page contains its start");
-            if std::mem::take(&mut pages[index].is_referenced) {
-                self.eviction_queue.push_back((service_id, start));
-                continue;
-            }
-            self.size_bytes -= pages.remove(index).compute_memory_bytes();
-            if pages.is_empty() {
-                self.services.remove(&service_id);
-            } else if 4 * pages.len() < pages.capacity() {
-                pages.shrink_to_fit();
             }
         }
     }
 }
 
 /// Returns the page at which `range` begins, and the number of bytes that were read for it.
-fn read_page(state: &impl StateRead, space: &KeySpace, range: KeyRange) -> Result<(Page, usize), StateError> {
+fn read_page(space: &KeySpace<impl StateRead>, range: KeyRange) -> Result<(Page, usize), StateError> {
     let expected_bytes = space.storage_bytes.min(PAGE_BYTES as u64 * 9 / 8) as usize;
     let (mut page, mut read_bytes) = (Page::new(range.start, range.end, expected_bytes), 0);
-    space.scan_tree(state, range, &mut |key, value| {
+    space.scan_tree(range, &mut |key, value| {
         read_bytes += key.len() + value.len();
         page.push_row(key, value);
         if page.get_row_count() < PAGE_ROW_COUNT && read_bytes < PAGE_BYTES {
@@ -309,8 +308,7 @@ fn read_page(state: &impl StateRead, space: &KeySpace, range: KeyRange) -> Resul
 
 /// Visits the rows of `page` in `range`. Returns the bound of the page at which the scan continues, if it does.
 fn scan_page<'a>(
-    state: &impl StateRead,
-    space: &KeySpace,
+    space: &KeySpace<impl StateRead>,
     page: &'a Page,
     range: KeyRange,
     visit: &mut ScanVisitor,
@@ -332,7 +330,7 @@ fn scan_page<'a>(
         let flow = match value {
             _ if is_outside => ControlFlow::Break(()),
             RowValue::Inline(value) => visit(key, value),
-            RowValue::Large(_) => visit(key, &read_required(state, &space.build_key(key))?),
+            RowValue::Large => visit(key, &read_required(space.state, &space.build_key(key))?),
         };
         if flow.is_break() {
             return Ok(None);
@@ -366,25 +364,31 @@ mod tests {
     fn reads_match_the_state_and_memory_stays_within_any_capacity() {
         for seed in 0..200 {
             let random = &mut ChaCha8Rng::seed_from_u64(seed);
-            let (mut state, mut cache) = (MemoryState::default(), RowCache::new(1 << random.random_range(8..20)));
+            let (mut state, budget) = (MemoryState::default(), &mut CacheBudget::new(1 << random.random_range(8..20)));
+            let mut caches: [RowCache; 3] = Default::default();
             for step in 0..1000 {
-                let space = KeySpace::new(random.random_range(127..130), random.random_range(0..1 << 19));
+                let (id, storage_bytes) = (random.random_range(127..130), random.random_range(0..1 << 19));
+                let (service, cache) =
+                    (Service { id, storage_bytes, ..Service::default() }, &mut caches[id as usize % 3]);
                 let (key, end) = (draw_key(random), Some(draw_key(random)).filter(|_| random.random()));
-                let (tree_key, expected) = (space.build_key(&key), state.get(&space.build_key(&key)).unwrap());
-                cache.load_credit_bytes = if random.random_ratio(1, 8) { 0 } else { cache.load_credit_bytes };
+                let (tree_key, hint) = (build_storage_key(id, &key), RowHint(random.random_range(0..3)));
+                let expected = state.get(&tree_key).unwrap();
+                budget.load_credit_bytes = if random.random_ratio(1, 8) { 0 } else { budget.load_credit_bytes };
+                let mut reader = RowReader::new(&state, &service, cache, budget);
+                assert_eq!(reader.get_prefix_length(), tree_key.len() - key.len());
                 match random.random_range(0..8) {
                     0 => {
                         state.delete(&tree_key);
-                        cache.set_value(&space, &key, None);
+                        cache.set_value(budget, id, (&key, hint), None);
                     }
                     1..4 => {
                         let value = vec![step as u8; random.random_range(0..3) << random.random_range(0..13)];
-                        cache.set_value(&space, &key, Some(&value));
+                        cache.set_value(budget, id, (&key, hint), Some(&value));
                         state.put(&tree_key, value.into());
                     }
-                    4 => assert_eq!(cache.get_value(&state, &space, &key).unwrap(), expected, "seed {seed}"),
+                    4 => assert_eq!(reader.get_value(&key).unwrap().0.as_deref(), expected.as_deref(), "seed {seed}"),
                     5 => {
-                        let length = cache.get_value_length(&state, &space, &key).unwrap();
+                        let (length, _) = reader.get_value_length(&key).unwrap();
                         assert_eq!(length, expected.map(|value| value.len()), "seed {seed}");
                     }
                     choice => {
@@ -392,16 +396,18 @@ mod tests {
                         let range = KeyRange { start: &key, end: end.as_deref(), direction };
                         let max_count = random.random_range(1..40);
                         assert_eq!(
-                            collect_entries(max_count, |visit| cache
-                                .scan_values(&state, &space, range, visit)
-                                .unwrap()),
-                            collect_entries(max_count, |visit| space.scan_tree(&state, range, visit).unwrap()),
+                            collect_entries(max_count, |visit| reader.scan_values(range, visit).unwrap()),
+                            collect_entries(max_count, |visit| reader.space.scan_tree(range, visit).unwrap()),
                             "seed {seed}"
                         );
                     }
                 }
-                let size_bytes: usize = cache.services.values().flatten().map(Page::compute_memory_bytes).sum();
-                assert!(size_bytes == cache.size_bytes && size_bytes <= cache.capacity_bytes, "seed {seed}");
+                while let Some(id) = budget.find_eviction_candidate() {
+                    caches[id as usize % 3].evict_page(budget);
+                }
+                let size_bytes: i64 =
+                    caches.iter().flat_map(|cache| &cache.pages).map(Page::compute_memory_bytes).sum();
+                assert!(size_bytes == budget.size_bytes && size_bytes <= budget.capacity_bytes, "seed {seed}");
             }
         }
     }

@@ -16,18 +16,13 @@ const PREFETCHED_ROW_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub enum RowValue<'a> {
     Inline(&'a [u8]),
-    /// The length of a value that only the state tree holds.
-    Large(usize),
+    /// A value that only the state tree holds.
+    Large,
 }
 
-impl RowValue<'_> {
-    pub fn get_length(self) -> usize {
-        match self {
-            Self::Inline(value) => value.len(),
-            Self::Large(length) => length,
-        }
-    }
-}
+/// The index at which a search found a row. It saves the next search, unless the row has moved.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RowHint(pub(super) u8);
 
 /// The position of a key and its value in [`Page::data`].
 #[derive(Clone, Copy, Debug)]
@@ -90,23 +85,28 @@ impl Page {
         self.live_bytes
     }
 
-    pub fn compute_memory_bytes(&self) -> usize {
+    pub fn compute_memory_bytes(&self) -> i64 {
         let bound_bytes = 2 * self.start.len() + self.end.as_ref().map_or(0, |end| end.len());
-        PAGE_OVERHEAD_BYTES + bound_bytes + self.data.capacity() + self.rows.capacity() * size_of::<Row>()
+        (PAGE_OVERHEAD_BYTES + bound_bytes + self.data.capacity() + self.rows.capacity() * size_of::<Row>()) as i64
     }
 
     pub fn get_row(&self, index: usize) -> (&[u8], RowValue<'_>) {
         let row = self.rows[index];
         let (key, value) = self.data[row.get_range()].split_at(row.key_length.into());
         let length = row.value_length as usize;
-        (key, if length > MAX_INLINE_VALUE_BYTES { RowValue::Large(length) } else { RowValue::Inline(value) })
+        (key, if length > MAX_INLINE_VALUE_BYTES { RowValue::Large } else { RowValue::Inline(value) })
     }
 
     /// Returns the value of `key`, and remembers its position for [`Self::prefetch_contents`].
-    pub fn read_value(&mut self, key: &[u8]) -> Option<RowValue<'_>> {
+    pub fn read_value(&mut self, key: &[u8]) -> Option<(RowValue<'_>, RowHint)> {
         let index = self.find_row(key)?;
         self.read_offset = self.rows[index].offset;
-        Some(self.get_row(index).1)
+        Some((self.get_row(index).1, RowHint(index as u8)))
+    }
+
+    pub fn find_value_length(&self, key: &[u8]) -> (Option<usize>, RowHint) {
+        let index = self.find_row(key);
+        (index.map(|index| self.rows[index].value_length as usize), RowHint(index.unwrap_or(0) as u8))
     }
 
     /// Loads what most transactions read into the CPU cache.
@@ -154,8 +154,9 @@ impl Page {
     }
 
     /// Sets the value of `key`, or removes its row if `value` is `None`.
-    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
-        match (self.find_row(key), value) {
+    pub fn set_value(&mut self, key: &[u8], RowHint(hint): RowHint, value: Option<&[u8]>) {
+        let is_hint_current = self.rows.get(usize::from(hint)).is_some_and(|row| row.get_key(&self.data) == key);
+        match (if is_hint_current { Some(hint.into()) } else { self.find_row(key) }, value) {
             (Some(index), Some(value)) => {
                 let was_read = self.rows[index].offset == self.read_offset;
                 self.rows[index] = self.write_row(key, value, Some(index));

@@ -61,7 +61,7 @@ impl BlockContext<'_> {
         let call_sizes = effects.calls.iter().map(|call| u64::from(compute_task_bytes(call.payload.argument.len())));
         DiskDemand {
             growth_bytes: effects.get_growth_bytes() + event_bytes,
-            written_bytes: effects.storage.compute_written_bytes(),
+            written_bytes: effects.storage.written_bytes,
             retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use ssc_runtime::{Handle, HandleResult, Host, HostError, OutgoingCall};
+use ssc_runtime::{Handle, HandleResult, Host, HostError, OutgoingCall, StorageValue};
 use ssc_types::{Bytes, CallOutcome, Caller, Direction, MethodName, Refusal, ScanVisitor, ServiceName, Timestamp};
 
 pub struct BenchHost {
@@ -49,8 +49,8 @@ impl Host for BenchHost {
         Timestamp(0)
     }
 
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        Ok(self.values.get(key).cloned())
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
+        Ok(self.values.get(key).map(|value| StorageValue::Borrowed(value)))
     }
 
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {

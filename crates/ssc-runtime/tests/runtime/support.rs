@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use ssc_runtime::{
-    Compiler, End, Entry, Handle, HandleResult, Host, HostError, Module, OutgoingCall, Runtime, Transaction,
+    Compiler, End, Entry, Handle, HandleResult, Host, HostError, Module, OutgoingCall, Runtime, StorageValue,
+    Transaction,
 };
 use ssc_types::{
     Bytes, Caller, Direction, FailureReason, MemoryState, MethodName, Refusal, ScanVisitor, ServiceName, StateError,
@@ -94,8 +95,8 @@ impl Host for TestHost {
         Timestamp(1_800_000_000_000)
     }
 
-    fn get_value(&mut self, key: &[u8]) -> Result<Option<Bytes>, HostError> {
-        Ok(self.get_state()?.get(key)?)
+    fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
+        Ok(self.get_state()?.get(key)?.map(StorageValue::Shared))
     }
 
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> Result<usize, HostError> {
