@@ -125,8 +125,8 @@ pub struct Consensus {
     settings: ConsensusSettings,
     now: Now,
     start_time: MonotonicTime,
-    /// Whether the replica executes a block from `now` until the next input.
-    is_blocked: bool,
+    /// Whether the replica is executing a block.
+    is_executing: bool,
     actions: VecDeque<Action>,
     peers: Vec<Peer>,
 
@@ -205,7 +205,7 @@ impl Consensus {
             identity,
             now,
             start_time: now.monotonic,
-            is_blocked: false,
+            is_executing: false,
             actions: VecDeque::new(),
             peers: vec![Peer::default(); group.members.len()],
             is_safety_dirty: safety.is_recovering || stored_safety.is_none_or(|stored| stored.epoch != scope.epoch),
@@ -281,7 +281,8 @@ impl Consensus {
             self.get_connection_deadline(),
             self.view_state.leader_contact_deadline,
         ];
-        let deadlines = deadlines.into_iter().flatten().chain(self.coordinator.iter_deadlines());
+        let deadlines =
+            deadlines.into_iter().flatten().chain(self.coordinator.iter_deadlines().filter(|_| !self.is_executing));
         deadlines.filter(|deadline| *deadline > self.now.monotonic).min()
     }
 
@@ -310,12 +311,14 @@ impl Consensus {
         }
     }
 
-    /// States that the replica executes a block from `now` until its next input, which must follow without a wait.
+    /// States whether the replica is executing a block, on this thread or on another one.
     ///
     /// Its peers need about as long for that block, so the time counts against neither the leader nor the signers.
-    pub fn begin_blocking_execution(&mut self, now: Now) {
-        self.set_time(now);
-        self.is_blocked = true;
+    pub fn set_executing(&mut self, now: Now, is_executing: bool) {
+        if self.is_executing != is_executing {
+            self.handle_timeout(now);
+            self.is_executing = is_executing;
+        }
     }
 
     /// States that execution has taken or waited for `duration`, which counts against neither the leader nor the signers.
@@ -406,7 +409,7 @@ impl Consensus {
     }
 
     fn set_time(&mut self, now: Now) {
-        if std::mem::take(&mut self.is_blocked) {
+        if self.is_executing {
             self.exclude_wait(now.monotonic.saturating_sub(self.now.monotonic));
         }
         let previous = std::mem::replace(&mut self.now, now);

@@ -55,7 +55,7 @@ impl DiskReport {
 }
 
 /// The newest report of each member.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MemberCapacities(Vec<MemberCapacity>);
 
 impl MemberCapacities {

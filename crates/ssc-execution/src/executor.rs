@@ -1,6 +1,7 @@
 //! The interface of execution to the replica.
 
 mod monitoring;
+mod status;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
 use ssc_types::{Digest, Domain, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec};
 
+pub use self::status::ExecutorStatus;
 use crate::clock::GroupClock;
 use crate::context::{BlockContext, BlockOutput};
 use crate::group_state::GroupState;
@@ -100,12 +102,6 @@ impl Executor {
     /// Returns the key generation that is in progress after the newest executed block.
     pub fn get_key_generation(&self) -> Option<Arc<crate::KeyGenerationAttempt>> {
         self.state.as_ref()?.key_generations.attempt.clone()
-    }
-
-    /// Returns the transcript of the newest completed key generation, if it produced `key`.
-    pub fn find_key_generation(&self, key: &ssc_types::PublicKey) -> Option<&ssc_crypto::KeyGeneration> {
-        let (completed_key, transcript) = self.state.as_ref()?.key_generations.completed.as_ref()?;
-        (completed_key == key).then_some(transcript)
     }
 
     /// Returns the stream heads of the newest executed block.

@@ -53,7 +53,7 @@ impl KeyGenerationAttempt {
 pub struct KeyGenerations {
     pub attempt: Option<Arc<KeyGenerationAttempt>>,
     /// The newest generated key and its transcript, from which a member that missed the handover derives its share.
-    pub completed: Option<(PublicKey, KeyGeneration)>,
+    pub completed: Option<Arc<(PublicKey, KeyGeneration)>>,
 }
 
 fn build_attempt_key() -> Key {
@@ -102,7 +102,7 @@ impl KeyGenerations {
             }
             return None;
         };
-        let completed = self.completed.insert((key, attempt.transcript.clone()));
+        let completed = self.completed.insert(Arc::new((key, attempt.transcript.clone())));
         tree.put(&build_completed_key(), codec::encode(completed));
         self.remove_attempt(tree);
         let BlockInput { height, view, block_digest, .. } = *input;

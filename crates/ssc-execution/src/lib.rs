@@ -75,7 +75,7 @@ pub use delegation::DelegationError;
 pub use disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
 pub use error::*;
 pub use events::{EventLeaf, Lease};
-pub use executor::{Executor, compute_genesis_header};
+pub use executor::{Executor, ExecutorStatus, compute_genesis_header};
 #[cfg(feature = "injection")]
 pub use injection::{Injection, Injections};
 pub use key_generation::KeyGenerationAttempt;

@@ -180,6 +180,11 @@ impl Scheduler {
             || self.find_record(service).map_or(0, |record| record.request_bytes) < free_bytes
     }
 
+    /// Iterates over the services that have a queue, in no particular order.
+    pub fn iter_services(&self) -> impl Iterator<Item = &ServiceName> {
+        self.indices.keys()
+    }
+
     /// Returns about when the oldest queued request of `service` was accepted.
     pub fn get_oldest_request_time(&self, service: &ServiceName) -> Option<Timestamp> {
         self.find_record(service).filter(|record| record.request_bytes > 0).map(|record| record.oldest_request_time)

@@ -268,7 +268,16 @@ impl StreamExchange {
         }
     }
 
-    /// Sends what is due. `state` is that of the newest certified block or of a descendant.
+    /// Makes the next [`Self::advance`] serve the streams whose messages an earlier state has lacked.
+    pub fn retry_missed_messages(&mut self) {
+        for index in 0..self.peers.len() {
+            if std::mem::take(&mut self.peers[index].group.server.has_missed_messages) {
+                self.schedule_peer(GroupId(index as u16));
+            }
+        }
+    }
+
+    /// Sends what is due. `state` is that of the newest certified block or of a descendant, or a part of it.
     ///
     /// After an error, call it again once the state is readable; the affected streams are then served.
     pub fn advance(&mut self, now: Now, state: &impl StateRead) -> Result<(), StateError> {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use ssc_crypto::MerkleTree;
 use ssc_types::{
-    Certificate, Digest, Epoch, GroupId, PublicKey, Registry, Signature, StateError, StateRead, Timestamp,
+    BrokenStream, Certificate, Digest, Epoch, GroupId, MemoryState, PublicKey, Registry, Signature, StateError,
+    StateRead, StateWrite, Timestamp,
 };
 
 use crate::accumulator::{Frontier, iter_subtrees};
 use crate::continuity::IncomingHistory;
 use crate::message_list::take_message;
-use crate::segment::{Segment, read_segment};
+use crate::segment::{Segment, build_segment_key, decode_segment, read_segment};
 use crate::{Continuity, MAX_SLICE_MESSAGE_BYTES, MessageList, Slice, StreamHead, StreamIndex};
 
 /// The replicated state of the stream to one peer group.
@@ -93,6 +94,31 @@ impl StreamSnapshot {
     /// Returns the number of messages that this group has inducted from `source`.
     pub fn get_inducted_index(&self, source: GroupId) -> StreamIndex {
         self.pairs[source.to_index()].incoming.frontier.get_end_index()
+    }
+
+    /// Returns the streams that this group has stopped.
+    pub fn list_broken_streams(&self) -> Vec<BrokenStream> {
+        let find_broken_stream = |(index, pair): (u16, &Arc<PairSnapshot>)| {
+            let Continuity { fault, generation, .. } = pair.head.continuity;
+            Some(BrokenStream { peer: GroupId(index), fault: fault?, generation })
+        };
+        (0..).zip(&self.pairs).filter_map(find_broken_stream).collect()
+    }
+
+    /// Returns the part of `state` from which the messages that were sent after `parent` can be served.
+    pub fn copy_new_segments(&self, parent: &Self, state: &impl StateRead) -> Result<MemoryState, StateError> {
+        let mut segments = MemoryState::default();
+        for destination in (0..self.pairs.len() as u16).map(GroupId) {
+            let mut index = parent.get_head(destination).end_index;
+            while index < self.get_head(destination).end_index
+                && let key = build_segment_key(destination, index)
+                && let Some(value) = state.get(&key)?
+            {
+                index = decode_segment(&key, &value)?.summary.end_index;
+                segments.put(&key, value);
+            }
+        }
+        Ok(segments)
     }
 
     /// Returns the number of sent messages that their destinations have not acknowledged.

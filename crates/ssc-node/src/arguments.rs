@@ -1,7 +1,7 @@
 //! The command line of `ssc node run`.
 
 use std::net::IpAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use ssc_types::{GroupId, ReplicaId};
@@ -42,6 +42,9 @@ pub struct NodeArguments {
     /// The size of the state cache of a replica [default: about a quarter of its memory, up to 1 GiB]
     #[arg(long, value_name = "BYTES")]
     pub cache_bytes: Option<usize>,
+    /// The number of cores that a replica keeps busy [default: its share of the cores of the host or the cgroup, up to 8]
+    #[arg(long, env = "SSC_THREADS", value_name = "COUNT", value_parser = parse_thread_count)]
+    pub threads: Option<NonZeroUsize>,
     /// Send votes to all members, which saves half a round trip per block and costs more messages
     #[arg(long, env = "SSC_BROADCAST_VOTES")]
     pub broadcast_votes: bool,
@@ -54,6 +57,12 @@ pub struct NodeArguments {
     /// Exit when the parent process, which has this ID, exits
     #[arg(long, hide = true)]
     pub parent_pid: Option<u32>,
+}
+
+fn parse_thread_count(text: &str) -> Result<NonZeroUsize, String> {
+    const MAX_THREAD_COUNT: usize = 64;
+    let count = text.parse::<NonZeroUsize>().ok().filter(|count| count.get() <= MAX_THREAD_COUNT);
+    count.ok_or_else(|| format!("expected a number from 1 to {MAX_THREAD_COUNT}"))
 }
 
 /// Parses `GROUP.MEMBER`.

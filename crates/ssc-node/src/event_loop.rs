@@ -176,6 +176,7 @@ impl EventLoop {
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {
+        let computation_start_time = self.lanes.is_computing().then(Instant::now);
         self.migration_backup.delete_if_obsolete(self.replica.get_applied_header());
         self.endpoint
             .wait(self.compute_timeout())
@@ -184,13 +185,13 @@ impl EventLoop {
         let start_time = self.clock.convert_to_instant(now);
         let start_cpu_time =
             tracing::enabled!(target: "ssc_node::slow", tracing::Level::DEBUG).then(measure_thread_cpu_time);
-        while let Some(result) = self.lanes.poll_result() {
-            self.replica.handle_job_result(now, result?);
-            self.has_input = true;
-        }
+        self.handle_job_results(now)?;
         while let Some(event) = self.endpoint.poll_event() {
             self.follow_registry(now);
             self.handle_event(now, event);
+            if self.lanes.is_computing() {
+                self.handle_job_results(now)?;
+            }
         }
         self.follow_registry(now);
         self.status = None;
@@ -208,6 +209,7 @@ impl EventLoop {
                 self.replica.set_cpu_contention(contention);
                 self.lanes.set_cpu_contention(contention);
             }
+            self.replica.set_thread_count(self.lanes.get_thread_count());
             if self.clock.poll_suspension() {
                 self.replica.handle_suspension();
             }
@@ -222,11 +224,15 @@ impl EventLoop {
         }
         self.endpoint.flush();
         self.follower.check_membership(&self.endpoint, &self.replica)?;
-        self.replica.observe_busy_time(start_time.elapsed());
-        if let Some(result) = self.lanes.run_inline_job() {
+        let mut busy_end_time = Instant::now();
+        if let Some((result, lane)) = self.lanes.run_inline_job() {
             self.replica.handle_job_result(self.clock.read_time(), result);
             self.has_input = true;
+            if lane.is_cpu_bound() || self.lanes.is_computing() {
+                busy_end_time = Instant::now();
+            }
         }
+        self.replica.observe_busy_time(busy_end_time - computation_start_time.unwrap_or(start_time));
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
         self.replica.observe_round(duration);
@@ -236,6 +242,16 @@ impl EventLoop {
         if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
             let cpu_ms = (measure_thread_cpu_time() - start_cpu_time).as_millis();
             tracing::debug!(target: "ssc_node::slow", "a round of the event loop took {duration} ms, {cpu_ms} ms on the CPU");
+        }
+        Ok(())
+    }
+
+    /// Passes the results of the lanes to the replica, and starts the jobs that follow from them at once.
+    fn handle_job_results(&mut self, now: Now) -> Result<(), NodeError> {
+        while let Some(result) = self.lanes.poll_result() {
+            self.replica.handle_job_result(now, result?);
+            self.has_input = true;
+            self.perform_actions(now);
         }
         Ok(())
     }

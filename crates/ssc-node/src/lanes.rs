@@ -1,5 +1,8 @@
-//! One thread per job lane. A short log write runs on the event loop instead, which saves two thread switches.
+//! One thread per job lane. A short log write runs on the event loop instead, which saves two thread switches. So do
+//! execution and verification without a spare core.
 
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -10,6 +13,7 @@ use ssc_transport::Waker;
 
 use crate::NodeError;
 use crate::process::{STACK_BYTES, lower_thread_priority, set_idle_thread_priority};
+use crate::threads::ThreadBudget;
 
 /// The replica bounds its jobs far below this. The limit turns a leak into an error.
 const MAX_PENDING_JOB_COUNT: usize = 1 << 16;
@@ -20,14 +24,14 @@ pub(crate) const SLOW_STEP_MS: u128 = 20;
 /// The limit rises to the second value with CPU contention, under which a thread switch takes longer than a write.
 const MAX_INLINE_WRITE_DURATIONS: (Duration, Duration) = (Duration::from_micros(1500), Duration::from_millis(30));
 
-/// The result of a job, and its duration if it is a log write.
-type LaneResult = (Result<JobResult, NodeError>, Option<Duration>);
+/// The result of a job, its lane and its duration.
+type LaneResult = (Result<JobResult, NodeError>, Lane, Duration);
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
 /// contended core. The compile lane only waits for [`run_in_idle_time`].
 fn get_nice_value(lane: Lane) -> i32 {
     match lane {
-        Lane::Log => 0,
+        Lane::Log | Lane::Execution | Lane::Verification | Lane::Clients => 0,
         Lane::Flush | Lane::Background | Lane::Sync | Lane::Compile => 5,
     }
 }
@@ -48,15 +52,19 @@ pub(crate) struct Lanes {
     /// Indexed by lane.
     lanes: Vec<(mpsc::Sender<Job>, JoinHandle<()>)>,
     results: mpsc::Receiver<LaneResult>,
-    pending_job_count: usize,
-    inline_job: Option<Job>,
+    /// The jobs that the thread of each lane has yet to return.
+    pending_job_counts: [usize; Lane::ALL.len()],
+    thread_budget: ThreadBudget,
+    /// The jobs that the event loop runs, one per round.
+    inline_jobs: VecDeque<Job>,
+    has_just_written: bool,
     mean_write_duration: Duration,
     max_inline_write_duration: Duration,
 }
 
 impl Lanes {
     /// Starts the threads, which fire `waker` after each job.
-    pub(crate) fn start(waker: &Arc<Waker>) -> std::io::Result<Self> {
+    pub(crate) fn start(waker: &Arc<Waker>, thread_budget: ThreadBudget) -> std::io::Result<Self> {
         let (result_sender, results) = mpsc::channel();
         let start_lane = |lane: Lane| {
             let (job_sender, jobs) = mpsc::channel::<Job>();
@@ -64,6 +72,7 @@ impl Lanes {
             let name = format!("ssc-{lane:?}").to_lowercase();
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
+                let _allocation_cache = lane.is_cpu_bound().then(ssc_allocator::ThreadCache::enable);
                 let run_job = if lane == Lane::Compile { run_in_idle_time } else { Job::run };
                 for job in jobs {
                     let start_time = Instant::now();
@@ -74,7 +83,7 @@ impl Lanes {
                     }
                     let result = result.map_err(|payload| NodeError::from_panic(&name, &*payload));
                     let has_panicked = result.is_err();
-                    let is_stopping = result_sender.send((result, (lane == Lane::Log).then_some(duration))).is_err();
+                    let is_stopping = result_sender.send((result, lane, duration)).is_err();
                     // If this fails, the event loop finds the result at its next keep-alive tick.
                     let _ = waker.wake();
                     if has_panicked || is_stopping {
@@ -92,8 +101,10 @@ impl Lanes {
         Ok(Self {
             lanes,
             results,
-            pending_job_count: 0,
-            inline_job: None,
+            pending_job_counts: Default::default(),
+            thread_budget,
+            inline_jobs: VecDeque::new(),
+            has_just_written: false,
             mean_write_duration: Duration::ZERO,
             max_inline_write_duration: MAX_INLINE_WRITE_DURATIONS.0,
         })
@@ -102,14 +113,27 @@ impl Lanes {
     pub(crate) fn set_cpu_contention(&mut self, contention: f64) {
         let (min, max) = MAX_INLINE_WRITE_DURATIONS;
         self.max_inline_write_duration = min + (max - min).mul_f64(contention);
+        self.thread_budget.observe_contention(contention);
     }
 
-    /// Runs the log write that [`Self::submit_job`] has kept. Call it after the messages of the round are sent.
-    pub(crate) fn run_inline_job(&mut self) -> Option<JobResult> {
-        let (job, start_time) = (self.inline_job.take()?, Instant::now());
-        let result = job.run();
-        self.record_write_duration(start_time.elapsed());
-        Some(result)
+    pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
+        self.thread_budget.get_thread_count()
+    }
+
+    /// Returns whether another thread executes or verifies.
+    pub(crate) fn is_computing(&self) -> bool {
+        Lane::ALL.into_iter().any(|lane| lane.is_cpu_bound() && self.pending_job_counts[lane as usize] > 0)
+    }
+
+    /// Runs the next job that [`Self::submit_job`] has kept. Call it after the messages of the round are sent.
+    pub(crate) fn run_inline_job(&mut self) -> Option<(JobResult, Lane)> {
+        let (job, start_time) = (self.inline_jobs.pop_front()?, Instant::now());
+        let (lane, result) = (job.get_lane(), job.run());
+        self.has_just_written = lane == Lane::Log && !self.inline_jobs.is_empty();
+        if lane == Lane::Log {
+            self.record_write_duration(start_time.elapsed());
+        }
+        Some((result, lane))
     }
 
     fn record_write_duration(&mut self, duration: Duration) {
@@ -119,27 +143,33 @@ impl Lanes {
     pub(crate) fn submit_job(&mut self, job: Job) {
         let lane = job.get_lane();
         if lane == Lane::Log && self.mean_write_duration < self.max_inline_write_duration {
-            assert!(self.inline_job.replace(job).is_none(), "a replica has one log write at a time");
-            return;
+            // Peers wait for the messages behind a write, so it goes first, but not twice before the same job.
+            let index = usize::from(self.has_just_written).min(self.inline_jobs.len());
+            return self.inline_jobs.insert(index, job);
         }
-        self.pending_job_count += 1;
-        assert!(
-            self.pending_job_count <= MAX_PENDING_JOB_COUNT,
-            "{} jobs are pending, the last on lane {lane:?}",
-            self.pending_job_count
-        );
+        // The replica runs the short work of `Lane::Clients` itself.
+        if matches!(lane, Lane::Execution | Lane::Verification)
+            && (self.get_thread_count().get() == 1 || job.is_short())
+        {
+            return self.inline_jobs.push_back(job);
+        }
+        let pending_count = &mut self.pending_job_counts[lane as usize];
+        *pending_count += 1;
+        assert!(*pending_count <= MAX_PENDING_JOB_COUNT, "{pending_count} jobs are pending on lane {lane:?}");
         // A lane ends only after a panic, which `poll_result` reports.
         let _ = self.lanes[lane as usize].0.send(job);
     }
 
     pub(crate) fn get_pending_job_count(&self) -> usize {
-        self.pending_job_count
+        self.pending_job_counts.iter().sum()
     }
 
     pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
-        let (result, write_duration) = self.results.try_recv().ok()?;
-        self.pending_job_count -= 1;
-        write_duration.into_iter().for_each(|duration| self.record_write_duration(duration));
+        let (result, lane, duration) = self.results.try_recv().ok()?;
+        self.pending_job_counts[lane as usize] -= 1;
+        if lane == Lane::Log {
+            self.record_write_duration(duration);
+        }
         Some(result)
     }
 

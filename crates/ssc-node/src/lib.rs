@@ -31,6 +31,7 @@ mod registry;
 mod replay;
 mod supervisor;
 mod systemd;
+mod threads;
 
 pub use arguments::{NodeArguments, parse_replica_id};
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};

@@ -30,7 +30,7 @@ pub(crate) fn size_caches(settings: &mut TreeSettings, arguments: &NodeArguments
 }
 
 /// Returns the number of replicas whose address names the same host as that of replica `id`.
-fn count_host_replicas(registry: &Registry, id: ReplicaId) -> u64 {
+pub(crate) fn count_host_replicas(registry: &Registry, id: ReplicaId) -> u64 {
     let get_host = |id| {
         let host = registry.get_member(id)?.address.rsplit_once(':')?.0;
         let is_loopback = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());

@@ -30,6 +30,7 @@ use crate::partition::start_partition_listener;
 use crate::process::{STACK_BYTES, exit_with_parent};
 use crate::registry::{RegistryFollower, load_replica_history};
 use crate::supervisor::supervise_replicas;
+use crate::threads::ThreadBudget;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
 /// How long a node waits for its port and its data directory, which its killed predecessor may still hold.
@@ -188,8 +189,9 @@ fn run_replica(
             details_requests = start_listeners(arguments, config, &follower, &mut endpoint)?;
         }
         let mut node = if let Some(replica) = replica {
-            let lanes = Lanes::start(&endpoint.get_waker())
-                .map_err(|cause| NodeError::from_system("start a job lane", cause))?;
+            let lanes =
+                Lanes::start(&endpoint.get_waker(), ThreadBudget::detect(arguments, history.get_registry(), id))
+                    .map_err(|cause| NodeError::from_system("start a job lane", cause))?;
             let paths = [data_path.clone(), key_path.clone()];
             match EventLoop::new(clock, endpoint, lanes, replica, follower, paths, details_requests).run(is_stopping)? {
                 Some(node) => node,

@@ -111,6 +111,7 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
             command.arg("--metrics-token-file").arg(path);
         }
     }
+    command.args(arguments.threads.map(|count| format!("--threads={count}")));
     command.args(arguments.memory_bytes.map(|bytes| format!("--memory-bytes={bytes}")));
     command.args(arguments.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));

@@ -7,10 +7,17 @@ use ssc_execution::{CompileJob, CompileResult};
 use ssc_store::{
     DiskSpace, FileSystem, LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult,
 };
-use ssc_types::{Bytes, MemberIndex, ReplicaId, ServerMessage, codec};
+use ssc_types::{Bytes, Digest, MemberIndex, ReplicaId, ServerMessage, codec};
 
 use crate::member_keys::MemberKeys;
 use crate::message::PeerMessage;
+use crate::own_batch::{OwnBatchJob, OwnBatchResult};
+use crate::pipeline::{ExecutionJob, ExecutionResult};
+use crate::reply_job::ReplyJob;
+use crate::unverified_batches::VerificationJob;
+
+/// Work below this estimated CPU time gains less from another thread than the two thread switches cost.
+const MIN_THREADED_COST_US: u64 = 250;
 
 /// Identifies a client connection. The driver never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,15 +73,36 @@ pub enum Lane {
     Sync,
     /// Optimizing compilation. It has no time bound, so no block may wait for this lane.
     Compile,
+    /// The execution of blocks.
+    Execution,
+    /// The verification of the batches of peers.
+    Verification,
+    /// The verification and encoding of own batches, and the proofs of replies.
+    Clients,
 }
 
 impl Lane {
     /// All lanes, in the order of their discriminants.
-    pub const ALL: [Self; 5] = [Self::Log, Self::Flush, Self::Background, Self::Sync, Self::Compile];
+    pub const ALL: [Self; 8] = [
+        Self::Log,
+        Self::Flush,
+        Self::Background,
+        Self::Sync,
+        Self::Compile,
+        Self::Execution,
+        Self::Verification,
+        Self::Clients,
+    ];
+
+    /// Returns whether the jobs are steps of a block that need only a core. Without a spare core, the driver runs them
+    /// on its own thread, after it has sent the messages before them.
+    pub fn is_cpu_bound(self) -> bool {
+        matches!(self, Self::Execution | Self::Verification | Self::Clients)
+    }
 }
 
 /// Blocking work.
-pub struct Job(Box<Work>);
+pub struct Job(pub(crate) Box<Work>);
 
 pub(crate) enum Work {
     LogWrite(LogJob),
@@ -85,6 +113,10 @@ pub(crate) enum Work {
     Serve(MemberIndex, ServeJob),
     /// Measures the space of a directory that requires the given number of bytes.
     MeasureDisk(Arc<dyn FileSystem>, u64),
+    Execute(ExecutionJob),
+    VerifyBatches(VerificationJob),
+    BuildBatch(OwnBatchJob),
+    BuildReplies(Box<ReplyJob>),
 }
 
 /// The result of a [`Job`].
@@ -98,6 +130,10 @@ pub(crate) enum WorkResult {
     Sync(SyncJobResult),
     Serve(MemberIndex, SyncResponse),
     MeasureDisk(u64, std::io::Result<Option<DiskSpace>>),
+    Execute(Box<ExecutionResult>),
+    VerifyBatches(Vec<(Digest, bool)>),
+    BuildBatch(OwnBatchResult),
+    BuildReplies(Vec<Action>),
 }
 
 impl Job {
@@ -110,7 +146,21 @@ impl Job {
             Work::Compile(job) if job.is_preload() => Lane::Background,
             Work::Compile(_) => Lane::Compile,
             Work::Sync(_) | Work::Serve(..) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => Lane::Sync,
+            Work::Execute(_) => Lane::Execution,
+            Work::VerifyBatches(_) => Lane::Verification,
+            Work::BuildBatch(_) | Work::BuildReplies(_) => Lane::Clients,
         }
+    }
+
+    /// Returns whether the job is known to be too short to be worth another thread.
+    pub fn is_short(&self) -> bool {
+        let cost_us = match &*self.0 {
+            Work::VerifyBatches(job) => job.compute_cost_us(),
+            Work::BuildBatch(job) => job.compute_cost_us(),
+            Work::BuildReplies(job) => job.compute_cost_us(),
+            _ => return false,
+        };
+        cost_us < MIN_THREADED_COST_US
     }
 
     /// Does the work.
@@ -123,6 +173,10 @@ impl Job {
             Work::Sync(job) => WorkResult::Sync(job.run()),
             Work::Serve(peer, job) => WorkResult::Serve(peer, job.run()),
             Work::MeasureDisk(file_system, bytes) => WorkResult::MeasureDisk(bytes, file_system.measure_space(bytes)),
+            Work::Execute(job) => WorkResult::Execute(job.run()),
+            Work::VerifyBatches(job) => WorkResult::VerifyBatches(job.run()),
+            Work::BuildBatch(job) => WorkResult::BuildBatch(job.run()),
+            Work::BuildReplies(job) => WorkResult::BuildReplies(job.run()),
         })
     }
 }

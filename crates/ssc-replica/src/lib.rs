@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The driver passes a burst of inputs to the `handle_*` methods of [`Replica`], calls [`Replica::advance`], and
-//! performs the actions of [`Replica::poll_action`]. Disk writes and other slow work are [`Job`]s. Only reads of the
-//! log and the state are synchronous.
+//! performs the actions of [`Replica::poll_action`]. Disk writes, verification, execution and other slow work are
+//! [`Job`]s. Only reads of the log and the state are synchronous.
 
 mod action;
 mod admission;
@@ -25,10 +25,12 @@ mod leader_monitor;
 mod load_balancer;
 mod member_keys;
 mod message;
+mod own_batch;
 mod pacer;
 mod pipeline;
 mod replay;
 mod replica;
+mod reply_job;
 mod request_queue;
 mod serve_budget;
 mod step_detector;

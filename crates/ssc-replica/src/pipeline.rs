@@ -1,23 +1,50 @@
-//! The executor and the blocks that it has executed ahead of their certificates.
+//! The blocks that are executed ahead of their certificates.
+//!
+//! A block executes as soon as it has the vote of this replica, while the votes and the prepare certificate travel.
+//! Until it is locked it is *speculative*, and consensus does not learn its header, so it gets no share (C3). After a
+//! speculative block is discarded, the other blocks of its view wait for their lock. A faulty leader thus costs at most
+//! one execution and one rollback per view.
+
+mod handle;
+mod job;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, Payload, TimeQuality};
+use ssc_execution::{ExecutionError, Executor, KeyGenerationAttempt};
 use ssc_store::{LogPosition, StateTree};
-use ssc_types::{Digest, GroupId, Header, Height, Registry};
+use ssc_types::{Digest, Epoch, GroupId, Header, Height, MemoryState, MonotonicTime, Now, Registry, View};
 
+pub(crate) use self::handle::{Command, ExecutorHandle, ExecutorReport, SyncLease};
+pub(crate) use self::job::{BlockResult, ExecutionJob, ExecutionRequest, ExecutionResult};
 use crate::block_window::WindowBlock;
 
+/// The newest execution job.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ExecutionStart {
+    pub time: MonotonicTime,
+    /// The estimated cost of its batches.
+    pub cost_us: u64,
+}
+
 pub(crate) struct Pipeline {
-    pub executor: Executor,
+    pub executor: ExecutorHandle,
     /// The newest block that is both certified and executed.
     applied_header: Header,
     /// The key generation that is in progress after that block.
-    pub applied_key_generation: Option<std::sync::Arc<ssc_execution::KeyGenerationAttempt>>,
-    /// Its executed descendants. Nothing that depends on them leaves the replica, except signature shares.
-    executed_blocks: VecDeque<ExecutedBlock>,
-    /// The end of the log when the oldest of them was found to differ from its certificate.
+    pub applied_key_generation: Option<Arc<KeyGenerationAttempt>>,
+    /// The stream messages of the newest block whose certificate the exchange has.
+    pub certified_segments: MemoryState,
+    /// The executed descendants of the applied block. Nothing that depends on them leaves the replica, except shares.
+    executed_blocks: VecDeque<BlockResult>,
+    /// The executed blocks above this height are speculative.
+    locked_height: Height,
+    /// The newest view of which a speculative block was discarded.
+    mispredicted_view: Option<(Epoch, View)>,
+    pub execution_start: ExecutionStart,
+    /// Since when the next block has waited for the disk, and when that was last checked.
+    pub disk_wait: Option<(MonotonicTime, MonotonicTime)>,
+    /// The end of the log when the oldest executed block was found to differ from its certificate.
     pub divergence_log_end: Option<LogPosition>,
 }
 
@@ -27,9 +54,14 @@ impl Pipeline {
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),
-            executor,
+            certified_segments: MemoryState::default(),
             executed_blocks: VecDeque::new(),
+            locked_height: executor.get_header().height,
+            mispredicted_view: None,
+            execution_start: ExecutionStart::default(),
+            disk_wait: None,
             divergence_log_end: None,
+            executor: ExecutorHandle::new(executor),
         })
     }
 
@@ -37,45 +69,57 @@ impl Pipeline {
         &self.applied_header
     }
 
-    /// Discards the executed blocks from the first one whose height `get_digest` assigns to another block.
-    pub fn discard_fork(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Result<(), ExecutionError> {
-        let is_replaced = |ExecutedBlock { header, .. }: &ExecutedBlock| {
-            get_digest(header.height).is_some_and(|digest| digest != header.block_digest)
-        };
-        let Some(index) = self.executed_blocks.iter().position(is_replaced) else { return Ok(()) };
-        self.executed_blocks.truncate(index);
-        self.executor.roll_back(self.executed_blocks.back().map_or(&self.applied_header, |block| &block.header))
+    /// Returns whether a block of `view` in `epoch` may execute before it is locked.
+    pub fn allows_speculation(&self, epoch: Epoch, view: View) -> bool {
+        self.mispredicted_view < Some((epoch, view))
     }
 
-    /// Executes the child of the newest executed block. With its certified `reply_root`, no replies are computed.
-    pub fn execute_block(
+    /// Discards the executed blocks from the first one whose height `get_digest` assigns to another block. It does
+    /// nothing while a block is executing.
+    pub fn discard_fork(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Result<(), ExecutionError> {
+        let is_replaced = |BlockResult { block, .. }: &BlockResult| {
+            get_digest(block.header.height).is_some_and(|digest| digest != block.header.block_digest)
+        };
+        let index = self.executed_blocks.iter().position(is_replaced);
+        let Some(index) = index.filter(|_| !self.executor.is_executing()) else { return Ok(()) };
+        let newest = &self.executor.get_status().header;
+        if newest.height > self.locked_height {
+            self.mispredicted_view = Some((newest.epoch, newest.view));
+        }
+        self.executed_blocks.truncate(index);
+        let header = self.executed_blocks.back().map_or(&self.applied_header, |result| &result.block.header);
+        self.locked_height = self.locked_height.min(header.height);
+        self.executor.roll_back(header)
+    }
+
+    /// Returns the job for the child of the newest executed block. With its certified `reply_root`, no replies are
+    /// computed.
+    pub fn start_execution(
         &mut self,
+        now: Now,
         entry: &WindowBlock,
         reply_root: Option<Digest>,
-    ) -> Result<&Header, ExecutionError> {
-        let block = &entry.block;
-        let payloads: Vec<&Payload> = entry.iter_batches().map(|batch| &batch.payload).collect();
-        let input = BlockInput {
-            epoch: block.epoch,
-            view: block.view,
-            height: block.height,
-            time: block.time,
-            time_quality: if entry.list.is_clock_stepped {
-                TimeQuality::SteppedForward
-            } else {
-                TimeQuality::Plausible
-            },
-            block_digest: block.get_digest(),
-            log_bytes: entry.list.compute_log_bytes(),
-            executes_nothing: block.executes_nothing,
-            payloads: &payloads,
-        };
-        let executed = match reply_root {
-            Some(reply_root) => self.executor.replay_block(&input, reply_root)?,
-            None => self.executor.execute_block(&input)?,
-        };
-        self.executed_blocks.push_back(executed);
-        Ok(self.executor.get_header())
+        thread_count: usize,
+    ) -> ExecutionJob {
+        self.execution_start = ExecutionStart { time: now.monotonic, cost_us: entry.compute_cost_us() };
+        let mut request = ExecutionRequest::new(entry);
+        request.reply_root = reply_root;
+        self.executor.create_job(now, request, thread_count)
+    }
+
+    pub fn finish_execution(&mut self, result: ExecutionResult) -> Result<(), ExecutionError> {
+        self.executed_blocks.push_back(self.executor.finish_job(result)?);
+        Ok(())
+    }
+
+    /// Returns the header of the oldest speculative block if `get_digest`, the locked chain, now contains that block.
+    pub fn poll_locked_header(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Option<&Header> {
+        let mut headers = self.executed_blocks.iter().map(|result| &result.block.header);
+        let header = headers.find(|header| header.height > self.locked_height)?;
+        (get_digest(header.height) == Some(header.block_digest)).then(|| {
+            self.locked_height = header.height;
+            header
+        })
     }
 
     /// Returns the number of executed blocks that are not applied.
@@ -85,15 +129,15 @@ impl Pipeline {
 
     /// Returns the header of the oldest executed block that is not applied.
     pub fn peek_executed(&self) -> Option<&Header> {
-        self.executed_blocks.front().map(|block| &block.header)
+        self.executed_blocks.front().map(|result| &result.block.header)
     }
 
     /// Applies the block of [`Self::peek_executed`], which must be certified.
-    pub fn apply_block(&mut self) -> ExecutedBlock {
-        let block = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
-        self.executor.commit_block(&block.header);
-        self.applied_header = block.header.clone();
-        self.applied_key_generation = block.key_generation.clone();
-        block
+    pub fn apply_block(&mut self) -> BlockResult {
+        let result = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
+        self.applied_header = result.block.header.clone();
+        self.applied_key_generation = result.block.key_generation.clone();
+        self.executor.send_command(Command::Commit(Box::new(self.applied_header.clone())));
+        result
     }
 }

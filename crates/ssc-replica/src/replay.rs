@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_execution::{ExecutionError, KeyOwner, find_key_owner};
+use ssc_execution::{ExecutionError, Executor, KeyOwner, find_key_owner};
 use ssc_store::{FileSystem, LogSettings, RecordedWrite, StateTree, TreeSettings};
 use ssc_types::{Header, Height, Registry, ReplicaId};
 
@@ -11,7 +11,7 @@ use crate::batch::BatchList;
 use crate::block_log::BlockLog;
 use crate::block_window::WindowBlock;
 use crate::error::ReplicaError;
-use crate::pipeline::Pipeline;
+use crate::pipeline::ExecutionRequest;
 
 /// The result of one block of a [`LogReplay`].
 pub struct ReplayedBlock {
@@ -27,7 +27,7 @@ pub struct ReplayedBlock {
 pub struct LogReplay {
     registry: Arc<Registry>,
     log: BlockLog,
-    pipeline: Pipeline,
+    executor: Executor,
     highest_certified_height: Height,
 }
 
@@ -43,21 +43,16 @@ impl LogReplay {
             return Err(ReplicaError::DamagedCheckpoint(error.to_string()));
         }
         tree.record_writes();
-        let pipeline = Pipeline::open(tree, registry.clone(), replica.group)?;
-        let (log, recovered) = BlockLog::open(
-            file_system,
-            registry.cluster,
-            replica,
-            LogSettings::default(),
-            pipeline.get_applied_header(),
-        )?;
+        let executor = Executor::open(registry.clone(), replica.group, tree)?;
+        let (log, recovered) =
+            BlockLog::open(file_system, registry.cluster, replica, LogSettings::default(), executor.get_header())?;
         let highest_certified_height = recovered.highest_certificate.map_or(0, |certificate| certificate.header.height);
-        Ok(Self { registry, log, pipeline, highest_certified_height })
+        Ok(Self { registry, log, executor, highest_certified_height })
     }
 
     /// Returns the height of the last executed block, or of the checkpoint.
     pub fn get_height(&self) -> Height {
-        self.pipeline.get_applied_header().height
+        self.executor.get_header().height
     }
 
     /// Returns the height of the newest certificate in the log. The log can lack blocks below it.
@@ -76,7 +71,7 @@ impl LogReplay {
         if !entry.is_complete() {
             return Ok(None);
         }
-        let executor = &mut self.pipeline.executor;
+        let executor = &mut self.executor;
         while !executor.is_ready_for_block() {
             let job = executor.get_tree_mut().poll_job().expect("a committed checkpoint is sealed by jobs alone");
             executor.get_tree_mut().handle_job_result(job.run())?;
@@ -84,16 +79,17 @@ impl LogReplay {
         while let Some(job) = executor.poll_compile_job() {
             executor.handle_compile_result(job.run());
         }
-        self.pipeline.execute_block(&entry, None)?;
+        let header = ExecutionRequest::new(&entry).execute_block(executor)?.header;
+        executor.commit_block(&header);
         Ok(Some(ReplayedBlock {
-            header: self.pipeline.apply_block().header,
+            header,
             certified_header: self.log.read_certificate(key)?.map(|certificate| certificate.header),
-            writes: self.pipeline.executor.get_tree_mut().take_recorded_writes(),
+            writes: self.executor.get_tree_mut().take_recorded_writes(),
         }))
     }
 
     /// Returns the owner of `key` after the last executed block.
     pub fn find_key_owner(&self, key: &[u8]) -> Result<KeyOwner, ReplicaError> {
-        Ok(find_key_owner(self.pipeline.executor.get_tree(), key).map_err(ExecutionError::from)?)
+        Ok(find_key_owner(self.executor.get_tree(), key).map_err(ExecutionError::from)?)
     }
 }

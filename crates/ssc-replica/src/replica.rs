@@ -33,7 +33,7 @@ use ssc_messaging::{ExchangeAction, StreamExchange};
 use ssc_store::{FileSystem, LogPosition};
 use ssc_types::{Height, JOINING_MEMBER_OFFSET, MonotonicTime, Now, ReplicaCounters, ReplicaDurations};
 
-use crate::action::{Action, JobResult, Outbox, Work, WorkResult};
+use crate::action::{Action, Job, JobResult, Outbox, Work, WorkResult};
 use crate::admission::Admission;
 use crate::batch_pool::BatchPool;
 use crate::block_log::{BlockKey, BlockLog};
@@ -46,7 +46,7 @@ use crate::leader_monitor::LeaderMonitor;
 use crate::load_balancer::LoadBalancer;
 use crate::message::PeerMessage;
 use crate::pacer::Pacer;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Command, Pipeline};
 use crate::request_queue::RequestQueue;
 use crate::serve_budget::ServeBudget;
 use crate::subscribers::Subscribers;
@@ -78,12 +78,11 @@ pub struct Replica {
     next_deadline: Option<MonotonicTime>,
     next_tick_time: MonotonicTime,
     step_detector: crate::step_detector::StepDetector,
-    /// Whether the previous slow step was a verification.
-    has_just_verified: bool,
-    /// Whether the previous [`Self::advance`] left its slow step for later.
-    has_deferred_step: bool,
-    /// When the previous [`Self::advance`] started to execute a block.
-    execution_start_time: Option<MonotonicTime>,
+    /// The number of cores that the replica may keep busy.
+    thread_count: usize,
+    /// The numbers of running jobs that build own batches and replies.
+    batch_job_count: usize,
+    reply_job_count: usize,
     counters: ReplicaCounters,
     durations: ReplicaDurations,
 
@@ -105,11 +104,11 @@ pub struct Replica {
     last_progress_time: MonotonicTime,
 
     unverified_batches: UnverifiedBatches,
+    /// Whether a verification has finished since the last chance to propose.
+    has_just_verified: bool,
     pool: BatchPool,
     pacer: Pacer,
     write_throttle: WriteThrottle,
-    /// Since when the next block has waited for the disk, and when that was last checked.
-    disk_wait: Option<(MonotonicTime, MonotonicTime)>,
     load_balancer: LoadBalancer,
     leader_monitor: LeaderMonitor,
 
@@ -188,9 +187,9 @@ impl Replica {
             next_deadline: Some(now.monotonic),
             step_detector: Default::default(),
             next_tick_time: now.monotonic,
-            has_just_verified: false,
-            has_deferred_step: false,
-            execution_start_time: None,
+            thread_count: 1,
+            batch_job_count: 0,
+            reply_job_count: 0,
             counters: ReplicaCounters::default(),
             durations: ReplicaDurations::default(),
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),
@@ -208,10 +207,10 @@ impl Replica {
             approvals: Default::default(),
             last_progress_time: now.monotonic,
             unverified_batches: UnverifiedBatches::new(id.member, group),
+            has_just_verified: false,
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
             write_throttle: WriteThrottle::new(now.monotonic),
-            disk_wait: None,
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
             leader_monitor: LeaderMonitor::default(),
             consensus,
@@ -246,12 +245,14 @@ impl Replica {
                 }
                 self.log.log.handle_job_result(result).map_err(ReplicaError::from)
             }
-            WorkResult::Tree(result) => self.handle_tree_result(now, result),
-            WorkResult::Compile(result) => {
-                if let Some(pipeline) = self.state.get_pipeline_mut() {
-                    pipeline.executor.handle_compile_result(result);
-                }
-                Ok(())
+            WorkResult::Tree(result) => self.send_executor_command(now, Command::FinishTreeJob(result)),
+            WorkResult::Compile(result) => self.send_executor_command(now, Command::InstallModule(result)),
+            WorkResult::Execute(result) => self.handle_executed_block(now, *result),
+            WorkResult::VerifyBatches(verdicts) => return self.handle_verdicts(now, verdicts),
+            WorkResult::BuildBatch(result) => return self.handle_own_batch(now, result),
+            WorkResult::BuildReplies(actions) => {
+                self.reply_job_count -= 1;
+                return self.outbox.actions.extend(actions);
             }
             WorkResult::Sync(result) => self.handle_sync_result(now, result),
             WorkResult::MeasureDisk(required_bytes, space) => {
@@ -267,21 +268,35 @@ impl Replica {
         self.record_error(result);
     }
 
+    /// Sets the number of cores that the replica may keep busy, which is 1 at first. It affects no header.
+    pub fn set_thread_count(&mut self, thread_count: std::num::NonZeroUsize) {
+        self.thread_count = thread_count.get();
+    }
+
+    /// Does `work` of [`crate::Lane::Clients`] at once, unless a thread is worth it or an own batch must precede it.
+    fn start_client_work(&mut self, now: Now, work: Work) {
+        let is_batch = matches!(work, Work::BuildBatch(_));
+        let has_predecessor = is_batch && self.batch_job_count > 0;
+        *(if is_batch { &mut self.batch_job_count } else { &mut self.reply_job_count }) += 1;
+        let job = Job(Box::new(work));
+        if has_predecessor || (self.thread_count > 1 && !job.is_short()) {
+            self.outbox.actions.push_back(Action::RunJob(job));
+        } else {
+            self.handle_job_result(now, job.run());
+        }
+    }
+
     fn record_error(&mut self, result: Result<(), ReplicaError>) {
         self.fatal_error = self.fatal_error.take().or(result.err());
     }
 
-    /// Does all work that the inputs so far allow, but executes at most one block. Call it after each burst of inputs
-    /// and at [`Self::get_next_deadline`]. After an error, the replica must not be used again.
+    /// Does all work that the inputs so far allow. Call it after each burst of inputs and at
+    /// [`Self::get_next_deadline`]. After an error, the replica must not be used again.
     pub fn advance(&mut self, now: Now) -> Result<(), ReplicaError> {
         self.fatal_error.take().map_or(Ok(()), Err)?;
         self.next_deadline = None;
         let queued_action_count = self.outbox.actions.len();
-        if let Some(start_time) = self.execution_start_time.take() {
-            self.durations.execution.record_duration(now.monotonic - start_time);
-            self.leader_monitor.observe_execution(now.monotonic - start_time);
-            self.consensus.handle_timeout(now);
-        } else if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+        if self.consensus.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
             self.consensus.handle_timeout(now);
         }
         self.run_consensus(now)?;
@@ -299,7 +314,9 @@ impl Replica {
         self.monitor_disk(now);
         self.send_own_batch(now);
         self.send_ready(now);
-        if !self.unverified_batches.has_pending_verification() || self.has_just_verified {
+        if self.batch_job_count == 0
+            && (std::mem::take(&mut self.has_just_verified) || !self.unverified_batches.has_pending_verification())
+        {
             self.propose_block(now);
         }
         self.run_tick(now);
@@ -307,35 +324,14 @@ impl Replica {
         self.start_log_jobs(now);
         self.fetch_missing(now);
         self.run_state_jobs(now)?;
-        self.run_slow_step(now, self.outbox.actions.len() > queued_action_count)
-    }
-
-    /// Verifies batches or executes a block, alternately if both wait. Votes, replies and batches are on the path of
-    /// other replicas, so the driver first gets one chance to send them.
-    fn run_slow_step(&mut self, now: Now, has_new_actions: bool) -> Result<(), ReplicaError> {
-        let (can_verify, executable_block) = (self.is_verification_due(now), self.poll_executable_block(now));
-        let is_busy = can_verify || executable_block.is_some();
-        if is_busy || self.has_block_to_apply() {
+        self.start_verification(now);
+        self.start_execution(now)?;
+        if self.has_block_to_apply() {
             self.wake_at(now.monotonic);
+        } else if self.outbox.actions.len() == queued_action_count {
+            self.consensus.precompute_nonces();
         }
-        if !is_busy {
-            if !has_new_actions {
-                self.consensus.precompute_nonces();
-            }
-            self.has_just_verified = false;
-        } else if has_new_actions && !self.has_deferred_step {
-            self.has_deferred_step = true;
-            return Ok(());
-        } else if let Some(key) = executable_block.filter(|_| !can_verify || self.has_just_verified) {
-            self.has_just_verified = false;
-            self.unverified_batches.restart_waits();
-            self.execute_block(now, key)?;
-        } else {
-            self.has_just_verified = true;
-            self.verify_batches(now);
-        }
-        self.has_deferred_step = false;
-        Ok(())
+        self.fatal_error.take().map_or(Ok(()), Err)
     }
 
     /// Returns when [`Self::advance`] must be called if no input arrives before.
@@ -385,7 +381,10 @@ impl Replica {
     fn run_exchange(&mut self, now: Now) -> Result<(), ReplicaError> {
         // While the state is closed there are no messages to serve, but the timers of the exchange still run.
         let result = match self.state.get_pipeline() {
-            Some(pipeline) => self.exchange.advance(now, pipeline.executor.get_tree()),
+            Some(pipeline) => match pipeline.executor.get_state() {
+                Some(state) => self.exchange.advance(now, state),
+                None => self.exchange.advance(now, &pipeline.certified_segments),
+            },
             None => self.exchange.advance(now, &ssc_types::MemoryState::default()),
         };
         self.handle_execution_result(now, result.map_err(Into::into))?;
@@ -419,15 +418,16 @@ impl Replica {
 
     /// Returns the streams after the newest executed block, unless the state is being fetched.
     pub fn get_stream_snapshot(&self) -> Option<Arc<ssc_messaging::StreamSnapshot>> {
-        self.state.get_pipeline().map(|pipeline| pipeline.executor.get_stream_snapshot())
+        self.state.get_executor_status().map(|status| status.streams.clone())
     }
 
     /// Returns whether all outgoing stream messages are acknowledged and no work is queued, scheduled or open.
     pub fn is_drained(&self) -> bool {
         self.state.get_pipeline().is_some_and(|Pipeline { executor, .. }| {
-            executor.get_next_work_time().is_none()
-                && !executor.has_open_invocations()
-                && executor.get_stream_snapshot().count_unacknowledged_messages() == 0
+            let status = executor.get_status();
+            !executor.is_executing()
+                && !status.has_unfinished_work
+                && status.streams.count_unacknowledged_messages() == 0
         })
     }
 }

@@ -60,6 +60,22 @@ impl ReceivedBatch {
     }
 }
 
+pub(crate) struct VerificationJob {
+    pub batches: Vec<Arc<Batch>>,
+    pub cluster: ClusterId,
+    pub group: GroupId,
+}
+
+impl VerificationJob {
+    pub fn compute_cost_us(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.cost_us).sum()
+    }
+
+    pub fn run(self) -> Vec<(Digest, bool)> {
+        verify_received_batches(&self.batches, self.cluster, self.group)
+    }
+}
+
 pub(crate) struct UnverifiedBatches {
     own_member: MemberIndex,
     /// In the order of their arrival.
@@ -190,11 +206,7 @@ impl UnverifiedBatches {
 }
 
 /// Verifies the signatures of all `batches` together, and returns the digest of each with whether it is valid.
-pub(crate) fn verify_received_batches(
-    batches: &[Arc<Batch>],
-    cluster: ClusterId,
-    group: GroupId,
-) -> Vec<(Digest, bool)> {
+fn verify_received_batches(batches: &[Arc<Batch>], cluster: ClusterId, group: GroupId) -> Vec<(Digest, bool)> {
     let verify_batches = |batches: &[Arc<Batch>]| {
         let mut statements = Vec::with_capacity(batches.iter().map(|batch| batch.signature_count as usize).sum());
         batches.iter().all(|batch| collect_statements(&batch.payload, cluster, group, &mut statements))

@@ -117,11 +117,17 @@ impl WriteThrottle {
         (self.backlog, self.observation_time) = (backlog, now);
     }
 
-    /// Records the execution of a block of `cost_us`, which has left `backlog`.
-    pub fn observe_execution(&mut self, now: MonotonicTime, cost_us: u64, backlog: CheckpointBacklog) {
+    /// Records the execution of a block of `cost_us`, which began at `start_time` and has left `backlog`.
+    pub fn observe_execution(
+        &mut self,
+        now: MonotonicTime,
+        start_time: MonotonicTime,
+        cost_us: u64,
+        backlog: CheckpointBacklog,
+    ) {
         self.remaining_slow_count = self.remaining_slow_count.saturating_sub(1);
         self.observe_backlog(now, backlog);
-        self.execution_time = now;
+        self.execution_time = start_time;
         tracing::trace!(cost_us, interval = ?self.compute_interval(), self.max_batch_cost_us, ?backlog);
         match self.compute_interval() {
             interval if interval > TARGET_INTERVAL => self.shrink_batches(cost_us, TARGET_INTERVAL, interval),
@@ -162,6 +168,7 @@ mod tests {
         let mut throttle = WriteThrottle::new(Duration::ZERO);
         throttle.observe_backlog(Duration::ZERO, backlog);
         throttle.observe_execution(
+            Duration::from_secs(1),
             Duration::from_secs(1),
             4000,
             CheckpointBacklog { finished_bytes: 10_000_000, ..backlog },

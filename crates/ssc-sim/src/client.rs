@@ -236,6 +236,8 @@ impl Simulation {
         let expiry = self.clients.requests[request_index].1.get_request().expiry;
         let is_from_clock_step =
             expiry.get_ms_since(self.queue.get_wall_time()) > self.scenario.registry.limits.max_request_lifetime_ms;
+        let has_run = matches!(record.operation, Operation::Update { .. })
+            && outcome == RequestOutcome::Unknown(UnknownReason::RetentionPassed);
         match (&outcome, &record.completion) {
             _ if attempts.request != Some(request_index) => {}
             (RequestOutcome::Completed(_) | RequestOutcome::Expired, Some((first, _))) if is_update => {
@@ -251,7 +253,7 @@ impl Simulation {
             (RequestOutcome::Unknown(UnknownReason::ExpiryTooLate), _) if !is_from_clock_step => {
                 self.retry_attempt(tag)
             }
-            (RequestOutcome::Expired | RequestOutcome::Unknown(_), _) if !record.operation.may_expire() => {
+            (RequestOutcome::Expired | RequestOutcome::Unknown(_), _) if !record.operation.may_expire() && !has_run => {
                 attempts.request = None;
                 self.retry_attempt(tag);
             }

@@ -416,7 +416,8 @@ impl Simulation {
             Action::SaveKeys(keys) => self.save_keys(index, *keys)?,
             Action::RunJob(job) => {
                 let (lane, process) = (job.get_lane(), &self.processes[index]);
-                let max_delay = self.scenario.job_delays[lane as usize] + process.extra_disk_delay;
+                let disk_delay = if lane.is_cpu_bound() { Duration::ZERO } else { process.extra_disk_delay };
+                let max_delay = self.scenario.job_delays[lane as usize] + disk_delay;
                 let lane_time = &mut running.lane_times[lane as usize];
                 *lane_time = self.queue.get_time().max(*lane_time) + self.random.draw_up_to(max_delay);
                 self.queue

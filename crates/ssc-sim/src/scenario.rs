@@ -95,6 +95,8 @@ impl Scenario {
                 Lane::Flush => random.draw_duration_us(100, 100_000),
                 Lane::Background => random.draw_duration_us(100, 400_000),
                 Lane::Compile => Duration::from_secs(1),
+                Lane::Execution => Duration::from_millis(3),
+                Lane::Verification | Lane::Clients => Duration::from_millis(1),
             }),
         };
         let processes = scenario.create_processes(random, keys);

@@ -94,6 +94,14 @@ impl Consensus {
         self.tree.find_chain(tip).unwrap_or_default().into_iter()
     }
 
+    /// Returns the proposal of the current view that has the vote of this replica and is not prepared yet.
+    ///
+    /// The replica may execute it early, but must report its header only after an [`Action::Execute`] has named it.
+    pub fn get_voted_proposal(&self) -> Option<&Arc<Block>> {
+        let block = &self.view_state.proposal.as_ref()?.block;
+        (self.last_vote?.block == block.get_id() && self.is_participating()).then_some(block)
+    }
+
     /// Completes an [`Action::StorePayload`].
     pub fn handle_payload_stored(&mut self, now: Now, block_digest: Digest) {
         if let Some(entry) = self.tree.get_entry_mut(&block_digest) {

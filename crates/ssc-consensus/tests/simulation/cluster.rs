@@ -251,7 +251,10 @@ impl Cluster {
                 self.get_process(index).is_syncing = false;
             }
             Event::FetchPayload(block) => self.fetch_payload(index, block),
-            Event::Executed(header) => self.get_process(index).consensus.handle_executed(now, &header),
+            Event::Executed(header) => {
+                self.get_process(index).consensus.set_executing(now, false);
+                self.get_process(index).consensus.handle_executed(now, &header);
+            }
             Event::ExecuteBlocking(_) => unreachable!("no action is performed during a blocking execution"),
             Event::Applied(height) => self.get_process(index).consensus.set_applied_height(now, height),
             Event::CatchUp => self.catch_up(index),
@@ -388,10 +391,10 @@ impl Cluster {
         }
     }
 
-    /// Executes a block as the production replica does, which handles no input meanwhile.
+    /// Executes a block as a replica with one thread does, which handles no input meanwhile.
     fn execute_blocking(&mut self, index: usize, header: Box<Header>) {
         let (now, duration) = (self.get_now(index), self.nodes[index].blocking_execution_time);
-        self.get_process(index).consensus.begin_blocking_execution(now);
+        self.get_process(index).consensus.set_executing(now, true);
         self.nodes[index].pause_end = self.time + duration;
         self.schedule_event(duration, index, Event::Executed(header));
     }

@@ -1,12 +1,9 @@
 //! Figures about the state after the newest executed block. They are computed on request.
 
-use ssc_types::{BrokenStream, PublicKey, QueueStatus, ServiceLoad, ServiceName, StreamStatus, Timestamp};
+use ssc_types::{QueueStatus, ServiceLoad, StreamStatus, Timestamp};
 
 use super::Executor;
 use crate::group_state::GroupState;
-
-/// The number of services that one replica reports.
-const MAX_HOT_SERVICE_COUNT: usize = 10;
 
 impl Executor {
     /// Measures the queues.
@@ -55,24 +52,12 @@ impl Executor {
             .collect()
     }
 
-    /// Returns the streams that this group has stopped.
-    pub fn list_broken_streams(&self) -> Vec<BrokenStream> {
-        let find_broken_stream = |(peer, _)| {
-            let continuity = self.streams.get_head(peer).continuity;
-            Some(BrokenStream { peer, fault: continuity.fault?, generation: continuity.generation })
-        };
-        self.registry.iter_groups().filter_map(find_broken_stream).collect()
-    }
-
-    /// Returns those of the visible services that used the most fuel in the 5 to 10 s before `now`.
-    pub fn list_hot_services(&self, now: Timestamp, is_visible: impl Fn(&ServiceName) -> bool) -> Vec<ServiceLoad> {
+    /// Returns the services that used the most fuel in the 5 to 10 s before `now`, in decreasing order.
+    pub fn list_hot_services(&self, now: Timestamp) -> Vec<ServiceLoad> {
         let Some(GroupState { scheduler, .. }) = &self.state else { return Vec::new() };
         let now = self.clock.estimate_timer_time(now);
-        let loads = self.load_table.list_services(now).into_iter().filter(|load| is_visible(&load.service));
-        loads
-            .take(MAX_HOT_SERVICE_COUNT)
-            .map(|load| ServiceLoad { queued_call_count: scheduler.get_call_count(&load.service), ..load })
-            .collect()
+        let loads = self.load_table.list_services(now).into_iter();
+        loads.map(|load| ServiceLoad { queued_call_count: scheduler.get_call_count(&load.service), ..load }).collect()
     }
 
     /// Returns the disk space that each replica needs for the group to accept growth.
@@ -84,11 +69,6 @@ impl Executor {
     pub fn compute_disk_capacity_bytes(&self) -> u64 {
         let group = &self.get_registry().groups[self.group.to_index()];
         self.state.as_ref().map_or(0, |state| state.disk.capacities.compute_group_bytes(group))
-    }
-
-    /// Returns the disk space that the member `key` has reported.
-    pub fn get_reported_capacity_bytes(&self, key: &PublicKey) -> u64 {
-        self.state.as_ref().map_or(0, |state| state.disk.capacities.get_member_bytes(key))
     }
 
     /// Returns what counts against `group_storage_bytes`.

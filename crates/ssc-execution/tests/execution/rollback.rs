@@ -28,7 +28,8 @@ fn get_height(cluster: &Cluster, group: usize) -> Height {
 }
 
 fn list_faults(cluster: &Cluster) -> Vec<StreamFault> {
-    let streams = cluster.groups.iter().flat_map(|group| group.replica.executor.list_broken_streams());
+    let streams =
+        cluster.groups.iter().flat_map(|group| group.replica.executor.get_stream_snapshot().list_broken_streams());
     streams.map(|stream| stream.fault).collect()
 }
 

@@ -42,6 +42,8 @@ pub(super) struct Server {
     /// The links that were probed in the interval that ends at `probe_interval_end`.
     probed_members: MemberSet,
     probe_interval_end: MonotonicTime,
+    /// Whether the state has lacked messages that a subscriber waits for.
+    pub has_missed_messages: bool,
 }
 
 impl Server {
@@ -127,6 +129,7 @@ impl Server {
                 let start_index = subscription.next_index.min(head.end_index);
                 // An uncertified block may have deleted the messages. Its certificate causes another step.
                 let Some((slice, stop_index)) = streams.build_slice(state, peer, start_index, max_bytes)? else {
+                    self.has_missed_messages = true;
                     break;
                 };
                 subscription.next_index = subscription.next_index.max(stop_index);

@@ -6,7 +6,10 @@ use ssc_types::{
 };
 
 use super::Replica;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{ExecutorReport, Pipeline};
+
+/// The number of services that one replica reports.
+const MAX_HOT_SERVICE_COUNT: usize = 10;
 
 impl Replica {
     /// Runs `command` for a client that has proved `key`, if that key has the required role.
@@ -22,11 +25,7 @@ impl Replica {
         match command {
             AdminCommand::GetDetails => {
                 let is_visible = |service: &ServiceName| identity.may_inspect_service(&registry, service);
-                let pipeline = self.state.get_pipeline();
-                let hot_services = pipeline.map(|pipeline| pipeline.executor.list_hot_services(now.wall, is_visible));
-                let details =
-                    ReplicaDetails { hot_services: hot_services.unwrap_or_default(), ..self.get_details(now) };
-                Ok(AdminReply::Details(Box::new(details)))
+                Ok(AdminReply::Details(Box::new(self.build_details(now, is_visible))))
             }
             AdminCommand::SetDraining(false) => {
                 self.set_draining(now, false);
@@ -83,7 +82,7 @@ impl Replica {
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let (registry, consensus) = (self.get_applied_registry(), self.consensus.get_status());
         let pipeline = self.state.get_pipeline();
-        let tree = pipeline.map(|pipeline| pipeline.executor.get_tree());
+        let background = pipeline.map(|pipeline| pipeline.executor.get_background_status());
         let applied = pipeline.map(Pipeline::get_applied_header);
         ReplicaStatus {
             replica: self.config.id,
@@ -99,10 +98,10 @@ impl Replica {
             block_time: applied.map(|header| header.time).unwrap_or_default(),
             time: now.wall,
             clock: self.get_clock_status(),
-            checkpoint_height: tree.map_or(0, |tree| tree.get_durable_checkpoint().height),
+            checkpoint_height: background.map_or(0, |status| status.checkpoint_height),
             connected_peers: self.outbox.get_connected_peers().to_vec(),
-            broken_streams: pipeline.map(|pipeline| pipeline.executor.list_broken_streams()).unwrap_or_default(),
-            state_bytes: tree.map_or(0, |tree| tree.get_statistics().table_bytes),
+            broken_streams: self.get_stream_snapshot().map(|streams| streams.list_broken_streams()).unwrap_or_default(),
+            state_bytes: background.map_or(0, |status| status.table_bytes),
             sync: self.state.get_sync_progress(),
             registry_version: registry.version,
             protocol_version: registry.get_protocol_version(),
@@ -112,17 +111,26 @@ impl Replica {
 
     /// Returns the details of the replica, without service names and without the fields that describe its process.
     pub fn get_details(&self, now: Now) -> ReplicaDetails {
-        let executor = self.state.get_pipeline().map(|pipeline| &pipeline.executor);
+        self.build_details(now, |_| false)
+    }
+
+    fn build_details(&self, now: Now, is_visible: impl Fn(&ServiceName) -> bool) -> ReplicaDetails {
+        let status = self.state.get_executor_status();
+        let ExecutorReport { queues, streams, mut hot_services } =
+            self.state.get_pipeline().map(|pipeline| pipeline.executor.build_report(now)).unwrap_or_default();
+        hot_services.retain(|load| is_visible(&load.service));
+        hot_services.truncate(MAX_HOT_SERVICE_COUNT);
         ReplicaDetails {
             counters: self.counters,
             durations: self.durations,
             admission_percent: self.admission.get_queue_percent(now.monotonic),
-            storage_bytes: executor.map_or(0, |executor| executor.get_storage_bytes()),
+            storage_bytes: status.map_or(0, |status| status.storage_bytes),
             storage_limit_bytes: self.get_applied_registry().limits.group_storage_bytes,
-            disk_required_bytes: executor.map_or(0, |executor| executor.compute_required_disk_bytes()),
-            disk_capacity_bytes: executor.map_or(0, |executor| executor.compute_disk_capacity_bytes()),
-            queues: self.list_queues(),
-            streams: executor.map(|executor| executor.list_streams(now.wall)).unwrap_or_default(),
+            disk_required_bytes: status.map_or(0, |status| status.required_disk_bytes),
+            disk_capacity_bytes: status.map_or(0, |status| status.disk_capacity_bytes),
+            queues: [self.list_queues(), queues].concat(),
+            streams,
+            hot_services,
             ..ReplicaDetails::from(self.get_status(now))
         }
     }

@@ -4,19 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use ssc_crypto::find_invalid_signatures;
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
 use ssc_types::{
-    Action, ClientMessage, DeclineReason, Digest, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Now, Request,
-    ServerMessage,
+    Action, ClientMessage, DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Now, Request, ServerMessage,
 };
 
 use super::Replica;
-use crate::action::ClientId;
-use crate::admission::BatchedRequests;
-use crate::batch::{Batch, FULL_BATCH_BYTES, collect_statements, limit_request_cost_us};
+use crate::action::{ClientId, Work};
+use crate::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
 use crate::message::PeerMessage;
+use crate::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
 use crate::request_queue::{FlowId, QueuedRequest};
 use crate::waiters::Waiter;
 
@@ -51,7 +49,7 @@ impl Replica {
     }
 
     fn is_preloading(&self) -> bool {
-        self.state.get_pipeline().is_some_and(|pipeline| pipeline.executor.is_preloading())
+        self.state.get_pipeline().is_some_and(|pipeline| pipeline.executor.get_background_status().is_preloading)
     }
 
     fn submit_request(&mut self, now: Now, waiter: Waiter, request: Request) {
@@ -81,13 +79,13 @@ impl Replica {
     ) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
         let is_admitting = self.is_serving && self.drain_deadline.is_none() && !self.is_behind();
-        let Some(pipeline) = self.state.get_pipeline().filter(|_| is_admitting) else {
+        let Some(status) = self.state.get_executor_status().filter(|_| is_admitting) else {
             return Err(DeclineReason::Unavailable);
         };
         if self.waiters.get_count() >= settings.max_waiter_count {
             return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
         }
-        if matches!(&request.action, Action::Update(call) if pipeline.executor.is_service_backlogged(&call.service)) {
+        if matches!(&request.action, Action::Update(call) if status.is_service_backlogged(&call.service)) {
             return Err(DeclineReason::ServiceOverloaded);
         }
         let max_cost_us = self.admission.get_queue_cost_us(now);
@@ -150,7 +148,7 @@ impl Replica {
         let batch_cost_us = self.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
         let has_requests = !self.request_queue.is_empty() && self.admission.has_batch_capacity();
-        if !self.is_serving || !(has_slices || has_requests) {
+        if !self.is_serving || self.batch_job_count > 0 || !(has_slices || has_requests) {
             return;
         }
         let is_full = has_requests && self.request_queue.get_cost_us() >= batch_cost_us;
@@ -163,19 +161,20 @@ impl Replica {
         let mut slices = if has_slices { self.exchange.take_slices(FULL_BATCH_BYTES) } else { Vec::new() };
         let mut slice_bytes = ssc_types::codec::compute_encoded_size(&slices);
         if !has_requests || slice_bytes + self.pool.measure_own_slices().1 >= MAX_SHARED_SLICE_BYTES {
-            self.broadcast_batch(now, Vec::new(), std::mem::take(&mut slices));
+            self.start_own_batch(now, Vec::new(), std::mem::take(&mut slices));
             slice_bytes = 0;
         }
         if has_requests {
             let max_cost_us = limit_request_cost_us(batch_cost_us, slices.len());
             let requests = self.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
-            self.broadcast_batch(now, requests, slices);
+            self.start_own_batch(now, requests, slices);
         }
     }
 
     /// Ends the wait of the leader for the batch of this replica.
     pub(super) fn send_ready(&mut self, now: Now) {
-        if self.pacer.get_ready_time().is_some_and(|time| self.check_due(now, time))
+        if self.batch_job_count == 0
+            && self.pacer.get_ready_time().is_some_and(|time| self.check_due(now, time))
             && let Some(height) = self.pacer.take_ready_height()
             && let leader = self.consensus.get_status().leader
             && leader != self.config.id.member
@@ -184,65 +183,44 @@ impl Replica {
         }
     }
 
-    fn broadcast_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
+    fn start_own_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
         let queue_delay = requests.iter().map(|queued| now.monotonic - queued.admission_time).max();
-        let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
-        let size = requests.iter().map(|queued| queued.size).sum();
-        let payload = self.verify_own_entries(now, requests, slices);
-        if payload.requests.is_empty() && payload.slices.is_empty() {
-            return;
-        }
-        let digest = self.broadcast_payload(now, payload);
-        if let Some(queue_delay) = queue_delay {
-            self.admission.insert_batch(now.monotonic, BatchedRequests { digest, cost_us, size, queue_delay });
-        }
-    }
-
-    /// Broadcasts and pools an own batch with the valid `payload`, and returns its digest.
-    pub(super) fn broadcast_payload(&mut self, now: Now, payload: Payload) -> Digest {
-        let batch = Arc::new(Batch::encode(self.random.random(), payload));
-        self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
-        self.pool.insert(now.monotonic, self.config.id.member, batch.clone());
-        batch.digest
-    }
-
-    /// Returns the entries whose signatures are valid, and registers the waiters of those requests.
-    fn verify_own_entries(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) -> Payload {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        let (waiters, requests): (Vec<(Waiter, MonotonicTime)>, _) = requests
-            .into_iter()
-            .map(|queued| ((queued.waiter, queued.admission_time), (queued.id, queued.request)))
-            .unzip();
-        let mut payload = Payload { requests, slices, ..Payload::default() };
-        let mut statements = Vec::new();
-        assert!(
-            collect_statements(&payload, cluster, group, &mut statements),
-            "the exchange returned a malformed slice"
-        );
-        let invalid_indices = find_invalid_signatures(&statements);
-        let mut verdicts = (0..).map(|index| invalid_indices.binary_search(&index).is_err());
+        let job = OwnBatchJob { cluster, group, serial_number: self.random.random(), requests, queue_delay, slices };
+        self.start_client_work(now, Work::BuildBatch(job));
+    }
 
-        let mut waiters = waiters.into_iter();
-        payload.requests.retain(|(id, request)| {
-            let (waiter, admission_time) = waiters.next().expect("one waiter per request");
-            let signature_count = request.count_signatures() as usize;
-            let is_valid =
-                verdicts.by_ref().take(signature_count).filter(|is_valid| *is_valid).count() == signature_count;
+    /// Broadcasts and pools an own batch with the valid `payload`.
+    pub(super) fn broadcast_payload(&mut self, now: Now, payload: Payload) {
+        let batch = Arc::new(Batch::encode(self.random.random(), payload));
+        self.broadcast_batch(now, batch);
+    }
+
+    fn broadcast_batch(&mut self, now: Now, batch: Arc<Batch>) {
+        self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
+        self.pool.insert(now.monotonic, self.config.id.member, batch);
+    }
+
+    /// Registers the waiters of the valid requests, declines the others, and broadcasts the batch.
+    pub(super) fn handle_own_batch(&mut self, now: Now, result: OwnBatchResult) {
+        let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
+        self.batch_job_count -= 1;
+        for CheckedRequest { id, waiter, admission_time, is_valid } in result.requests {
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
-            } else if let Some(displaced) = self.waiters.insert(admission_time, *id, waiter) {
+            } else if !self.is_serving {
+                self.decline_request(waiter, DeclineReason::Unavailable);
+            } else if let Some(displaced) = self.waiters.insert(admission_time, id, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);
             }
-            is_valid
-        });
-        payload.slices.retain(|slice| {
-            let is_valid = verdicts.next() == Some(true);
-            if !is_valid {
-                self.exchange.handle_invalid_slice(now, slice);
-            }
-            is_valid
-        });
-        payload
+        }
+        result.invalid_slices.iter().for_each(|slice| self.exchange.handle_invalid_slice(now, slice));
+        if let Some(batch) = result.batch {
+            self.broadcast_batch(now, batch);
+        }
+        if let Some(requests) = result.batched_requests {
+            self.admission.insert_batch(now.monotonic, requests);
+        }
     }
 }

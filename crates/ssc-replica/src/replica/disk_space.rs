@@ -46,7 +46,7 @@ impl Replica {
     pub(super) fn monitor_disk(&mut self, now: Now) {
         let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else { return };
         let (executor, height) = (&pipeline.executor, pipeline.get_applied_header().height);
-        let required_bytes = executor.compute_required_disk_bytes();
+        let required_bytes = executor.get_status().required_disk_bytes;
         if std::mem::take(&mut self.disk_monitor.is_report_pending) {
             self.report_capacity(now);
         }
@@ -91,8 +91,8 @@ impl Replica {
         let Some((pipeline, measurement)) = self.state.get_pipeline().zip(self.disk_monitor.measurement) else {
             return;
         };
-        let (Measurement { required_bytes, capacity_bytes }, executor) = (measurement, &pipeline.executor);
-        let group_capacity_bytes = executor.compute_disk_capacity_bytes();
+        let (Measurement { required_bytes, capacity_bytes }, status) = (measurement, pipeline.executor.get_status());
+        let group_capacity_bytes = status.disk_capacity_bytes;
         let is_group_full = required_bytes > group_capacity_bytes;
         match (std::mem::replace(&mut self.disk_monitor.is_group_full, is_group_full), is_group_full) {
             (false, true) => tracing::warn!(required_bytes, group_capacity_bytes, "the disks of the group are full"),
@@ -100,7 +100,7 @@ impl Replica {
             _ => {}
         }
         let (identity, id) = (&self.config.keys.identity, self.config.id);
-        let reported_bytes = executor.get_reported_capacity_bytes(&identity.get_public_key());
+        let reported_bytes = status.get_reported_capacity_bytes(&identity.get_public_key());
         let is_in_flight = self.pool.iter_sender(id.member).any(|pooled| pooled.batch.payload.disk_report.is_some());
         if !is_in_flight
             && is_significant(

@@ -26,7 +26,7 @@ impl Replica {
         self.drain_deadline.is_some()
             && !(self.is_serving && must_hand_over)
             && self.request_queue.is_empty()
-            && self.waiters.get_count() == 0
+            && self.waiters.get_count() + self.batch_job_count + self.reply_job_count == 0
     }
 
     pub(super) fn advance_drain(&mut self, now: Now) {

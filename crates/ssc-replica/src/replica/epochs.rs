@@ -82,7 +82,7 @@ impl Replica {
         let pending = self.config.keys.pending_secret.as_ref().filter(|pending| pending.epoch == epoch);
         // The certified key identifies the transcript, so it may come from a block that is executed but not applied.
         let derivation = pending.and_then(|pending| {
-            let transcript = self.state.get_pipeline()?.executor.find_key_generation(&key)?;
+            let transcript = self.state.get_executor_status()?.find_key_generation(&key)?;
             Some(pending.secret.compute_key_share(transcript, self.config.id.member))
         });
         let recovered_share = self.lost_share.recovered_share.take().filter(|share| share.get_group_key() == key);

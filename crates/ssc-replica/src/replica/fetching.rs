@@ -12,6 +12,7 @@ use crate::block_log::BlockKey;
 use crate::block_window::Fetch;
 use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
+use crate::pipeline::SyncLease;
 
 /// An answer ends with the first certificate at or after this many blocks.
 const BLOCKS_PER_ANSWER: Height = 64;
@@ -133,9 +134,10 @@ impl Replica {
         // A peer that fetches old blocks after a state sync still needs its lease.
         if let Some((height, _)) = block
             && height.saturating_add(BLOCKS_PER_ANSWER) < self.log.get_certified_height()
-            && let Some(tree) = self.state.get_tree_mut()
+            && let Some(pipeline) = self.state.get_pipeline_mut()
         {
-            tree.renew_lease(now.monotonic, peer, height.saturating_sub(BLOCKS_PER_ANSWER));
+            let lease = SyncLease::LogAfter(height.saturating_sub(BLOCKS_PER_ANSWER));
+            pipeline.executor.renew_lease(now.monotonic, peer, lease);
         }
         let (budget, digests) = (&mut self.serve_budgets[usize::from(peer)], BTreeSet::from_iter(digests));
         let mut batches = Vec::new();

@@ -37,6 +37,7 @@ impl Replica {
             }
             self.load_certified_blocks(now)?;
             self.store_complete_blocks(now);
+            self.report_locked_headers(now);
             let has_work = !self.pool.is_empty() || self.has_runnable_work(now);
             self.consensus.set_has_work(now, has_work);
             let synced_end = self.log.log.get_synced_end();
@@ -219,10 +220,8 @@ impl Replica {
             let proposed = self.collect_proposed_digests();
             let has_batches = self.pool.iter_waiting_senders(&proposed).next().is_some();
             // Whether work remains after the parent is known only once the parent is executed.
-            let is_parent_executed = self
-                .state
-                .get_pipeline()
-                .is_some_and(|pipeline| pipeline.executor.get_header().block_digest == slot.parent_digest);
+            let is_parent_executed =
+                self.state.get_executor_status().is_some_and(|status| status.header.block_digest == slot.parent_digest);
             let has_work = has_batches || (is_parent_executed && self.has_runnable_work(now));
             let time = self.compute_proposal_time(&proposed);
             let is_due = slot.is_required

@@ -1,15 +1,16 @@
-//! Executes locked and certified blocks, and releases their results once they are certified.
+//! Executes voted, locked and certified blocks, and releases their results once they are certified.
 
 use std::time::Duration;
 
-use ssc_execution::ExecutedBlock;
-use ssc_types::{Certificate, ClockStatus, DeclineReason, Digest, Height, MIN_CLOCK_STEP_MS, Now, ServerMessage};
+use ssc_types::{Certificate, ClockStatus, DeclineReason, Digest, Height, MIN_CLOCK_STEP_MS, Now};
 
 use super::Replica;
-use crate::block_log::{BlockKey, BlockLog};
+use crate::action::Work;
+use crate::block_log::{BlockKey, BlockLog, get_block_key};
 use crate::error::ReplicaError;
-use crate::pipeline::Pipeline;
-use crate::waiters::{Waiter, build_messages};
+use crate::pipeline::{BlockResult, ExecutionResult, Pipeline};
+use crate::reply_job::ReplyJob;
+use crate::waiters::Waiter;
 
 /// Returns the block to execute at `height`: the certified one, or else the one below the lock.
 fn find_target_digest(log: &BlockLog, locked_chain: &[BlockKey], height: Height) -> Option<Digest> {
@@ -28,12 +29,12 @@ impl Replica {
     }
 
     pub(super) fn get_clock_status(&self) -> ClockStatus {
-        self.state.get_pipeline().map(|pipeline| pipeline.executor.get_clock_status()).unwrap_or_default()
+        self.state.get_executor_status().map(|status| status.clock).unwrap_or_default()
     }
 
     /// Returns whether a block without batches would have work now, and otherwise schedules a wake-up for then.
     pub(super) fn has_runnable_work(&mut self, now: Now) -> bool {
-        let Some(time) = self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_next_block_time()) else {
+        let Some(time) = self.state.get_executor_status().and_then(|status| status.next_block_time) else {
             return false;
         };
         // After a backward step, only a block makes `time` follow the clock.
@@ -45,37 +46,76 @@ impl Replica {
         self.check_due(now, now.monotonic + delay)
     }
 
-    /// Returns the child of the newest executed block, if it is stored and either locked or certified.
+    /// Returns the child of the newest executed block, if it is stored and certified, locked or voted for.
     pub(super) fn find_next_block(&self) -> Option<BlockKey> {
-        let parent = self.state.get_pipeline()?.executor.get_header();
-        let key = (parent.height + 1, find_target_digest(&self.log, &self.locked_chain, parent.height + 1)?);
+        let pipeline = self.state.get_pipeline()?;
+        let parent = &pipeline.executor.get_status().header;
+        let key = match find_target_digest(&self.log, &self.locked_chain, parent.height + 1) {
+            Some(digest) => (parent.height + 1, digest),
+            None => {
+                let block = self.consensus.get_voted_proposal()?;
+                pipeline.allows_speculation(block.epoch, block.view).then(|| get_block_key(block))?
+            }
+        };
         let entry = self.window.blocks.get(&key)?;
         (entry.is_stored && entry.block.parent_digest == parent.block_digest).then_some(key)
     }
 
-    /// Executes the block of [`Self::poll_executable_block`].
-    pub(super) fn execute_block(&mut self, now: Now, key: BlockKey) -> Result<(), ReplicaError> {
-        // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
-        let certificate = if self.is_serving { None } else { self.log.read_certificate(key)? };
-        let reply_root = certificate.map(|certificate| certificate.header.reply_root);
-        let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
-        let result = pipeline.execute_block(&self.window.blocks[&key], reply_root).map(|header| {
+    /// Starts the job for the next block, if there is one and the executor is free.
+    pub(super) fn start_execution(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if let Some(key) = self.poll_executable_block(now) {
+            // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
+            let certificate = if self.is_serving { None } else { self.log.read_certificate(key)? };
+            let reply_root = certificate.map(|certificate| certificate.header.reply_root);
+            let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
+            let job = pipeline.start_execution(now, &self.window.blocks[&key], reply_root, self.thread_count);
+            self.outbox.run_job(Work::Execute(job));
+            self.consensus.set_executing(now, true);
+            self.run_consensus(now)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_executed_block(&mut self, now: Now, result: ExecutionResult) -> Result<(), ReplicaError> {
+        let pipeline = self.state.get_pipeline_mut().expect("the state stays open while a block executes");
+        let (start, result) = (pipeline.execution_start, pipeline.finish_execution(result));
+        let (backlog, _) = pipeline.executor.measure_backlog().expect("the job has returned the executor");
+        self.write_throttle.observe_execution(now.monotonic, start.time, start.cost_us, backlog);
+        self.durations.execution.record_duration(now.monotonic - start.time);
+        self.leader_monitor.observe_execution(now.monotonic - start.time);
+        self.consensus.set_executing(now, false);
+        self.exchange.retry_missed_messages();
+        if self.thread_count == 1 {
+            self.unverified_batches.restart_waits();
+        }
+        self.handle_execution_result(now, result)?;
+        self.run_executor_commands(now)?;
+        // The execution thread must not wait for the other inputs of this burst, so all that needs the executor runs now.
+        if self.thread_count > 1 && self.find_next_block().is_some() {
+            self.run_exchange(now)?;
+            self.run_state_jobs(now)?;
+            self.start_execution(now)?;
+        }
+        Ok(())
+    }
+
+    /// Gives consensus the headers of the executed blocks that are locked. It signs no other ones (C3).
+    pub(super) fn report_locked_headers(&mut self, now: Now) {
+        let Some(pipeline) = self.state.get_pipeline_mut() else { return };
+        let get_digest = |height| find_target_digest(&self.log, &self.locked_chain, height);
+        while let Some(header) = pipeline.poll_locked_header(get_digest) {
             if header.height > self.log.get_certified_height() {
                 self.consensus.handle_executed(now, header);
             }
-        });
-        let (cost_us, backlog) =
-            (self.window.blocks[&key].compute_cost_us(), pipeline.executor.get_tree().measure_backlog());
-        self.write_throttle.observe_execution(now.monotonic, cost_us, backlog);
-        self.consensus.begin_blocking_execution(now);
-        self.execution_start_time = Some(now.monotonic);
-        self.handle_execution_result(now, result)
+        }
     }
 
+    /// Returns whether the oldest executed block is certified, or is replaced and can be discarded.
     pub(super) fn has_block_to_apply(&self) -> bool {
         let pipeline = self.state.get_pipeline().filter(|pipeline| pipeline.divergence_log_end.is_none());
-        let header = pipeline.and_then(Pipeline::peek_executed);
-        header.is_some_and(|header| header.height <= self.log.get_certified_height())
+        let Some((pipeline, header)) = pipeline.zip(pipeline.and_then(Pipeline::peek_executed)) else { return false };
+        let key = self.log.find_certified_key(header.height);
+        key.is_some_and(|(_, digest)| digest == header.block_digest || !pipeline.executor.is_executing())
     }
 
     /// Discards executed forks, and applies the executed blocks that are certified.
@@ -86,7 +126,7 @@ impl Replica {
         }
         while let Some(pipeline) = self.state.get_pipeline_mut()
             && let Some(header) = pipeline.peek_executed()
-            && header.height <= self.log.get_certified_height()
+            && self.log.find_certified_key(header.height) == Some((header.height, header.block_digest))
         {
             let certificate = self.log.read_certificate((header.height, header.block_digest))?;
             if let Some(Certificate { header: certified, .. }) = &certificate
@@ -103,18 +143,20 @@ impl Replica {
             if header.checkpoint != pipeline.get_applied_header().checkpoint {
                 self.checkpoint_certificate_end = self.log.log.get_end();
             }
-            let block = pipeline.apply_block();
+            let result = pipeline.apply_block();
+            let block = &result.block;
             self.follow_applied_history(now, block.header.height, &block.history);
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();
             self.last_progress_time = now.monotonic;
-            self.release_results(now, block, certificate);
+            self.release_results(now, result, certificate);
         }
         Ok(())
     }
 
-    fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
+    fn release_results(&mut self, now: Now, result: BlockResult, certificate: Option<Certificate>) {
+        let BlockResult { mut block, segments } = result;
         // A replay or a catch-up would show as a burst of load.
         if self.is_serving {
             self.counters.inducted_message_count += block.statistics.inducted_message_count;
@@ -141,17 +183,17 @@ impl Replica {
             }
             return;
         };
-        for (client, replies) in replies_by_client {
-            for message in build_messages(&block, certificate.signature, replies) {
-                self.outbox.send_client(client, &message);
-            }
-            if self.is_standby(self.config.id.member) {
-                self.outbox.send_client(client, &ServerMessage::Standby);
-            }
+        self.exchange.handle_certified(now, &certificate, block.streams.clone());
+        self.state.get_pipeline_mut().expect("a block was just applied").certified_segments = segments;
+        let is_standby = self.is_standby(self.config.id.member);
+        let job = ReplyJob { block, signature: certificate.signature, replies_by_client, is_standby };
+        if leases.is_empty() {
+            return self.start_client_work(now, Work::BuildReplies(Box::new(job)));
         }
+        // A grant must precede the events of later blocks.
+        self.outbox.actions.extend(job.run());
         for (client, lease) in leases {
             self.subscribers.insert_lease(&mut self.outbox, client, &lease);
         }
-        self.exchange.handle_certified(now, &certificate, block.streams);
     }
 }

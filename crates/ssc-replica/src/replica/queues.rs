@@ -25,7 +25,6 @@ impl Replica {
         ];
         if let Some(pipeline) = self.state.get_pipeline() {
             queues.push(QueueStatus::from_count("executed_blocks", pipeline.get_executed_count() as u64));
-            queues.extend(pipeline.executor.list_queues());
         }
         queues
     }

@@ -79,9 +79,10 @@ impl Replica {
     /// Takes over the records of a state that was opened at a checkpoint.
     pub(super) fn follow_opened_state(&mut self, now: Now) {
         if let Some(pipeline) = self.state.get_pipeline().filter(|pipeline| pipeline.peek_executed().is_none())
-            && pipeline.executor.get_history().get_records().len() > self.registry.applied.get_records().len()
+            && pipeline.executor.get_status().history.get_records().len() > self.registry.applied.get_records().len()
         {
-            let (height, history) = (pipeline.get_applied_header().height, pipeline.executor.get_history().clone());
+            let (height, history) =
+                (pipeline.get_applied_header().height, pipeline.executor.get_status().history.clone());
             self.follow_applied_history(now, height, &history);
         }
     }

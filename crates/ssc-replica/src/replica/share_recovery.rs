@@ -55,8 +55,7 @@ impl Replica {
             return Ok(());
         }
         let peers = Vec::from_iter(self.peer_epochs.keys().copied().filter(|peer| self.is_in_own_epoch(*peer)));
-        let transcript =
-            self.state.get_pipeline().and_then(|pipeline| pipeline.executor.find_key_generation(&group_key));
+        let transcript = self.state.get_executor_status().and_then(|status| status.find_key_generation(&group_key));
         let Some(transcript) = transcript.filter(|_| peers.len() >= helper_count) else { return Ok(()) };
         let helpers = BTreeSet::from_iter(peers.into_iter().choose_multiple(&mut self.random, helper_count));
         let (identity, generator) = (&self.config.keys.identity, &mut self.participation.secret_source);

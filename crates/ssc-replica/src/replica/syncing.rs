@@ -6,10 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_execution::ExecutionError;
-use ssc_store::{
-    FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, TreeJobResult,
-};
+use ssc_execution::{ExecutionError, ExecutorStatus};
+use ssc_store::{FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse};
 use ssc_types::{
     CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
 };
@@ -19,7 +17,7 @@ use crate::action::Work;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 use crate::message::PeerMessage;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Command, Pipeline, SyncLease};
 
 /// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,8 +80,8 @@ impl State {
         if let Self::Executing(pipeline) = self { Some(pipeline) } else { None }
     }
 
-    pub fn get_tree_mut(&mut self) -> Option<&mut StateTree> {
-        self.get_pipeline_mut().map(|pipeline| pipeline.executor.get_tree_mut())
+    pub fn get_executor_status(&self) -> Option<&ExecutorStatus> {
+        self.get_pipeline().map(|pipeline| pipeline.executor.get_status())
     }
 
     pub fn get_sync_mut(&mut self) -> Option<&mut StateSync> {
@@ -107,17 +105,24 @@ impl Replica {
         result: Result<(), ExecutionError>,
     ) -> Result<(), ReplicaError> {
         let Err(ExecutionError::State(StateError::CorruptFile(file))) = result else { return Ok(result?) };
-        if let Some(tree) = self.state.get_tree_mut() {
-            tree.cancel_jobs();
-            let checkpoint_height = tree.get_durable_checkpoint().height;
+        if let Some(pipeline) = self.state.get_pipeline_mut() {
+            pipeline.executor.cancel_tree_jobs();
+            let checkpoint_height = pipeline.executor.get_background_status().checkpoint_height;
             self.state = State::create_repair(&self.file_system, &self.config, now, file, checkpoint_height);
             self.wake_at(now.monotonic);
         }
         Ok(())
     }
 
-    pub(super) fn handle_tree_result(&mut self, now: Now, result: TreeJobResult) -> Result<(), ReplicaError> {
-        match self.state.get_tree_mut().map_or(Ok(()), |tree| tree.handle_job_result(result)) {
+    pub(super) fn send_executor_command(&mut self, now: Now, command: Command) -> Result<(), ReplicaError> {
+        if let Some(pipeline) = self.state.get_pipeline_mut() {
+            pipeline.executor.send_command(command);
+        }
+        self.run_executor_commands(now)
+    }
+
+    pub(super) fn run_executor_commands(&mut self, now: Now) -> Result<(), ReplicaError> {
+        match self.state.get_pipeline_mut().map_or(Ok(()), |pipeline| pipeline.executor.run_commands()) {
             Err(StoreError::CorruptFile(file)) => {
                 self.handle_execution_result(now, Err(StateError::CorruptFile(file).into()))
             }
@@ -143,31 +148,28 @@ impl Replica {
             return self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
         }
         *job_count += 1;
-        let job = match self.state.get_tree_mut() {
-            Some(tree) => tree.serve_sync_request(now.monotonic, peer, request),
-            // Otherwise replicas with different corrupt files could not repair each other.
-            None => ServeJob::new(self.file_system.clone(), request.part),
-        };
-        self.outbox.run_job(Work::Serve(peer, job));
+        if let Some(pipeline) = self.state.get_pipeline_mut().filter(|_| request.leases != [None; 2]) {
+            pipeline.executor.renew_lease(now.monotonic, peer, SyncLease::Checkpoints(request));
+        }
+        // A closed state is served too. Otherwise replicas with different corrupt files could not repair each other.
+        self.outbox.run_job(Work::Serve(peer, ServeJob::new(self.file_system.clone(), request.part)));
     }
 
     pub(super) fn run_state_jobs(&mut self, now: Now) -> Result<(), ReplicaError> {
+        self.run_executor_commands(now)?;
         if let Some(certificate) = self.consensus.get_highest_certificate() {
             self.follow_checkpoint(now, certificate.header.checkpoint);
         }
         let Some(pipeline) = self.state.get_pipeline_mut() else { return self.run_sync(now) };
-        while let Some(job) = pipeline.executor.poll_compile_job() {
-            self.outbox.run_job(Work::Compile(job));
-        }
-        let tree = pipeline.executor.get_tree_mut();
         // A checkpoint replaces the log before it, and a lagging peer can fetch it only with its certificate. So that
         // certificate is durable first (S4).
         let is_certificate_durable = self.log.log.get_synced_end() >= self.checkpoint_certificate_end;
-        while is_certificate_durable && let Some(job) = tree.poll_job() {
-            self.outbox.run_job(Work::Tree(job));
+        while let Some(work) = pipeline.executor.poll_background_work(is_certificate_durable) {
+            self.outbox.run_job(work);
         }
-        let retention_height = tree.get_log_retention_height(now.monotonic);
-        if retention_height > self.trimmed_height {
+        if let Some(retention_height) = pipeline.executor.poll_log_retention_height(now.monotonic)
+            && retention_height > self.trimmed_height
+        {
             self.trimmed_height = retention_height;
             let safety = self.consensus.get_safety_record().clone();
             let has_trimmed = self.log.trim(retention_height, self.config.settings.log_retention_bytes, safety);
@@ -183,6 +185,8 @@ impl Replica {
             State::Repairing { checkpoint_height, deadline, .. } => {
                 now.monotonic >= *deadline && newest.height > *checkpoint_height
             }
+            // Only the owner of the executor can stop its jobs, which a sync requires.
+            State::Executing(pipeline) if pipeline.executor.is_executing() => false,
             State::Executing(pipeline) => {
                 let applied_height = pipeline.get_applied_header().height;
                 let fault_tolerance = self.config.get_group().get_fault_tolerance();

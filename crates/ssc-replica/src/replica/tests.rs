@@ -13,6 +13,7 @@ use ssc_types::{
 
 use super::*;
 use crate::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
+use crate::unverified_batches::VerificationJob;
 use crate::{ClientId, Job, Lane};
 
 const OPERATOR_KEYS: [ssc_types::PublicKey; 2] = [ssc_types::PublicKey([1; 32]), ssc_types::PublicKey([2; 32])];
@@ -232,7 +233,10 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
         group.deliver_message(&PeerMessage::Batch(batch.encoded));
         assert_eq!(group.replicas[1].unverified_batches.iter_entries().count(), expected_count, "after {delay:?}");
         let now = group.get_now();
-        group.replicas[1].verify_batches(now);
+        let replica = &mut group.replicas[1];
+        let batches = replica.unverified_batches.start_verification();
+        let job = VerificationJob { batches, cluster: replica.config.registry.cluster, group: GroupId(0) };
+        replica.handle_verdicts(now, job.run());
     }
 }
 

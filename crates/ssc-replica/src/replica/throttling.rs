@@ -11,24 +11,26 @@ use crate::block_log::BlockKey;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Replica {
-    /// Returns the next block, unless it must wait for a checkpoint or for the interval of the write throttle.
+    /// Returns the next block, unless it must wait for its parent, a checkpoint or the interval of the write throttle.
     pub(super) fn poll_executable_block(&mut self, now: Now) -> Option<BlockKey> {
-        let wait = self.disk_wait.take();
+        let pipeline = self.state.get_pipeline_mut()?;
+        let (backlog, is_ready_for_block) = pipeline.executor.measure_backlog()?;
+        let wait = pipeline.disk_wait.take();
         if let Some((start_time, poll_time)) = wait {
             self.consensus.exclude_wait(now.monotonic - poll_time);
             self.leader_monitor.observe_execution(now.monotonic - start_time);
         }
-        let executor = &self.state.get_pipeline()?.executor;
-        self.write_throttle.observe_backlog(now.monotonic, executor.get_tree().measure_backlog());
+        self.write_throttle.observe_backlog(now.monotonic, backlog);
         let key = self.find_next_block()?;
         // A certified block has passed the throttles of a quorum.
         let is_due = self.window.blocks[&key].block.executes_nothing
-            || (executor.is_ready_for_block()
+            || (is_ready_for_block
                 && (key.0 <= self.log.get_certified_height()
                     || self.check_due(now, self.write_throttle.compute_execution_time())));
         if !is_due {
             self.counters.throttled_block_count += u64::from(wait.is_none());
-            self.disk_wait = Some((wait.map_or(now.monotonic, |(start_time, _)| start_time), now.monotonic));
+            self.state.get_pipeline_mut()?.disk_wait =
+                Some((wait.map_or(now.monotonic, |(start_time, _)| start_time), now.monotonic));
             self.wake_at(now.monotonic + POLL_INTERVAL);
         }
         is_due.then_some(key)

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use ssc_types::{Bytes, Digest, MemberIndex, Now};
 
 use super::Replica;
+use crate::action::Work;
 use crate::batch::Batch;
 use crate::error::PeerError;
 use crate::message::PeerMessage;
-use crate::unverified_batches::{ReceivedBatch, verify_received_batches};
+use crate::unverified_batches::{ReceivedBatch, VerificationJob};
 
 impl Replica {
     /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.
@@ -77,7 +78,7 @@ impl Replica {
         self.accept_valid_batches(now);
     }
 
-    pub(super) fn is_verification_due(&mut self, now: Now) -> bool {
+    fn is_verification_due(&mut self, now: Now) -> bool {
         let (is_leader, peers) = (self.get_leader() == self.config.id, self.outbox.get_connected_peers());
         let mut is_needed = |digest: &Digest| is_leader || self.window.find_demand(digest).is_some();
         self.unverified_batches.expire_waits(now.monotonic, peers, &mut is_needed);
@@ -94,14 +95,17 @@ impl Replica {
         senders.any(|sender| self.pool.iter_waiting_senders(proposed).all(|other| other != sender))
     }
 
-    pub(super) fn verify_batches(&mut self, now: Now) {
-        let batches = self.unverified_batches.start_verification();
-        let verdicts = verify_received_batches(&batches, self.config.registry.cluster, self.config.id.group);
-        self.handle_verdicts(now, verdicts);
+    pub(super) fn start_verification(&mut self, now: Now) {
+        if self.is_verification_due(now) {
+            let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
+            let batches = self.unverified_batches.start_verification();
+            self.outbox.run_job(Work::VerifyBatches(VerificationJob { batches, cluster, group }));
+        }
     }
 
     /// The leader also attests the batches that it has verified instead of a late verifier, so that no voter has to.
-    fn handle_verdicts(&mut self, now: Now, verdicts: Vec<(Digest, bool)>) {
+    pub(super) fn handle_verdicts(&mut self, now: Now, verdicts: Vec<(Digest, bool)>) {
+        self.has_just_verified = true;
         let (is_leader, mut digests) = (self.get_leader() == self.config.id, Vec::new());
         for (digest, is_valid) in verdicts {
             let ReceivedBatch { sender, verifiers, .. } =

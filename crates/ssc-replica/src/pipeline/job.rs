@@ -1,0 +1,92 @@
+//! The execution of one block, as a job that owns the executor while it runs.
+
+use std::sync::Arc;
+
+use ssc_consensus::Block;
+use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, ExecutorStatus, Payload, TimeQuality};
+use ssc_types::{Digest, MemoryState};
+
+use crate::batch::Batch;
+use crate::block_window::WindowBlock;
+
+/// A complete block.
+pub(crate) struct ExecutionRequest {
+    block: Arc<Block>,
+    batches: Vec<Arc<Batch>>,
+    time_quality: TimeQuality,
+    log_bytes: u64,
+    /// The certified reply root. With it, no replies are computed.
+    pub reply_root: Option<Digest>,
+}
+
+impl ExecutionRequest {
+    pub fn new(entry: &WindowBlock) -> Self {
+        Self {
+            block: entry.block.clone(),
+            batches: entry.iter_batches().cloned().collect(),
+            time_quality: if entry.list.is_clock_stepped {
+                TimeQuality::SteppedForward
+            } else {
+                TimeQuality::Plausible
+            },
+            log_bytes: entry.list.compute_log_bytes(),
+            reply_root: None,
+        }
+    }
+
+    /// Executes the block, which must be the child of the newest block of `executor`.
+    pub fn execute_block(&self, executor: &mut Executor) -> Result<ExecutedBlock, ExecutionError> {
+        let block = &self.block;
+        let payloads: Vec<&Payload> = self.batches.iter().map(|batch| &batch.payload).collect();
+        let input = BlockInput {
+            epoch: block.epoch,
+            view: block.view,
+            height: block.height,
+            time: block.time,
+            time_quality: self.time_quality,
+            block_digest: block.get_digest(),
+            log_bytes: self.log_bytes,
+            executes_nothing: block.executes_nothing,
+            payloads: &payloads,
+        };
+        match self.reply_root {
+            Some(reply_root) => executor.replay_block(&input, reply_root),
+            None => executor.execute_block(&input),
+        }
+    }
+}
+
+pub(crate) struct ExecutionJob {
+    pub(super) executor: Box<Executor>,
+    pub(super) request: ExecutionRequest,
+    pub(super) thread_count: usize,
+}
+
+/// What an executed block hands over to the replica.
+pub(crate) struct BlockResult {
+    pub block: ExecutedBlock,
+    /// Its stream messages, from which slices are served while a later block executes. Empty with one thread.
+    pub segments: MemoryState,
+}
+
+pub(crate) struct ExecutionResult {
+    pub(super) executor: Box<Executor>,
+    pub(super) status: ExecutorStatus,
+    pub(super) result: Result<BlockResult, ExecutionError>,
+}
+
+impl ExecutionJob {
+    pub fn run(self) -> Box<ExecutionResult> {
+        let Self { mut executor, request, thread_count } = self;
+        let parent_streams = executor.get_stream_snapshot();
+        let result = request.execute_block(&mut executor).and_then(|block| {
+            let segments = if thread_count > 1 && request.reply_root.is_none() {
+                block.streams.copy_new_segments(&parent_streams, executor.get_tree())?
+            } else {
+                MemoryState::default()
+            };
+            Ok(BlockResult { block, segments })
+        });
+        Box::new(ExecutionResult { status: executor.build_status(), executor, result })
+    }
+}
