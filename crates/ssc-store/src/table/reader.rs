@@ -1,14 +1,15 @@
 //! Reads blocks through bounded caches of blocks and of open files.
 //!
 //! Filter pages and index blocks are pinned under a budget of their own, and are found by index instead of through the
-//! cache. So a lookup reads one block from the disk, however small the cache is.
+//! cache. So a lookup reads one block from the disk, however small the cache is. No lock is held during a read.
 
-use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{UnitWeighter, Weighter};
 use ssc_types::{Digest, Timestamp};
@@ -48,7 +49,7 @@ impl Weighter<(TableKey, u64), BlockData> for BlockWeighter {
 }
 
 /// The root block, the index blocks and the filter pages of one table, in that order.
-type PinnedBlocks = Box<[OnceCell<BlockData>]>;
+type PinnedBlocks = Box<[OnceLock<BlockData>]>;
 
 /// All blocks of a table that can be pinned.
 pub(crate) struct TableMetadata(TableKey, PinnedBlocks);
@@ -69,7 +70,7 @@ fn count_filter_pages(table: &Table) -> usize {
 }
 
 fn create_slots(table: &Table) -> PinnedBlocks {
-    vec![OnceCell::new(); 1 + table.index_block_count as usize + count_filter_pages(table)].into()
+    vec![OnceLock::new(); 1 + table.index_block_count as usize + count_filter_pages(table)].into()
 }
 
 /// The reads that are started and not waited for.
@@ -86,12 +87,12 @@ pub(crate) struct TableReader {
     unloaded_tables: Vec<Arc<Table>>,
     pinned_bytes: u64,
     /// By table and offset.
-    blocks: RefCell<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
-    files: RefCell<Cache<Digest, NamedFile, UnitWeighter, FixedState>>,
-    read_count: Cell<u64>,
+    blocks: Mutex<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
+    files: Mutex<Cache<Digest, NamedFile, UnitWeighter, FixedState>>,
+    read_count: AtomicU64,
     /// The reads that the operating system could not serve from memory. Each block halves it.
-    recent_disk_read_count: Cell<u64>,
-    prefetch: RefCell<Option<Prefetch>>,
+    recent_disk_read_count: AtomicU64,
+    prefetch: Option<Mutex<Prefetch>>,
     prefetched_count: u64,
 }
 
@@ -106,11 +107,11 @@ impl TableReader {
             unloaded_tables: Vec::new(),
             pinned_tables: HashMap::default(),
             pinned_bytes: 0,
-            blocks: RefCell::new(blocks),
-            files: RefCell::new(files),
-            read_count: Cell::new(0),
-            recent_disk_read_count: Cell::new(0),
-            prefetch: RefCell::new(None),
+            blocks: Mutex::new(blocks),
+            files: Mutex::new(files),
+            read_count: AtomicU64::new(0),
+            recent_disk_read_count: AtomicU64::new(0),
+            prefetch: None,
             prefetched_count: 0,
         }
     }
@@ -162,12 +163,12 @@ impl TableReader {
 
     /// Returns the size of the cached blocks and of those that may be pinned.
     pub fn get_cached_bytes(&self) -> u64 {
-        self.blocks.borrow().weight() + self.pinned_bytes
+        self.blocks.lock().weight() + self.pinned_bytes
     }
 
     /// Returns the number of blocks that were read from files.
     pub fn get_read_count(&self) -> u64 {
-        self.read_count.get()
+        self.read_count.load(Ordering::Relaxed)
     }
 
     pub fn get_prefetched_count(&self) -> u64 {
@@ -175,7 +176,7 @@ impl TableReader {
     }
 
     pub fn get_recent_disk_read_count(&self) -> u64 {
-        self.recent_disk_read_count.get()
+        self.recent_disk_read_count.load(Ordering::Relaxed)
     }
 
     pub fn halve_recent_disk_read_count(&mut self) {
@@ -183,18 +184,18 @@ impl TableReader {
     }
 
     pub fn begin_prefetch(&mut self) {
-        *self.prefetch.get_mut() = Some(Prefetch::default());
+        self.prefetch = Some(Mutex::default());
     }
 
     /// Waits for the started reads, and caches their blocks. The next read of a block reports its error.
     pub fn finish_prefetch(&mut self) {
-        let blocks = self.prefetch.take().unwrap_or_default().blocks;
-        let disk_read_count = self.recent_disk_read_count.get() + blocks.len() as u64;
+        let blocks = self.prefetch.take().unwrap_or_default().into_inner().blocks;
+        let disk_read_count = self.recent_disk_read_count.load(Ordering::Relaxed) + blocks.len() as u64;
         self.prefetched_count += blocks.len() as u64;
         for ((digest, _), location) in blocks {
             let _ = self.read_cached(&digest, location);
         }
-        self.recent_disk_read_count.set(disk_read_count);
+        *self.recent_disk_read_count.get_mut() = disk_read_count;
     }
 
     /// Returns the value of `key` at block time `time` in the first of `tables` that has an entry for it, or `None` if
@@ -227,26 +228,26 @@ impl TableReader {
 
     fn read_cached(&self, digest: &Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
         let key = (get_table_key(digest), location.offset);
-        let mut blocks = self.blocks.borrow_mut();
-        if let Some(data) = blocks.get(&key) {
+        if let Some(data) = self.blocks.lock().get(&key) {
             return Ok(data.clone());
         }
-        self.read_uncached(*digest, location).inspect(|data| blocks.insert(key, data.clone()))
+        self.read_uncached(*digest, location).inspect(|data| self.blocks.lock().insert(key, data.clone()))
     }
 
     fn read_uncached(&self, digest: Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
         let mut data: BlockData = std::iter::repeat_n(0, location.length as usize).collect();
         let buffer = Arc::get_mut(&mut data).expect("a new block is not shared");
-        let mut files = self.files.borrow_mut();
-        let is_complete = match files.get(&digest) {
-            Some(file) => self.read_block(file, digest, location, buffer)?,
+        let open_file = self.files.lock().get(&digest).cloned();
+        let file = match open_file {
+            Some(file) => file,
             None => {
                 let (file, _) = open_blob(&self.directory, digest)?;
-                files.insert(digest, file.clone());
-                self.read_block(&file, digest, location, buffer)?
+                self.files.lock().insert(digest, file.clone());
+                file
             }
         };
-        self.read_count.update(|count| count + 1);
+        let is_complete = self.read_block(&file, digest, location, buffer)?;
+        self.read_count.fetch_add(1, Ordering::Relaxed);
         match data.split_last_chunk() {
             Some((contents, checksum)) if is_complete && compute_checksum(contents, location.offset) == *checksum => {
                 Ok(data)
@@ -263,9 +264,10 @@ impl TableReader {
         location: BlockLocation,
         buffer: &mut [u8],
     ) -> Result<bool, StoreError> {
-        match (file.try_read_into(location.offset, buffer), &mut *self.prefetch.borrow_mut()) {
+        match (file.try_read_into(location.offset, buffer), &self.prefetch) {
             (Some(true), _) => return Ok(true),
             (Some(false), Some(prefetch)) => {
+                let mut prefetch = prefetch.lock();
                 if prefetch.size_bytes < MAX_PREFETCHED_BYTES
                     && prefetch.blocks.insert((digest, location.offset), location).is_none()
                 {
@@ -274,7 +276,7 @@ impl TableReader {
                 }
                 return Err(StoreError::ReadInProgress);
             }
-            (Some(false), None) => self.recent_disk_read_count.update(|count| count + 1),
+            (Some(false), None) => _ = self.recent_disk_read_count.fetch_add(1, Ordering::Relaxed),
             (None, _) => {}
         }
         file.read_into(location.offset, buffer)
@@ -287,7 +289,7 @@ pub(crate) struct OpenTable<'a> {
     reader: &'a TableReader,
     table: &'a Table,
     /// Empty if the table is not pinned.
-    pinned_blocks: &'a [OnceCell<BlockData>],
+    pinned_blocks: &'a [OnceLock<BlockData>],
 }
 
 impl OpenTable<'_> {

@@ -1,8 +1,9 @@
-//! Reads and writes of the state.
+//! Reads and writes of the state. Between writes, several threads may read at once.
 
-use std::cell::Ref;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Timestamp};
 
 use super::StateTree;
@@ -10,7 +11,7 @@ use super::empty_ranges::{EmptyRange, compute_successor};
 use super::memtable::Memtable;
 use super::merging_cursor::{MergingCursor, Source};
 use super::partition::compute_entry_size;
-use super::record_arena::Write;
+use super::record_arena::{Write, WrittenValue};
 use crate::StoreError;
 use crate::table::{NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
 
@@ -46,11 +47,18 @@ impl StateTree {
     }
 
     /// Returns the current memtable with all writes applied. No write can occur while the result exists.
-    pub(super) fn borrow_memtable(&self) -> Ref<'_, Memtable> {
-        if self.write_buffer.borrow().has_queued_writes() {
-            self.write_buffer.borrow_mut().apply_queued_writes();
+    pub(super) fn borrow_memtable(&self) -> MappedRwLockReadGuard<'_, Memtable> {
+        loop {
+            let buffer = self.write_buffer.read();
+            if !buffer.has_queued_writes() {
+                return RwLockReadGuard::map(buffer, |buffer| &buffer.memtable);
+            }
+            drop(buffer);
+            // A waiting writer would block a read within the scan of another thread, which has applied the queue.
+            if let Some(mut buffer) = self.write_buffer.try_write() {
+                buffer.apply_queued_writes();
+            }
         }
-        Ref::map(self.write_buffer.borrow(), |buffer| &buffer.memtable)
     }
 
     /// Yields the memtables, newest first.
@@ -139,7 +147,7 @@ impl StateTree {
 
     /// Adds the entry of `key` to `gap`, and returns a range to skip.
     fn extend_gap(&self, gap: &mut Gap, key: &[u8]) -> Option<EmptyRange> {
-        self.skipped_entry_count.update(|count| count + 1);
+        self.skipped_entry_count.fetch_add(1, Ordering::Relaxed);
         gap.entry_count += 1;
         if !gap.entry_count.is_multiple_of(GAP_LOOKUP_INTERVAL) {
             return None;
@@ -147,7 +155,7 @@ impl StateTree {
         if gap.entry_count == GAP_LOOKUP_INTERVAL {
             gap.first_key = Bytes::copy_from_slice(key);
         }
-        self.empty_ranges.borrow().find_range(key).cloned().inspect(|_| gap.has_skipped_range = true)
+        self.empty_ranges.read().find_range(key).cloned().inspect(|_| gap.has_skipped_range = true)
     }
 
     /// Resets `gap`, and caches it if it is long. `compute_bound` returns its end, or in reverse its start.
@@ -159,14 +167,14 @@ impl StateTree {
                 Direction::Forward => (gap.first_key.clone(), compute_bound()),
                 Direction::Reverse => (compute_bound(), compute_successor(&gap.first_key)),
             };
-            self.empty_ranges.borrow_mut().add_range(EmptyRange { start, end, entry_count });
+            self.empty_ranges.write().add_range(EmptyRange { start, end, entry_count });
         }
     }
 
-    fn apply_write(&mut self, key: &[u8], write: Write) {
+    fn apply_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) {
         assert!(self.open_block.is_some(), "write of key {key:?} outside a block");
         self.write_hasher.add_write(key, write.to_entry(), write.is_new);
-        self.schedule.written_bytes += compute_entry_size(key, write.value.as_ref().map_or(0, Bytes::len));
+        self.schedule.written_bytes += compute_entry_size(key, write.get_value_length());
         if write.value.is_some() {
             self.empty_ranges.get_mut().exclude_key(key);
         }
@@ -204,11 +212,15 @@ impl StateWrite for StateTree {
         self.apply_write(key, Write { value: Some(value), expiry: NO_EXPIRY, is_new: true });
     }
 
+    fn put_slice(&mut self, key: &[u8], value: &[u8], is_new: bool) {
+        self.apply_write(key, Write { value: Some(value), expiry: NO_EXPIRY, is_new });
+    }
+
     fn put_expiring(&mut self, key: &[u8], value: Bytes, expiry: Timestamp) {
         self.apply_write(key, Write { value: Some(value), expiry, is_new: false });
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.apply_write(key, Write { value: None, expiry: NO_EXPIRY, is_new: false });
+        self.apply_write(key, Write::<Bytes> { value: None, expiry: NO_EXPIRY, is_new: false });
     }
 }

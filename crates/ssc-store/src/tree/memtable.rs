@@ -8,7 +8,7 @@ use foldhash::fast::RandomState;
 use ssc_types::{Direction, Timestamp};
 
 use super::partition::{Partition, PartitionUndo};
-use super::record_arena::{RecordAddress, Write};
+use super::record_arena::{RecordAddress, Write, WrittenValue};
 use crate::table::{Entry, InlineKey};
 
 /// A write that is stored, and that reads do not see yet.
@@ -63,7 +63,7 @@ impl Memtable {
         self.partitions[usize::from(kind)].get_or_insert_default()
     }
 
-    pub fn stage_write(&mut self, key: &[u8], write: Write) -> StagedWrite {
+    pub fn stage_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) -> StagedWrite {
         let (kind, hash) = (get_kind(key), self.hasher.hash_one(key) as u32);
         StagedWrite { kind, hash, address: self.get_partition(kind).arena.append_record(key, hash, write) }
     }

@@ -31,9 +31,9 @@ mod schedule;
 mod write_buffer;
 mod write_digest;
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use backlog::CheckpointBacklog;
@@ -46,6 +46,7 @@ use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
 pub use migration::{StateEntry, read_state_file};
+use parking_lot::RwLock;
 use retention::Retention;
 use schedule::Schedule;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
@@ -157,9 +158,9 @@ pub struct StateTree {
     job_scope: JobScope,
     open_error: Option<StoreError>,
     open_annotation: Option<Bytes>,
-    write_buffer: RefCell<WriteBuffer>,
-    empty_ranges: RefCell<EmptyRanges>,
-    skipped_entry_count: Cell<u64>,
+    write_buffer: RwLock<WriteBuffer>,
+    empty_ranges: RwLock<EmptyRanges>,
+    skipped_entry_count: AtomicU64,
     chain: ChainState,
     schedule: Schedule,
     /// See [`CheckpointBacklog::block_fraction`].
@@ -201,9 +202,9 @@ impl StateTree {
             job_scope: JobScope::default(),
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
-            write_buffer: RefCell::default(),
-            empty_ranges: RefCell::default(),
-            skipped_entry_count: Cell::new(0),
+            write_buffer: RwLock::default(),
+            empty_ranges: RwLock::default(),
+            skipped_entry_count: AtomicU64::new(0),
             chain: migration::restore_chain(&checkpoint),
             schedule: if has_checkpoint {
                 Schedule::after_checkpoint(checkpoint.manifest.forecast)
@@ -356,7 +357,7 @@ impl StateTree {
         while self.open_block.take().is_some() || self.chain.height > height {
             let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
             // The rollback restores deleted values, and with the block time also expired ones.
-            self.empty_ranges.take();
+            self.empty_ranges = RwLock::default();
             if block.has_frozen_memtable {
                 buffer.memtable = self.checkpointer.unfreeze();
             }
@@ -453,12 +454,12 @@ impl StateTree {
             table_bytes: manifest.compute_table_bytes(),
             table_count: manifest.iter_tables().count(),
             run_count: manifest.count_runs(),
-            memtable_bytes: self.write_buffer.borrow().memtable.get_size()
+            memtable_bytes: self.write_buffer.read().memtable.get_size()
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),
             block_read_count: self.reader.get_read_count(),
             prefetched_block_count: self.reader.get_prefetched_count(),
-            skipped_entry_count: self.skipped_entry_count.get(),
+            skipped_entry_count: self.skipped_entry_count.load(Ordering::Relaxed),
             written_bytes: self.checkpointer.written_bytes,
         }
     }

@@ -22,16 +22,37 @@ const HAS_VALUE_FLAG: u8 = 1;
 const NEW_FLAG: u8 = 2;
 const CURRENT_FLAG: u8 = 4;
 
+/// The value of a write, with or without an allocation of its own.
+pub(super) trait WrittenValue: Default + std::ops::Deref<Target = [u8]> {
+    fn into_bytes(self) -> Bytes;
+}
+
+impl WrittenValue for Bytes {
+    fn into_bytes(self) -> Bytes {
+        self
+    }
+}
+
+impl WrittenValue for &[u8] {
+    fn into_bytes(self) -> Bytes {
+        Bytes::copy_from_slice(self)
+    }
+}
+
 /// One write operation.
-pub(super) struct Write {
+pub(super) struct Write<Value> {
     /// `None` deletes the key.
-    pub value: Option<Bytes>,
+    pub value: Option<Value>,
     pub expiry: Timestamp,
     /// No table and no older memtable holds a live value for the key, so deleting it needs no tombstone.
     pub is_new: bool,
 }
 
-impl Write {
+impl<Value: WrittenValue> Write<Value> {
+    pub fn get_value_length(&self) -> usize {
+        self.value.as_deref().map_or(0, <[u8]>::len)
+    }
+
     pub fn to_entry(&self) -> Entry<'_> {
         Entry { value: self.value.as_deref(), expiry: self.expiry }
     }
@@ -104,8 +125,8 @@ pub(super) struct RecordArena {
 
 impl RecordArena {
     /// Appends a record that is not current.
-    pub fn append_record(&mut self, key: &[u8], hash: u32, write: Write) -> RecordAddress {
-        let value_length = write.value.as_ref().map_or(0, Bytes::len);
+    pub fn append_record(&mut self, key: &[u8], hash: u32, write: Write<impl WrittenValue>) -> RecordAddress {
+        let value_length = write.get_value_length();
         let mut header = [0; HEADER_BYTES];
         header[0] = u8::from(write.value.is_some()) * HAS_VALUE_FLAG + u8::from(write.is_new) * NEW_FLAG;
         header[1..5].copy_from_slice(&hash.to_le_bytes());
@@ -120,7 +141,7 @@ impl RecordArena {
             self.large_values.push(Bytes::new());
             self.large_values.len() as u32 - 1
         });
-        self.large_values[index as usize] = value;
+        self.large_values[index as usize] = value.into_bytes();
         self.append_parts([&header, key, &index.to_le_bytes()])
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::memtable::{Memtable, StagedWrite, Undo};
-use super::record_arena::Write;
+use super::record_arena::{Write, WrittenValue};
 
 const MAX_QUEUED_WRITE_COUNT: usize = 48;
 
@@ -24,7 +24,7 @@ impl WriteBuffer {
         !self.queue.is_empty()
     }
 
-    pub fn queue_write(&mut self, key: &[u8], write: Write) {
+    pub fn queue_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) {
         self.queue.push(self.memtable.stage_write(key, write));
         if self.queue.len() == MAX_QUEUED_WRITE_COUNT {
             self.apply_queued_writes();
