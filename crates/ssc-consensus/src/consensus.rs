@@ -22,6 +22,7 @@ use self::ordering::PendingProposal;
 use self::recovery::Recovery;
 use crate::block_tree::{BlockTree, PayloadState};
 use crate::coordinator::Coordinator;
+use crate::failure_detector::FailureDetector;
 use crate::proof::Verifier;
 use crate::rejoin_pool::RejoinPool;
 use crate::signer::Signer;
@@ -110,8 +111,8 @@ struct ViewState {
     timeouts: Vec<SignedTimeout>,
     /// Until this time, this replica suspects the leader because of its behaviour.
     misbehaviour_expiry: MonotonicTime,
-    /// From this time on, this replica suspects the leader. The first message of the leader clears it.
-    leader_contact_deadline: Option<MonotonicTime>,
+    /// The peers that have reported the leader as unresponsive since its last message to this replica.
+    unresponsive_reports: Vec<(MemberIndex, MonotonicTime)>,
     has_sent_suspicion: bool,
     has_sent_timeout: bool,
     has_resigned: bool,
@@ -149,6 +150,7 @@ pub struct Consensus {
 
     view_state: ViewState,
     view_timer: ViewTimer,
+    failure_detector: FailureDetector,
     resend_time: Option<MonotonicTime>,
     has_work: bool,
     is_draining: bool,
@@ -221,6 +223,7 @@ impl Consensus {
             requested_blocks: Vec::new(),
             view_state: ViewState::default(),
             view_timer: ViewTimer::new(&settings),
+            failure_detector: FailureDetector::new(settings.min_view_timeout),
             resend_time: None,
             has_work: false,
             is_draining: false,
@@ -245,7 +248,8 @@ impl Consensus {
         self.set_time(now);
         let result = self.verifier.check_member(from).and_then(|()| self.dispatch_message(from, message));
         if from == self.get_leader() {
-            self.view_state.leader_contact_deadline = None;
+            self.failure_detector.handle_leader_message(now.monotonic);
+            self.view_state.unresponsive_reports.clear();
         }
         self.advance();
         result
@@ -279,7 +283,7 @@ impl Consensus {
             self.resend_time,
             Some(self.get_heartbeat_time()),
             self.get_connection_deadline(),
-            self.view_state.leader_contact_deadline,
+            self.failure_detector.get_deadline(),
         ];
         let deadlines =
             deadlines.into_iter().flatten().chain(self.coordinator.iter_deadlines().filter(|_| !self.is_executing));
@@ -324,6 +328,7 @@ impl Consensus {
     /// States that execution has taken or waited for `duration`, which counts against neither the leader nor the signers.
     pub fn exclude_wait(&mut self, duration: Duration) {
         self.view_timer.exclude_execution(duration);
+        self.failure_detector.exclude_execution(duration);
         self.coordinator.exclude_execution(duration);
     }
 
@@ -376,7 +381,12 @@ impl Consensus {
             Message::Certified(certificate) => self.handle_certificate(*certificate),
             Message::CommitmentRequest { view } => self.handle_commitment_request(from, view),
             Message::Commitments { view, commitments } => self.handle_commitments(from, view, &commitments),
-            Message::Suspicion { view } => self.handle_suspicion(from, view),
+            Message::Suspicion { view } => self.record_suspicion(from, view, |state| &mut state.suspicions),
+            Message::LeaderUnresponsive { view } => {
+                self.record_suspicion(from, view, |state| &mut state.unresponsive_reports)
+            }
+            Message::Ping => self.handle_ping(from),
+            Message::Pong => Ok(()),
             Message::Timeout { view, lock, signature } => self.handle_peer_timeout(from, view, lock, signature),
             Message::Progress { progress, expects_response } => self.handle_progress(from, *progress, expects_response),
             Message::BlockRequest { block, certified_height } => {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ssc_crypto::{GroupKeyShare, NonceCommitment, SignatureShare, SigningPackage, ThresholdError};
-use ssc_types::{Certificate, Group, Header, Height, MemberIndex, MonotonicTime, Scope};
+use ssc_types::{Certificate, Group, Header, Height, MemberIndex, MonotonicTime, MovingAverage, Scope};
 
 use crate::proof::build_header_statement;
 use crate::signer::COMMITMENT_BATCH_SIZE;
@@ -59,7 +59,7 @@ pub(crate) struct Coordinator {
     own_member: MemberIndex,
     quorum_size: usize,
     min_share_timeout: Duration,
-    mean_share_time: Duration,
+    mean_share_time: MovingAverage,
     signers: Vec<SignerState>,
     targets: Vec<Target>,
     next_attempt_id: u64,
@@ -71,7 +71,7 @@ impl Coordinator {
             own_member,
             quorum_size: group.get_quorum_size(),
             min_share_timeout,
-            mean_share_time: Duration::ZERO,
+            mean_share_time: MovingAverage::default(),
             signers: vec![SignerState::default(); group.members.len()],
             targets: Vec::new(),
             next_attempt_id: 0,
@@ -205,7 +205,7 @@ impl Coordinator {
                     let attempt = &mut target.attempts[index];
                     attempt.set_share(member, share);
                     if attempt.shares.iter().flatten().count() == self.quorum_size / 2 + 1 {
-                        self.mean_share_time = (self.mean_share_time * 7 + now.saturating_sub(attempt.start)) / 8;
+                        self.mean_share_time.add_sample(now.saturating_sub(attempt.start));
                     }
                 }
                 (Some(index), None) => {
@@ -279,7 +279,7 @@ impl Coordinator {
     }
 
     fn get_share_timeout(&self) -> Duration {
-        self.min_share_timeout.max(self.mean_share_time * SHARE_TIME_MULTIPLE)
+        self.min_share_timeout.max(self.mean_share_time.get_mean() * SHARE_TIME_MULTIPLE)
     }
 
     /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.

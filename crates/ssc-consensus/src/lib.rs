@@ -21,6 +21,7 @@ mod block;
 mod block_tree;
 mod consensus;
 mod coordinator;
+mod failure_detector;
 mod message;
 mod proof;
 mod rejoin_pool;

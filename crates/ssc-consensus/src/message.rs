@@ -105,6 +105,15 @@ pub enum Message {
     },
     /// A recovering replica asks to vote again, or a follower forwards that request to the leader (R3).
     Rejoin(Rejoin),
+    /// A follower expects a certificate, and has had no message from its leader for a while.
+    Ping,
+    /// Answers a [`Message::Ping`].
+    Pong,
+    /// A [`Message::Suspicion`] of a leader that answers no ping. The next message of that leader cancels it.
+    LeaderUnresponsive {
+        /// The view.
+        view: View,
+    },
 }
 
 /// Proves that the first block of a view may extend its parent (C1).

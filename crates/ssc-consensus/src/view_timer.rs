@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ssc_types::MonotonicTime;
+use ssc_types::{MonotonicTime, MovingAverage};
 
 use crate::ConsensusSettings;
 
@@ -10,13 +10,13 @@ use crate::ConsensusSettings;
 const WAIT_MULTIPLE: u32 = 6;
 /// Adaptation alone raises the view timeout at most by this factor, because a slow leader controls the mean wait.
 const MAX_ADAPTATION_FACTOR: u32 = 8;
-/// The signers may take this multiple of the own execution time for a block.
-const EXECUTION_MULTIPLE: u32 = 2;
+/// The other members may take this multiple of the own execution time for a block.
+pub(crate) const EXECUTION_MULTIPLE: u32 = 2;
 
 pub(crate) struct ViewTimer {
     min_timeout: Duration,
     max_timeout: Duration,
-    mean_wait: Duration,
+    mean_wait: MovingAverage,
     /// Views that ended although their leader was connected. It decays as blocks execute.
     failed_view_count: u32,
     run: Option<Run>,
@@ -33,7 +33,7 @@ impl ViewTimer {
         Self {
             min_timeout: settings.min_view_timeout,
             max_timeout: settings.max_view_timeout,
-            mean_wait: Duration::ZERO,
+            mean_wait: MovingAverage::default(),
             failed_view_count: 0,
             run: None,
         }
@@ -41,9 +41,13 @@ impl ViewTimer {
 
     /// Returns the adapted timeout, doubled for each failed view after the first.
     pub fn get_timeout(&self) -> Duration {
-        let adapted =
-            (self.mean_wait * WAIT_MULTIPLE).clamp(self.min_timeout, self.min_timeout * MAX_ADAPTATION_FACTOR);
-        (adapted * (1 << self.failed_view_count.saturating_sub(1))).min(self.max_timeout)
+        let adapted = (self.mean_wait.get_mean() * WAIT_MULTIPLE)
+            .clamp(self.min_timeout, self.min_timeout * MAX_ADAPTATION_FACTOR);
+        (adapted * self.get_backoff_factor()).min(self.max_timeout)
+    }
+
+    pub fn get_backoff_factor(&self) -> u32 {
+        1 << self.failed_view_count.saturating_sub(1)
     }
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
@@ -85,7 +89,7 @@ impl ViewTimer {
     /// An empty first block does not end the backoff: the timeout may still be too short for a full block.
     pub fn handle_certificate(&mut self, now: MonotonicTime, is_first_of_view: bool) {
         if self.run.is_some() {
-            self.mean_wait = (self.mean_wait * 7 + self.get_wait(now).min(self.get_timeout())) / 8;
+            self.mean_wait.add_sample(self.get_wait(now).min(self.get_timeout()));
         }
         if !is_first_of_view {
             self.failed_view_count /= 2;

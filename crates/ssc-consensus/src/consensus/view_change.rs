@@ -11,8 +11,6 @@ use crate::{Lock, Message, MessageError, Recipient, SignedTimeout, TimeoutCertif
 
 /// A suspicion expires after this many resend intervals.
 const SUSPICION_LIFETIME_MULTIPLE: u32 = 3;
-/// The first message of a new leader is due within this fraction of the view timeout.
-const CONTACT_TIMEOUT_DIVISOR: u32 = 4;
 /// A leader that would have to apply more certified blocks than this before its own resigns, unless it is alone.
 const MAX_LEADER_LAG_BLOCKS: Height = 32;
 
@@ -39,13 +37,53 @@ impl Consensus {
         self.now.monotonic + self.settings.resend_interval * SUSPICION_LIFETIME_MULTIPLE
     }
 
-    pub(super) fn handle_suspicion(&mut self, from: MemberIndex, view: View) -> Result<(), MessageError> {
+    /// Adds or renews the entry of `from` in the list of suspicions that `select_list` returns.
+    pub(super) fn record_suspicion(
+        &mut self,
+        from: MemberIndex,
+        view: View,
+        select_list: fn(&mut ViewState) -> &mut Vec<(MemberIndex, MonotonicTime)>,
+    ) -> Result<(), MessageError> {
         if self.reconcile_view(from, view) {
             let expiry = self.compute_suspicion_expiry();
-            self.view_state.suspicions.retain(|(member, _)| *member != from);
-            self.view_state.suspicions.push((from, expiry));
+            let suspicions = select_list(&mut self.view_state);
+            suspicions.retain(|(member, _)| *member != from);
+            suspicions.push((from, expiry));
         }
         Ok(())
+    }
+
+    pub(super) fn handle_ping(&mut self, from: MemberIndex) -> Result<(), MessageError> {
+        if self.consume_response_budget(from) {
+            self.send(Recipient::Member(from), Message::Pong);
+        }
+        Ok(())
+    }
+
+    /// Pings a leader that sends nothing, and reports it to the peers once it counts as unresponsive.
+    fn run_failure_detector(&mut self, expects_certificate: bool) {
+        // The first certificate also provides the first measurements of the network.
+        if !expects_certificate || self.is_leader() || !self.is_participating() || self.highest_certificate.is_none() {
+            return self.failure_detector.cancel_wait();
+        }
+        if !self.failure_detector.poll_interval(self.now.monotonic, self.view_timer.get_backoff_factor()) {
+            return;
+        }
+        if self.failure_detector.is_leader_unresponsive() {
+            self.send(Recipient::AllPeers, Message::LeaderUnresponsive { view: self.safety.view });
+        } else {
+            self.send(Recipient::Member(self.get_leader()), Message::Ping);
+        }
+    }
+
+    /// Counts the peers that suspect the leader or report it as unresponsive.
+    fn count_peer_suspicions(&self) -> usize {
+        let has_reported = |member: MemberIndex| {
+            let mut reports = self.view_state.unresponsive_reports.iter();
+            reports.any(|&(peer, expiry)| peer == member && expiry > self.now.monotonic)
+        };
+        let peers = (0..self.peers.len() as MemberIndex).filter(|member| *member != self.member);
+        peers.filter(|&member| self.has_suspicion_from(member) || has_reported(member)).count()
     }
 
     pub(super) fn handle_peer_timeout(
@@ -90,7 +128,7 @@ impl Consensus {
 
     pub(super) fn enter_view(&mut self, view: View, timeout_certificate: Option<TimeoutCertificate>) {
         let has_timeout_certificate = timeout_certificate.is_some();
-        let has_taken_part = self.view_state.has_sent_timeout && view == self.safety.view + 1;
+        self.failure_detector.cancel_wait();
         self.view_timer.handle_view_change(has_timeout_certificate && !self.is_leader_absent());
         self.safety.enter_view(view, timeout_certificate);
         self.is_safety_dirty = true;
@@ -104,20 +142,18 @@ impl Consensus {
         if has_timeout_certificate {
             // Peers thus reach the view before any message of it from this replica.
             self.send_progress(Recipient::AllPeers, false);
-            // The leader sends the same message without waiting for its disk, so its absence shows early.
-            let contact_timeout = self.view_timer.get_timeout() / CONTACT_TIMEOUT_DIVISOR;
-            self.view_state.leader_contact_deadline = has_taken_part.then(|| self.now.monotonic + contact_timeout);
         }
     }
 
     /// Runs the view timer, and sends the suspicion and the timeout that are due.
     pub(super) fn advance_view_change(&mut self) {
-        self.view_timer.update(self.now.monotonic, self.expects_certificate());
+        let expects_certificate = self.expects_certificate();
+        self.view_timer.update(self.now.monotonic, expects_certificate);
+        self.run_failure_detector(expects_certificate);
         let is_suspecting = self.is_suspecting();
         if self.is_participating() {
-            let members = (0..self.peers.len() as MemberIndex).filter(|member| *member != self.member);
-            let suspicion_count = members.filter(|member| self.has_suspicion_from(*member)).count();
-            if suspicion_count + usize::from(is_suspecting) > self.verifier.group.get_fault_tolerance() {
+            let own_count = usize::from(is_suspecting || self.failure_detector.is_leader_unresponsive());
+            if self.count_peer_suspicions() + own_count > self.verifier.group.get_fault_tolerance() {
                 self.time_out();
             }
         }
@@ -170,7 +206,6 @@ impl Consensus {
         let now = self.now.monotonic;
         self.is_leader_absent()
             || self.view_timer.has_expired(now)
-            || self.view_state.leader_contact_deadline.is_some_and(|deadline| deadline <= now)
             || self.view_state.misbehaviour_expiry > now
             || self.rejoins.iter_due(now, 4 * self.view_timer.get_timeout()).next().is_some()
     }

@@ -83,7 +83,7 @@ fn a_paused_leader_is_replaced_once_there_is_work_and_then_follows() {
     cluster.run_for(2 * SECOND);
     assert_eq!(get_view(&cluster, 1), 0);
     commit_blocks(&mut cluster, 3, SECOND * 11 / 10);
-    cluster.run_for(2 * SECOND + SECOND / 10);
+    cluster.run_for(cluster.nodes[0].pause_end - cluster.time + SECOND / 10);
     cluster.crash_node(5);
     cluster.crash_node(6);
     commit_blocks(&mut cluster, 3, SECOND / 10);
@@ -98,6 +98,50 @@ fn the_paused_successor_of_a_paused_leader_costs_a_fraction_of_the_view_timeout(
     }
     commit_blocks(&mut cluster, 3, SECOND * 14 / 10);
     assert_eq!(get_view(&cluster, 2), 2);
+}
+
+#[test]
+fn a_leader_that_is_paused_or_cut_off_under_load_is_replaced_within_250_ms() {
+    for (member_count, is_paused) in [(4, true), (4, false), (7, true), (7, false), (13, true)] {
+        let mut cluster = start_honest_cluster(member_count);
+        cluster.submit_work(1000);
+        cluster.run_for(SECOND / 100);
+        if is_paused {
+            cluster.nodes[0].pause_end = cluster.time + 5 * SECOND;
+        } else {
+            set_isolated(&mut cluster, 0, true);
+        }
+        assert!(cluster.run_until(SECOND / 4, |cluster| cluster.nodes[2].get_root().view == 1), "{member_count}");
+        cluster.run_for(SECOND / 10);
+        assert_eq!(get_view(&cluster, 2), 1);
+    }
+}
+
+#[test]
+fn followers_that_lose_the_leader_one_at_a_time_change_no_view() {
+    let mut cluster = start_honest_cluster(4);
+    cluster.delays.execution = SECOND / 100;
+    cluster.submit_work(1000);
+    for follower in 1..4 {
+        cluster.set_silent(0, follower, true);
+        cluster.run_for(SECOND * 3 / 10);
+        cluster.set_silent(0, follower, false);
+    }
+    cluster.run_for(SECOND / 10);
+    assert_eq!(get_view(&cluster, 1), 0);
+}
+
+#[test]
+fn a_leader_whose_stalls_grow_gradually_or_that_waits_for_disks_keeps_its_view() {
+    let mut cluster = start_honest_cluster(4);
+    for stall_ms in [150, 300, 600] {
+        cluster.nodes[0].pause_end = cluster.time + Duration::from_millis(stall_ms);
+        commit_blocks(&mut cluster, 3, SECOND);
+    }
+    cluster.run_for(15 * SECOND);
+    cluster.delays.disk = SECOND * 4 / 10;
+    commit_blocks(&mut cluster, 1, SECOND);
+    assert_eq!(get_view(&cluster, 1), 0);
 }
 
 #[test]
