@@ -10,11 +10,12 @@
 //!   queue is long and does not fall. The queue then holds 1.5 windows, and requests expire in it.
 //!
 //! Both targets include the *base delay*, which admitting less would not remove: distance, disks and long blocks.
+//! The settings limit both sizes, in proportion to the measured throughput where that exceeds the nominal one.
 //! `journal/admission.md` has the measurements behind the constants.
 
 use std::time::Duration;
 
-use ssc_types::{Digest, MonotonicTime};
+use ssc_types::{DecayingPeak, Digest, MonotonicTime, MovingAverage};
 
 use crate::batch::MAX_BLOCK_COST_US;
 use crate::config::ReplicaSettings;
@@ -25,8 +26,22 @@ const FULL_SCALE: u64 = 1024;
 const INITIAL_SCALE: u64 = FULL_SCALE / 4;
 /// The smallest scale. Each correction also adds it, which makes the windows of the members converge.
 const MIN_SCALE: u64 = FULL_SCALE / 64;
-/// How long the wait in the queue must exceed its target without falling before the replica is overloaded.
-const LATE_DURATION: Duration = Duration::from_millis(200);
+/// The limit of one correction, relative to the scale of its batch, and that limit during a backlog of execution.
+const MAX_GROWTH_FACTOR: f64 = 2.0;
+const MAX_BACKLOG_FACTOR: f64 = 0.875;
+/// A batch that is less than half full shrinks the scale by itself divided by this.
+const UNUSED_DECAY_DIVISOR: u64 = 32;
+/// The target for the time until a certificate is the sum of these multiples of `queueing_delay`, of the base delay, and
+/// of the part of that time in which the replica was idle.
+const QUEUEING_DELAY_MULTIPLE: f64 = 0.5;
+const BASE_DELAY_MULTIPLE: f64 = 1.5;
+const IDLE_TIME_MULTIPLE: u32 = 2;
+/// The estimated cost of own requests per second for which the settings suffice.
+const NOMINAL_THROUGHPUT: Duration = Duration::from_millis(125);
+/// The highest multiple of the settings that a higher throughput allows.
+const MAX_THROUGHPUT_FACTOR: f64 = 16.0;
+/// The size of the queue during an overload, in windows.
+const OVERLOADED_QUEUE_WINDOW_COUNT: f64 = 1.5;
 /// How long the overload lasts after the queue has shed a request.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
 /// How much longer requests may wait while the disks limit the group. It then completes so few large requests that a
@@ -39,6 +54,7 @@ const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 64;
 /// How many own batches with requests may be uncertified, and how many full ones make a window.
 const MAX_UNCERTIFIED_BATCH_COUNT: usize = 6;
 const WINDOW_BATCH_COUNT: u64 = 3;
+const MAX_BATCH_COST_US: u64 = MAX_BLOCK_COST_US / 2;
 /// No own batch with requests is added once the uncertified ones have this size.
 pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
 
@@ -56,15 +72,16 @@ pub(crate) struct BatchedRequests {
 struct Totals {
     /// The cost of the certified requests of all members.
     certified_cost_us: u64,
+    own_certified_cost_us: u64,
     busy_time: Duration,
 }
 
 /// A run of batches whose queue delay exceeds its target.
 struct LatePeriod {
-    /// When the delay last fell by more than an eighth of the elapsed time, and to what.
+    /// When the delay last fell, and to what.
     time: MonotonicTime,
     delay: Duration,
-    /// How long it may take to fall again. After a stall, that is the length of the stall.
+    /// How long it may take to fall again: the first late delay, which after a stall is the length of the stall.
     timeout: Duration,
 }
 
@@ -85,7 +102,11 @@ pub(crate) struct Admission {
     queue_cost_us: u64,
     queueing_delay: Duration,
     scale: u64,
-    base_delay: Option<Duration>,
+    /// The estimated cost of the own requests that are certified per second.
+    throughput: DecayingPeak,
+    /// Its ratio to the nominal throughput at the last own certificate, and at least 1.
+    throughput_factor: f64,
+    base_delay: Option<MovingAverage>,
     late_period: Option<LatePeriod>,
     overload_end_time: MonotonicTime,
     totals: Totals,
@@ -95,15 +116,27 @@ pub(crate) struct Admission {
     uncertified: Vec<UncertifiedBatch>,
 }
 
+fn apply_factor(value: u64, factor: f64) -> u64 {
+    (value as f64 * factor) as u64
+}
+
+impl UncertifiedBatch {
+    fn get_delay(&self, now: MonotonicTime) -> Duration {
+        now.saturating_sub(self.send_time).max(Duration::from_micros(1))
+    }
+}
+
 impl Admission {
     pub fn new(settings: &ReplicaSettings, member_count: usize) -> Self {
         Self {
-            batch_cost_us: settings.batch_cost_us.min(MAX_BLOCK_COST_US / 2),
+            batch_cost_us: settings.batch_cost_us.clamp(1, MAX_BATCH_COST_US),
             max_batch_cost_us: u64::MAX,
             disk_delay: Duration::ZERO,
             queue_cost_us: settings.queue_cost_us,
             queueing_delay: settings.queueing_delay,
             scale: INITIAL_SCALE,
+            throughput: DecayingPeak::default(),
+            throughput_factor: 1.0,
             base_delay: None,
             late_period: None,
             overload_end_time: MonotonicTime::ZERO,
@@ -118,9 +151,9 @@ impl Admission {
         now < self.overload_end_time
     }
 
-    /// Returns 100, or during an overload the size of the queue in percent of its setting, which is less.
+    /// Returns 100, or during an overload the size of the queue in percent of its full size, which is less.
     pub fn get_queue_percent(&self, now: MonotonicTime) -> u8 {
-        let percent = 100 * self.get_queue_cost_us(now) / self.queue_cost_us.max(1);
+        let percent = 100 * self.get_queue_cost_us(now) / self.get_full_queue_cost_us().max(1);
         if self.is_overloaded(now) { percent.min(99) as u8 } else { 100 }
     }
 
@@ -138,12 +171,16 @@ impl Admission {
         WINDOW_BATCH_COUNT * self.get_batch_cost_us()
     }
 
+    fn get_full_queue_cost_us(&self) -> u64 {
+        apply_factor(self.queue_cost_us, self.throughput_factor)
+    }
+
     /// Returns the cost of the requests of one flow that may wait for a batch.
     pub fn get_queue_cost_us(&self, now: MonotonicTime) -> u64 {
         if self.is_overloaded(now) {
-            self.queue_cost_us.min(self.get_window_cost_us() * 3 / 2)
+            self.get_full_queue_cost_us().min(apply_factor(self.get_window_cost_us(), OVERLOADED_QUEUE_WINDOW_COUNT))
         } else {
-            self.queue_cost_us
+            self.get_full_queue_cost_us()
         }
     }
 
@@ -153,7 +190,7 @@ impl Admission {
     }
 
     fn get_max_queue_delay(&self) -> Duration {
-        self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default()
+        self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default().get_mean()
     }
 
     /// Returns whether another own batch may contain requests.
@@ -170,9 +207,8 @@ impl Admission {
         if delay <= self.get_max_queue_delay() {
             self.late_period = None;
         } else {
-            let period =
-                self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: LATE_DURATION.max(delay) });
-            if delay + (now - period.time) / 8 < period.delay {
+            let period = self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: delay });
+            if delay < period.delay {
                 (period.time, period.delay) = (now, delay);
             } else if now >= period.time + period.timeout {
                 self.overload_end_time = now + OVERLOAD_DURATION;
@@ -208,35 +244,53 @@ impl Admission {
     pub fn remove_certified(&mut self, now: MonotonicTime, is_certified: impl Fn(&Digest) -> bool) {
         while let Some(index) = self.uncertified.iter().position(|batch| is_certified(&batch.requests.digest)) {
             let batch = self.uncertified.remove(index);
+            self.measure_throughput(now, &batch);
             self.adjust_scale(now, &batch);
         }
     }
 
-    fn adjust_scale(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
-        let delay = now.saturating_sub(batch.send_time);
-        // The windows of all members cause the delay. If one could raise its base by it, that one would displace the others.
-        let may_raise_base = self.totals.certified_cost_us - batch.totals.certified_cost_us <= self.negligible_cost_us;
-        let base_delay = self.base_delay.unwrap_or(delay).min(delay);
-        self.base_delay = Some(base_delay + if may_raise_base { (delay - base_delay) / 8 } else { Duration::ZERO });
+    fn measure_throughput(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
+        self.totals.own_certified_cost_us += batch.requests.cost_us;
+        let cost = Duration::from_micros(self.totals.own_certified_cost_us - batch.totals.own_certified_cost_us);
+        self.throughput.add_sample(now, cost.div_f64(batch.get_delay(now).as_secs_f64()));
+        let factor = self.throughput.get_peak(now).div_duration_f64(NOMINAL_THROUGHPUT);
+        self.throughput_factor = factor.clamp(1.0, MAX_THROUGHPUT_FACTOR);
+    }
 
+    /// Returns the base delay, which falls to the delay of `batch` at once, and rises toward it slowly.
+    fn update_base_delay(&mut self, delay: Duration, batch: &UncertifiedBatch) -> Duration {
+        self.base_delay.take_if(|base_delay| delay < base_delay.get_mean());
+        let base_delay = self.base_delay.get_or_insert(MovingAverage::new(delay));
+        // The windows of all members cause the delay. If one could raise its base by it, that one would displace the others.
+        if self.totals.certified_cost_us - batch.totals.certified_cost_us <= self.negligible_cost_us {
+            base_delay.add_sample(delay);
+        }
+        base_delay.get_mean()
+    }
+
+    fn adjust_scale(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
+        let delay = batch.get_delay(now);
         // A smaller window shortens the delay only while the replica is busy.
         let idle_time = delay.saturating_sub(self.totals.busy_time - batch.totals.busy_time);
+        let target_delay = self.queueing_delay.mul_f64(QUEUEING_DELAY_MULTIPLE)
+            + self.update_base_delay(delay, batch).mul_f64(BASE_DELAY_MULTIPLE)
+            + IDLE_TIME_MULTIPLE * idle_time;
+        let ratio = target_delay.div_duration_f64(delay);
         // A correction applies to the scale that caused the delay, so the batches in progress do not repeat it.
-        let target_delay = self.queueing_delay / 2 + base_delay * 3 / 2 + 2 * idle_time;
-        let proportional_scale = batch.scale * target_delay.as_micros() as u64 / delay.as_micros().max(1) as u64;
         let scale = if self.has_execution_backlog {
-            self.scale.min(proportional_scale.clamp(batch.scale / 4, batch.scale * 7 / 8))
+            self.scale.min(apply_factor(batch.scale, ratio.min(MAX_BACKLOG_FACTOR)))
         } else if batch.is_full {
-            proportional_scale.min(batch.scale.midpoint(proportional_scale)).clamp(batch.scale / 4, 2 * batch.scale)
-                + MIN_SCALE
+            // The window shrinks by the whole ratio, and grows by half of it.
+            apply_factor(batch.scale, ratio.min(ratio.midpoint(1.0)).min(MAX_GROWTH_FACTOR)) + MIN_SCALE
         } else if self.scale < INITIAL_SCALE && delay <= target_delay {
-            self.scale + MIN_SCALE / 4
+            self.scale + MIN_SCALE
         } else if self.scale > INITIAL_SCALE && 2 * batch.requests.cost_us < self.get_batch_cost_us() {
-            self.scale - self.scale / 32
+            self.scale - self.scale / UNUSED_DECAY_DIVISOR
         } else {
             self.scale
         };
-        self.scale = scale.clamp(MIN_SCALE, FULL_SCALE);
+        let max_scale = apply_factor(FULL_SCALE, self.throughput_factor);
+        self.scale = scale.clamp(MIN_SCALE, max_scale.min(FULL_SCALE * MAX_BATCH_COST_US / self.batch_cost_us));
     }
 }
 

@@ -18,14 +18,14 @@ use ssc_types::{Digest, MemberIndex, MonotonicTime, View};
 
 use crate::batch_pool::BatchPool;
 
-/// The least time that a batch waits before it is offered.
-const MIN_OFFER_DELAY: Duration = Duration::from_millis(200);
+/// How long a batch waits for a proposal before it is offered.
+const OFFER_DELAY: Duration = Duration::from_millis(200);
 /// The least time that a batch is left out before the leader is suspected.
 const MIN_CENSORSHIP_DURATION: Duration = Duration::from_millis(1500);
 /// The omission score at which the leader is suspected. A full block scores 1.
 const MAX_OMISSION_SCORE: u32 = 128;
-/// The omission score of a block that had room for the batch.
-const ROOMY_BLOCK_SCORE: u32 = 16;
+/// The omission score of a block that had capacity for the batch.
+const PARTIAL_BLOCK_SCORE: u32 = 16;
 /// A latency from batch to certificate that is never held against the leader.
 const ACCEPTED_LATENCY: Duration = Duration::from_millis(400);
 /// How many round trips and log writes a batch may take in addition.
@@ -76,18 +76,11 @@ impl LeaderMonitor {
     }
 
     /// Returns the batches to offer now: of each sender the oldest that is not in `proposed`, if it has waited for long.
-    pub fn collect_offers(
-        &mut self,
-        now: MonotonicTime,
-        pool: &BatchPool,
-        proposed: &[Digest],
-        prepare_latency: Duration,
-    ) -> Vec<Digest> {
-        let delay = MIN_OFFER_DELAY + 8 * prepare_latency;
+    pub fn collect_offers(&mut self, now: MonotonicTime, pool: &BatchPool, proposed: &[Digest]) -> Vec<Digest> {
         let mut digests = Vec::new();
         for sender in pool.iter_waiting_senders(proposed) {
             let oldest = pool.iter_sender(sender).find(|pooled| !proposed.contains(&pooled.batch.digest));
-            if let Some(pooled) = oldest.filter(|pooled| now >= pooled.arrival_time + delay) {
+            if let Some(pooled) = oldest.filter(|pooled| now >= pooled.arrival_time + OFFER_DELAY) {
                 digests.push(pooled.batch.digest);
                 if sender != pool.get_own_member() {
                     self.last_offer_times.insert(sender, now);
@@ -107,9 +100,14 @@ impl LeaderMonitor {
     }
 
     /// Records a certified block. `arrivals` holds the sender and the arrival time of its batches that were in the pool.
-    pub fn observe_commit(&mut self, now: MonotonicTime, has_room: bool, arrivals: &[(MemberIndex, MonotonicTime)]) {
+    pub fn observe_commit(
+        &mut self,
+        now: MonotonicTime,
+        has_capacity: bool,
+        arrivals: &[(MemberIndex, MonotonicTime)],
+    ) {
         for offer in &mut self.offers {
-            offer.omission_score += if has_room { ROOMY_BLOCK_SCORE } else { 1 };
+            offer.omission_score += if has_capacity { PARTIAL_BLOCK_SCORE } else { 1 };
         }
         let accepted_latency = ACCEPTED_LATENCY + ACCEPTED_ROUND_TRIP_COUNT * self.longest_delay;
         let wait = self.wait_start_time.take().map(|start_time| now - start_time);
@@ -120,7 +118,7 @@ impl LeaderMonitor {
 
         let unoffered = arrivals.iter().filter(|(sender, time)| self.last_offer_times.get(sender) < Some(time));
         match unoffered.map(|&(_, time)| now - time).max() {
-            Some(latency) if has_room && latency > accepted_latency => {
+            Some(latency) if has_capacity && latency > accepted_latency => {
                 self.slow_period = Some((self.slow_period.map_or(now, |(start_time, _)| start_time), now));
             }
             Some(_) => self.slow_period = None,
@@ -196,12 +194,12 @@ mod tests {
         let (mut monitor, mut pool) = (LeaderMonitor::default(), BatchPool::new(0, 4));
         let batch = Arc::new(Batch::encode(1, Payload::default()));
         pool.insert(Duration::ZERO, 2, batch.clone());
-        assert_eq!(monitor.collect_offers(SECOND / 10, &pool, &[], Duration::ZERO), []);
-        assert_eq!(monitor.collect_offers(SECOND, &pool, &[], Duration::ZERO), [batch.digest]);
+        assert_eq!(monitor.collect_offers(SECOND / 10, &pool, &[]), []);
+        assert_eq!(monitor.collect_offers(SECOND, &pool, &[]), [batch.digest]);
         (0..8).for_each(|_| monitor.observe_commit(2 * SECOND, true, &[]));
         assert!(!monitor.is_leader_suspected(2 * SECOND));
         assert!(monitor.is_leader_suspected(3 * SECOND));
-        monitor.collect_offers(3 * SECOND, &pool, &[batch.digest], Duration::ZERO);
+        monitor.collect_offers(3 * SECOND, &pool, &[batch.digest]);
         assert!(!monitor.is_leader_suspected(3 * SECOND));
     }
 
@@ -226,7 +224,7 @@ mod tests {
             let (mut monitor, pool) = (LeaderMonitor::default(), BatchPool::new(0, 4));
             let mut has_suspected = false;
             for now in (0..6).map(|second| second * SECOND) {
-                monitor.collect_offers(now, &pool, &[Digest::default()], Duration::ZERO);
+                monitor.collect_offers(now, &pool, &[Digest::default()]);
                 monitor.observe_execution(execution_time);
                 let commit_time = now + SECOND * 9 / 10;
                 monitor.observe_commit(commit_time, false, &[(1, now)]);
@@ -244,7 +242,7 @@ mod tests {
         batches.iter().for_each(|batch| pool.insert(Duration::ZERO, 2, batch.clone()));
         for (index, batch) in (1..).zip(&batches) {
             let now = index * SECOND / 4;
-            assert_eq!(monitor.collect_offers(now, &pool, &[], Duration::ZERO), [batch.digest]);
+            assert_eq!(monitor.collect_offers(now, &pool, &[]), [batch.digest]);
             monitor.observe_commit(now, true, &pool.remove_certified(index.into(), &[batch.get_reference()]));
             assert!(!monitor.is_leader_suspected(now), "batch {index}");
         }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use ssc_types::{GROUP_SIZES, Height, MemberIndex, MonotonicTime};
+use ssc_types::{GROUP_SIZES, Height, MemberIndex, MonotonicTime, MovingAverage};
 
 /// How long a batch or a proposal waits for the previous block without a pause. Across distant sites, several blocks are
 /// therefore in progress at once.
@@ -18,7 +18,7 @@ const MAX_WAIT: Duration = Duration::from_millis(40);
 const WAIT_PAUSE_COUNT: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
-const UNPAUSED_BLOCK_COST_US: f64 = 10_000.0;
+const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 struct NewestBlock {
@@ -37,17 +37,17 @@ pub(crate) struct Pacer {
     /// The certified height that this replica has yet to report as ready, and when that is due.
     pending_ready: Option<(Height, MonotonicTime)>,
     /// The smoothed times from a proposal to its prepare certificate, and to its certificate.
-    prepare_latency: Duration,
-    commit_latency: Duration,
+    prepare_latency: MovingAverage,
+    commit_latency: MovingAverage,
     /// The smoothed estimated cost of the batches of a block.
-    block_cost_us: u64,
+    block_cost: MovingAverage,
     cpu_contention: f64,
     pause: Duration,
 }
 
 /// One stall must not slow down the blocks after it, so a sample counts at most about twice the mean.
-fn add_sample(mean: &mut Duration, sample: Duration) {
-    *mean = (7 * *mean + sample.min(2 * *mean + Duration::from_millis(1))) / 8;
+fn add_sample(average: &mut MovingAverage, sample: Duration) {
+    average.add_sample(sample.min(2 * average.get_mean() + Duration::from_millis(1)));
 }
 
 impl Pacer {
@@ -81,7 +81,7 @@ impl Pacer {
     }
 
     pub fn observe_block_cost(&mut self, cost_us: u64) {
-        self.block_cost_us = (3 * self.block_cost_us + cost_us) / 4;
+        self.block_cost.add_sample(Duration::from_micros(cost_us));
     }
 
     /// Records that `member` has sent its batch, if it has one, for the block after `height`.
@@ -124,12 +124,12 @@ impl Pacer {
         let mut times: Vec<_> = senders.map(get_ready_time).collect();
         times.sort_unstable();
         let Some(&last_time) = times.last() else { return MonotonicTime::ZERO };
-        let grace_period = self.prepare_latency / 2 + self.pause / 8;
+        let grace_period = self.get_prepare_latency() / 2 + self.pause / 8;
         last_time.min(times[times.len().saturating_sub(fault_tolerance + 1)] + grace_period)
     }
 
     pub fn get_prepare_latency(&self) -> Duration {
-        self.prepare_latency
+        self.prepare_latency.get_mean()
     }
 
     pub fn set_cpu_contention(&mut self, contention: f64) {
@@ -151,8 +151,9 @@ impl Pacer {
 
     /// Moves the pause of the leader halfway to its target.
     pub fn update_pause(&mut self) {
-        let size_factor = (2.0 - 2.0 * self.block_cost_us as f64 / UNPAUSED_BLOCK_COST_US).clamp(0.0, 1.0);
-        self.set_pause((self.pause + self.commit_latency.mul_f64(self.cpu_contention * size_factor)) / 2);
+        let size_factor =
+            (2.0 - 2.0 * self.block_cost.get_mean().div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
+        self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(self.cpu_contention * size_factor)) / 2);
     }
 }
 

@@ -16,6 +16,8 @@ use crate::waiters::Waiter;
 
 /// The cost that a flow may send in one turn.
 const TURN_COST_US: i64 = 100;
+/// Bounds the memory of large requests, whatever cost a flow may hold.
+const MAX_FLOW_BYTES: u64 = 10 << 20;
 /// The lead over all other services at which a service is dominant, and the highest lead, in requests.
 const DOMINANT_LEAD: u32 = 64;
 const MAX_LEAD: u32 = 4 * DOMINANT_LEAD;
@@ -48,6 +50,7 @@ impl QueuedRequest {
 struct Flow {
     requests: VecDeque<QueuedRequest>,
     cost_us: u64,
+    size: u64,
     /// What remains of its turn. It is negative after a request that costs more.
     allowance_us: i64,
 }
@@ -58,6 +61,7 @@ pub(crate) struct RequestQueue {
     /// The keys of `flows`, in the order of their turns. No flow is empty.
     turns: VecDeque<FlowId>,
     cost_us: u64,
+    size: u64,
     /// The candidate of a Boyer-Moore majority vote over the arriving requests, and its lead.
     majority: Option<(ServiceName, u32)>,
 }
@@ -90,8 +94,11 @@ impl RequestQueue {
 
     /// Returns whether flow `id` may add a request. One flow can hold `max_flow_cost_us`, and all together twice that.
     pub fn has_capacity(&self, id: FlowId, max_flow_cost_us: u64) -> bool {
-        self.cost_us < max_flow_cost_us
-            || self.cost_us + self.flows.get(&id).map_or(0, |flow| flow.cost_us) < max_flow_cost_us.saturating_mul(2)
+        let is_within_limit = |total: u64, limit: u64, get_amount: fn(&Flow) -> u64| {
+            total < limit || total + self.flows.get(&id).map_or(0, get_amount) < limit.saturating_mul(2)
+        };
+        is_within_limit(self.cost_us, max_flow_cost_us, |flow| flow.cost_us)
+            && is_within_limit(self.size, MAX_FLOW_BYTES, |flow| flow.size)
     }
 
     pub fn push_request(&mut self, id: FlowId, queued: QueuedRequest) {
@@ -101,6 +108,8 @@ impl RequestQueue {
         }
         self.cost_us += queued.cost_us;
         flow.cost_us += queued.cost_us;
+        self.size += queued.size as u64;
+        flow.size += queued.size as u64;
         flow.requests.push_back(queued);
     }
 
@@ -112,6 +121,8 @@ impl RequestQueue {
             while let Some(queued) = flow.requests.pop_front_if(|queued| queued.admission_time < time) {
                 self.cost_us -= queued.cost_us;
                 flow.cost_us -= queued.cost_us;
+                self.size -= queued.size as u64;
+                flow.size -= queued.size as u64;
                 expired.push((*id, queued.waiter));
             }
             !flow.requests.is_empty() || self.flows.remove(id).is_none()
@@ -133,6 +144,7 @@ impl RequestQueue {
             {
                 (cost_us, size) = (cost_us + queued.cost_us, size + queued.size);
                 flow.cost_us -= queued.cost_us;
+                flow.size -= queued.size as u64;
                 flow.allowance_us -= queued.cost_us as i64;
                 requests.push(queued);
             }
@@ -143,6 +155,7 @@ impl RequestQueue {
             }
         }
         self.cost_us -= cost_us;
+        self.size -= size as u64;
         requests
     }
 }
@@ -178,6 +191,24 @@ mod tests {
             has_capacity
         };
         (0..count).filter(offer_query).count()
+    }
+
+    #[test]
+    fn size_of_a_flow_is_limited_at_any_cost_limit_until_its_requests_leave() {
+        let mut queue = RequestQueue::default();
+        offer_queries(&mut queue, 0, 1, 10, 1 << 20);
+        let [heavy, light] =
+            [1, 2].map(|client| FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false });
+        let request = queue.take_requests(1, 1).remove(0).request;
+        while queue.has_capacity(heavy, u64::MAX) {
+            let waiter = Waiter { client: heavy.client, tag: 0 };
+            queue
+                .push_request(heavy, QueuedRequest::new(Duration::ZERO, waiter, RequestId::default(), request.clone()));
+            assert!(queue.iter_sizes().count() <= 10);
+        }
+        assert!(queue.has_capacity(light, u64::MAX));
+        queue.remove_expired(Duration::MAX);
+        assert_eq!(queue.size, 0);
     }
 
     #[test]

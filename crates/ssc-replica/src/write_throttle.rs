@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use ssc_store::CheckpointBacklog;
-use ssc_types::MonotonicTime;
+use ssc_types::{MonotonicTime, MovingAverage};
 
 use crate::batch::{BYTES_PER_COST_US, MAX_BLOCK_COST_US, estimate_cost_us};
 
@@ -41,7 +41,7 @@ pub(crate) struct WriteThrottle {
     written_bytes: u64,
     writing_duration: Duration,
     execution_time: MonotonicTime,
-    small_log_write_duration: Duration,
+    small_log_write_duration: MovingAverage,
     max_batch_cost_us: u64,
     remaining_slow_count: u32,
     are_peers_slow: bool,
@@ -55,7 +55,7 @@ impl WriteThrottle {
             written_bytes: 0,
             writing_duration: Duration::ZERO,
             execution_time: now,
-            small_log_write_duration: Duration::ZERO,
+            small_log_write_duration: MovingAverage::default(),
             max_batch_cost_us: MAX_BLOCK_COST_US,
             remaining_slow_count: 0,
             are_peers_slow: false,
@@ -139,9 +139,9 @@ impl WriteThrottle {
     }
 
     pub fn observe_log_write(&mut self, size: usize, duration: Duration) {
-        let target_duration = TARGET_LOG_WRITE_DURATION.max(self.small_log_write_duration * 3 / 2);
+        let target_duration = TARGET_LOG_WRITE_DURATION.max(self.small_log_write_duration.get_mean() * 3 / 2);
         if size < LARGE_LOG_WRITE_BYTES {
-            self.small_log_write_duration = (7 * self.small_log_write_duration + duration) / 8;
+            self.small_log_write_duration.add_sample(duration);
         } else if duration > target_duration {
             self.shrink_batches(estimate_cost_us(0, size), target_duration, duration);
         }

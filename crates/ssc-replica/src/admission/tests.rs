@@ -149,6 +149,24 @@ fn overload_keeps_the_goodput_and_short_delays_whatever_the_error_of_the_estimat
 }
 
 #[test]
+fn group_that_is_much_faster_than_the_estimate_reaches_its_capacity_and_declines_nothing_below_it() {
+    for capacity_us in [2400, 6000, 12_000] {
+        let (mut model, offered_us) = (Model::new(capacity_us, 20), capacity_us * 9 / 10);
+        model.run_load(500, offered_us);
+        let steady = model.run_load(3000, offered_us);
+        assert!(steady.declined_cost_us == 0 && steady.max_latency_ms < 250, "{capacity_us}: {steady:?}");
+        model.capacity_us = 0;
+        let stall = model.run_load(250, offered_us);
+        model.capacity_us = capacity_us;
+        let recovery = model.run_load(2000, capacity_us * 7 / 10);
+        assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{capacity_us}");
+        model.run_load(2000, 3 * capacity_us);
+        let overload = model.run_load(3000, 3 * capacity_us);
+        assert!(overload.goodput_percent >= 95 && overload.max_latency_ms < 350, "{capacity_us}: {overload:?}");
+    }
+}
+
+#[test]
 fn backlog_of_a_stall_is_not_declined() {
     let mut model = Model::new(300, 2);
     model.capacity_us = 0;

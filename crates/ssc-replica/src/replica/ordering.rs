@@ -181,10 +181,10 @@ impl Replica {
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
             self.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
             self.pacer.observe_block_cost(cost_us);
-            let has_room = self.write_throttle.find_max_block_bytes().is_none()
+            let has_capacity = self.write_throttle.find_max_block_bytes().is_none()
                 && 2 * cost_us < MAX_BLOCK_COST_US
                 && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
-            self.leader_monitor.observe_commit(now.monotonic, has_room, &arrivals);
+            self.leader_monitor.observe_commit(now.monotonic, has_capacity, &arrivals);
         }
         // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
         let (log, last_height) = (&self.log, self.get_applied_height().unwrap_or(0) + MAX_WINDOW_BLOCK_COUNT);
@@ -243,8 +243,7 @@ impl Replica {
             return;
         }
         let (proposed, certified_height) = (self.collect_proposed_digests(), self.log.get_certified_height());
-        let prepare_latency = self.pacer.get_prepare_latency();
-        for digest in self.leader_monitor.collect_offers(now.monotonic, &self.pool, &proposed, prepare_latency) {
+        for digest in self.leader_monitor.collect_offers(now.monotonic, &self.pool, &proposed) {
             self.outbox.send_member(status.leader, &PeerMessage::OfferBatch { digest, certified_height });
         }
         let serial_number = self.random.random();
