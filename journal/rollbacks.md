@@ -63,8 +63,8 @@ already survives.
 |---|---|
 | The group rotates its key when a member asks | Every verifier requires an operator's update for a handover, so that a faulty group cannot grow the registry |
 | Derive the secret of the key generation from the identity key | The identity key and any old state would then yield the erased shares |
-| The repairable threshold scheme of `frost-core` | It needs a round among the helpers, and state at each |
-| The same sum with pairwise Diffie-Hellman masks | Chosen: one stateless round. It is model-reviewed only, and cannot name a faulty helper |
+| The repairable threshold scheme of `frost-ed25519` | Chosen. It needs a round among the helpers, and state at each. It cannot name a faulty helper |
+| The same sum with pairwise Diffie-Hellman masks | Built first, for its one stateless round. Removed in [review](review-version-2.md), because it was new cryptography |
 
-The request is signed and the answers are masked for its ephemeral key. The connection alone is not enough: a message of a
-replaced member can still be queued when the helper enters the next epoch.
+All messages are signed for their epoch and recipient. The connection alone is not enough: a message of a replaced member
+can still be queued when the helper enters the next epoch.

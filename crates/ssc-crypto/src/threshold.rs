@@ -24,5 +24,5 @@ pub use generation::{
     KeyGeneration, KeyGenerationError, KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret,
 };
 pub use key_share::GroupKeyShare;
-pub use recovery::{ShareContribution, ShareRecovery, ShareRequest};
+pub use recovery::{RecoveryHelper, RecoveryKeys, ShareContribution, ShareRecovery, ShareRequest};
 pub use signing::{NonceCommitment, SignatureShare, SigningNonce, SigningPackage, ThresholdError};

@@ -225,7 +225,7 @@ impl KeyGeneration {
             .then(|| dealing::compute_public_shares(dealings, self.members.len()))
     }
 
-    pub(super) fn get_scope(&self) -> Scope {
+    fn get_scope(&self) -> Scope {
         let (cluster, group, epoch) = self.scope;
         Scope { cluster, group, epoch }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use frost_ed25519::Identifier;
 use serde::{Deserialize, Serialize};
 use ssc_types::{GROUP_SIZES, MemberIndex, PublicKey};
 use zeroize::Zeroizing;
@@ -65,6 +66,10 @@ impl fmt::Debug for GroupKeyShare {
 
 pub(super) fn compute_threshold(member_count: usize) -> usize {
     2 * ((member_count - 1) / 3) + 1
+}
+
+pub(super) fn convert_to_identifier(member: MemberIndex) -> Identifier {
+    (u16::from(member) + 1).try_into().expect("the identifier is not zero")
 }
 
 pub(super) fn encode_point(point: &EdwardsPoint) -> PublicKey {

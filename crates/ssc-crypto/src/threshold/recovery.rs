@@ -1,119 +1,207 @@
-//! The recovery of a member's lost share from the shares of 2f + 1 other members, the *helpers*, in one round.
+//! The recovery of a member's lost share with the repairable threshold scheme of `frost-ed25519`.
 //!
-//! The lost share is the sum of the helpers' shares, each times its Lagrange coefficient at the member's identifier.
-//! A helper hides its term behind two kinds of masks, which are hashes of the request and a Diffie-Hellman secret:
+//! 1. The member sends a [`ShareRequest`] to 2f + 1 other members, the *helpers*.
+//! 2. Each helper splits its term of the lost share into random *deltas*, one per helper.
+//! 3. Each helper sends the sum of the deltas that it has received, its *sigma*, to the member, which adds them up.
 //!
-//! - One per other helper, from their two shares. One of the two adds it and the other subtracts it, so only the sum of
-//!   all contributions to one request reveals anything.
-//! - One from its share and the ephemeral key in the request, which only the member that signed the request can remove.
+//! The scheme needs authenticated and confidential channels. Each message is signed for one epoch, request and
+//! recipient, and the caller must send it over an encrypted connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use rand_chacha::rand_core::CryptoRng;
+use frost_ed25519::VerifyingKey;
+use frost_ed25519::keys::repairable::{Delta, Sigma, repair_share_part1, repair_share_part2, repair_share_part3};
+use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, SigningShare};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
-use ssc_types::{Digest, Domain, MemberIndex, PublicKey, Purpose, Scope, Signature, SignedStatement};
-use zeroize::Zeroizing;
+use ssc_types::{Digest, Domain, MemberIndex, PublicKey, Purpose, Scope, Signature, SignedStatement, Statement};
 
-use super::key_share::{PublicShares, encode_point};
+use super::dealer::LibraryGenerator;
+use super::key_share::{PublicShares, convert_to_identifier};
 use crate::{GroupKeyShare, KeyGeneration, SigningKey, verify_signature};
 
-const HELPER_MASK: &str = "ssc1 share recovery helper mask";
-const MEMBER_MASK: &str = "ssc1 share recovery member mask";
-
-/// A member's signed request for the contributions to its share.
+/// A member's signed request for the recovery of its share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareRequest {
+    member: MemberIndex,
     helpers: BTreeSet<MemberIndex>,
-    ephemeral_key: PublicKey,
+    nonce: [u8; 16],
     signature: Signature,
 }
 
 impl ShareRequest {
-    fn compute_digest(&self, member: MemberIndex) -> Digest {
-        Digest::hash_value(Domain::KeyGeneration, &("recovery", member, &self.helpers, self.ephemeral_key))
+    fn compute_digest(&self) -> Digest {
+        Digest::hash_value(Domain::KeyGeneration, &("share request", self.member, &self.helpers, self.nonce))
     }
 }
 
-/// One helper's answer to a [`ShareRequest`]. It reveals nothing to anybody but the member that signed the request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A signed delta for another helper, or a signed sigma for the member that has lost its share.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareContribution {
+    /// The member that has lost its share.
+    member: MemberIndex,
     request_digest: Digest,
-    masked_term: [u8; 32],
+    value: [u8; 32],
+    signature: Signature,
 }
 
-fn derive_mask(purpose: &str, request_digest: &Digest, secret: &Scalar, key: &EdwardsPoint) -> Zeroizing<Scalar> {
-    let (shared_secret, mut bytes) = (Zeroizing::new((secret * key).compress().to_bytes()), Zeroizing::new([0; 64]));
-    let mut hasher = blake3::Hasher::new_derive_key(purpose);
-    hasher.update(&request_digest.0).update(&*shared_secret).finalize_xof().fill(&mut *bytes);
-    Scalar::from_bytes_mod_order_wide(&bytes).into()
+impl ShareContribution {
+    fn compute_digest(&self, recipient: MemberIndex) -> Digest {
+        let content = ("share contribution", self.member, self.request_digest, recipient, self.value);
+        Digest::hash_value(Domain::KeyGeneration, &content)
+    }
 }
 
-impl GroupKeyShare {
-    /// Answers the `request` of `member`, whose identity key in the epoch of `scope` is `key`.
+impl fmt::Debug for ShareContribution {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ShareContribution(member {})", self.member)
+    }
+}
+
+/// The keys with which one member signs and verifies the messages of a recovery.
+pub struct RecoveryKeys<'a> {
+    /// The epoch of the lost share.
+    pub scope: Scope,
+    /// The identity keys of its members, by index.
+    pub members: Vec<PublicKey>,
+    /// The own identity.
+    pub identity: &'a SigningKey,
+}
+
+impl RecoveryKeys<'_> {
+    fn build_statement(&self, digest: &Digest) -> Statement {
+        self.scope.build_statement(Purpose::KeyGeneration, digest)
+    }
+
+    fn is_signed_by(&self, sender: MemberIndex, digest: &Digest, signature: Signature) -> bool {
+        let (key, statement) = (self.members.get(usize::from(sender)), self.build_statement(digest));
+        key.is_some_and(|&key| verify_signature(&SignedStatement { key, statement, signature }))
+    }
+
+    fn sign_contribution(&self, request: &ShareRequest, recipient: MemberIndex, value: Vec<u8>) -> ShareContribution {
+        let (member, request_digest) = (request.member, request.compute_digest());
+        let value = value.try_into().expect("a scalar has 32 bytes");
+        let contribution = ShareContribution { member, request_digest, value, signature: Signature::default() };
+        let signature = self.identity.sign(&self.build_statement(&contribution.compute_digest(recipient)));
+        ShareContribution { signature, ..contribution }
+    }
+}
+
+fn convert_group_key(public: &PublicShares) -> VerifyingKey {
+    VerifyingKey::deserialize(&public.group_key.0).expect("a group key is a point of prime order")
+}
+
+/// A helper's state in one epoch. It holds one request per member, and one delta per member and helper.
+#[derive(Default)]
+pub struct RecoveryHelper {
+    /// The requests whose sigma has not been sent.
+    requests: BTreeMap<MemberIndex, ShareRequest>,
+    /// The newest delta and the digest of its request, by member and sender. A delta can arrive before its request.
+    deltas: BTreeMap<(MemberIndex, MemberIndex), (Digest, Delta)>,
+}
+
+impl RecoveryHelper {
+    /// Handles `request`, and returns the contributions to send, each with its recipient.
     ///
-    /// Returns `None` unless that key has signed it, and it names this member and 2f others as the helpers.
-    pub fn build_contribution(
-        &self,
-        scope: Scope,
-        member: MemberIndex,
-        key: PublicKey,
+    /// It returns none unless the member has signed `request`, which names the owner of `share` and 2f other helpers.
+    pub fn handle_request(
+        &mut self,
+        keys: &RecoveryKeys,
+        share: &GroupKeyShare,
         request: &ShareRequest,
-    ) -> Option<ShareContribution> {
-        let (helpers, request_digest) = (&request.helpers, request.compute_digest(member));
-        let statement = scope.build_statement(Purpose::KeyGeneration, &request_digest);
-        let is_valid = helpers.len() == self.get_threshold()
-            && helpers.contains(&self.member)
+        generator: &mut impl CryptoRng,
+    ) -> Vec<(MemberIndex, ShareContribution)> {
+        let (member, helpers, request_digest) = (request.member, &request.helpers, request.compute_digest());
+        let is_valid = helpers.len() == share.get_threshold()
+            && helpers.contains(&share.member)
             && !helpers.contains(&member)
-            && helpers.iter().chain([&member]).all(|index| usize::from(*index) < self.get_member_count())
-            && verify_signature(&SignedStatement { key, statement, signature: request.signature });
-        let ephemeral_key = CompressedEdwardsY(request.ephemeral_key.0).decompress();
-        let ephemeral_key = ephemeral_key.filter(|point| is_valid && point.is_torsion_free())?;
-
-        let (mut numerator, mut denominator) = (Scalar::ONE, Scalar::ONE);
-        let mut term = derive_mask(MEMBER_MASK, &request_digest, &self.secret, &ephemeral_key);
-        for &other in helpers.iter().filter(|other| **other != self.member) {
-            numerator *= Scalar::from(member) - Scalar::from(other);
-            denominator *= Scalar::from(self.member) - Scalar::from(other);
-            let other_key = &self.public.verifying_shares[usize::from(other)];
-            let mask = derive_mask(HELPER_MASK, &request_digest, &self.secret, other_key);
-            *term += if other > self.member { *mask } else { -*mask };
+            && helpers.iter().all(|helper| usize::from(*helper) < share.get_member_count())
+            && keys.is_signed_by(member, &request_digest, request.signature);
+        if !is_valid {
+            return Vec::new();
         }
-        *term += numerator * denominator.invert() * *self.secret;
-        Some(ShareContribution { request_digest, masked_term: term.to_bytes() })
+        let secret = SigningShare::deserialize(share.secret.as_bytes()).expect("the scalar is canonical");
+        let group_key = convert_group_key(&share.public);
+        let package = KeyPackage::new(
+            convert_to_identifier(share.member),
+            secret,
+            secret.into(),
+            group_key,
+            helpers.len() as u16,
+        );
+        let identifiers = Vec::from_iter(helpers.iter().copied().map(convert_to_identifier));
+        let generator = &mut LibraryGenerator(ChaCha20Rng::from_rng(generator));
+        let deltas = repair_share_part1::<frost_ed25519::Ed25519Sha512, _>(
+            &identifiers,
+            &package,
+            generator,
+            convert_to_identifier(member),
+        )
+        .expect("the helpers are 2f + 1 distinct members that include this one");
+        let get_delta = |helper| deltas[&convert_to_identifier(helper)];
+        self.requests.insert(member, request.clone());
+        self.deltas.insert((member, share.member), (request_digest, get_delta(share.member)));
+        (helpers.iter().filter(|helper| **helper != share.member))
+            .map(|&helper| (helper, keys.sign_contribution(request, helper, get_delta(helper).serialize())))
+            .chain(self.take_sigma(keys, member))
+            .collect()
+    }
+
+    /// Handles the delta of `sender`. Returns the sigma and its recipient once the deltas of all helpers have arrived.
+    pub fn handle_delta(
+        &mut self,
+        keys: &RecoveryKeys,
+        share: &GroupKeyShare,
+        sender: MemberIndex,
+        contribution: &ShareContribution,
+    ) -> Option<(MemberIndex, ShareContribution)> {
+        let ShareContribution { member, request_digest, value, signature } = *contribution;
+        if usize::from(member) >= share.get_member_count()
+            || !keys.is_signed_by(sender, &contribution.compute_digest(share.member), signature)
+        {
+            return None;
+        }
+        self.deltas.insert((member, sender), (request_digest, Delta::deserialize(&value).ok()?));
+        self.take_sigma(keys, member)
+    }
+
+    /// Consumes the deltas for the request of `member` if they are complete, so that each is part of one sigma only.
+    fn take_sigma(&mut self, keys: &RecoveryKeys, member: MemberIndex) -> Option<(MemberIndex, ShareContribution)> {
+        let request = self.requests.get(&member)?;
+        let request_digest = request.compute_digest();
+        let find_delta = |&helper| self.deltas.get(&(member, helper)).filter(|(digest, _)| *digest == request_digest);
+        let deltas: Vec<_> = request.helpers.iter().map(|helper| Some(find_delta(helper)?.1)).collect::<Option<_>>()?;
+        let sigma = keys.sign_contribution(request, member, repair_share_part2(&deltas).serialize());
+        self.requests.remove(&member);
+        self.deltas.retain(|(other, _), _| *other != member);
+        Some((member, sigma))
     }
 }
 
 /// One attempt of a member to recover its share. A faulty helper makes it fail, and another needs other helpers.
 pub struct ShareRecovery {
-    member: MemberIndex,
     request: ShareRequest,
-    ephemeral_secret: Zeroizing<Scalar>,
     public: Arc<PublicShares>,
-    terms: BTreeMap<MemberIndex, Zeroizing<Scalar>>,
+    sigmas: BTreeMap<MemberIndex, Sigma>,
 }
 
 impl ShareRecovery {
-    /// Starts an attempt of the member with the key `identity`. Returns `None` unless `generation` is complete and
-    /// has that member.
+    /// Starts an attempt. Returns `None` unless `generation` is complete and `keys.identity` is that of a member.
     pub fn new(
+        keys: &RecoveryKeys,
         generation: &KeyGeneration,
-        identity: &SigningKey,
         helpers: BTreeSet<MemberIndex>,
         generator: &mut impl CryptoRng,
     ) -> Option<Self> {
-        let member = generation.get_members().iter().position(|key| *key == identity.get_public_key())? as MemberIndex;
-        let mut bytes = Zeroizing::new([0; 64]);
-        generator.fill_bytes(&mut *bytes);
-        let ephemeral_secret = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&bytes));
-        let ephemeral_key = encode_point(&EdwardsPoint::mul_base(&ephemeral_secret));
-        let mut request = ShareRequest { helpers, ephemeral_key, signature: Signature::default() };
-        let statement = generation.get_scope().build_statement(Purpose::KeyGeneration, &request.compute_digest(member));
-        request.signature = identity.sign(&statement);
-        let public = generation.compute_public_shares()?;
-        Some(Self { member, request, ephemeral_secret, public, terms: BTreeMap::new() })
+        let member = keys.members.iter().position(|key| *key == keys.identity.get_public_key())? as MemberIndex;
+        let mut request = ShareRequest { member, helpers, nonce: [0; 16], signature: Signature::default() };
+        generator.fill_bytes(&mut request.nonce);
+        request.signature = keys.identity.sign(&keys.build_statement(&request.compute_digest()));
+        Some(Self { request, public: generation.compute_public_shares()?, sigmas: BTreeMap::new() })
     }
 
     /// Returns the request to send to each helper.
@@ -121,19 +209,29 @@ impl ShareRecovery {
         &self.request
     }
 
-    /// Adds the `contribution` of `helper`, and returns the share once all contributions match its verifying share.
-    pub fn add_contribution(&mut self, helper: MemberIndex, contribution: &ShareContribution) -> Option<GroupKeyShare> {
-        let ShareContribution { request_digest, masked_term } = contribution;
-        if *request_digest != self.request.compute_digest(self.member) || !self.request.helpers.contains(&helper) {
+    /// Handles the sigma of `helper`. Returns the share once the sum of the sigmas matches its verifying share.
+    pub fn handle_sigma(
+        &mut self,
+        keys: &RecoveryKeys,
+        helper: MemberIndex,
+        contribution: &ShareContribution,
+    ) -> Option<GroupKeyShare> {
+        let ShareRequest { member, ref helpers, .. } = self.request;
+        if contribution.request_digest != self.request.compute_digest()
+            || !helpers.contains(&helper)
+            || !keys.is_signed_by(helper, &contribution.compute_digest(member), contribution.signature)
+        {
             return None;
         }
-        let keys = &self.public.verifying_shares;
-        let mask = derive_mask(MEMBER_MASK, request_digest, &self.ephemeral_secret, keys.get(usize::from(helper))?);
-        self.terms.insert(helper, Zeroizing::new(Scalar::from_bytes_mod_order(*masked_term) - *mask));
-        let secret: Zeroizing<Scalar> = Zeroizing::new(self.terms.values().map(|term| &**term).sum());
-        (EdwardsPoint::mul_base(&secret) == keys[usize::from(self.member)]).then(|| GroupKeyShare {
-            member: self.member,
-            secret,
+        self.sigmas.insert(helper, Sigma::deserialize(&contribution.value).ok()?);
+        let group_key = convert_group_key(&self.public);
+        let public_package = PublicKeyPackage::new(BTreeMap::new(), group_key, Some(helpers.len() as u16));
+        let sigmas = Vec::from_iter(self.sigmas.values().copied());
+        let package = repair_share_part3(&sigmas, convert_to_identifier(member), &public_package).ok()?;
+        let secret = Scalar::from_bytes_mod_order(package.signing_share().to_scalar().to_bytes());
+        (EdwardsPoint::mul_base(&secret) == self.public.verifying_shares[usize::from(member)]).then(|| GroupKeyShare {
+            member,
+            secret: secret.into(),
             public: self.public.clone(),
         })
     }

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use ssc_crypto::{GroupKeyShare, ShareContribution, ShareRecovery, ShareRequest};
+use ssc_crypto::{
+    GroupKeyShare, RecoveryHelper, RecoveryKeys, ShareContribution, ShareRecovery, ShareRequest, SigningKey,
+};
 use ssc_store::LogPosition;
-use ssc_types::{MemberIndex, MonotonicTime, Now};
+use ssc_types::{GroupId, MemberIndex, MonotonicTime, Now, Registry};
 
 use super::Replica;
 use crate::error::ReplicaError;
@@ -28,6 +30,13 @@ pub(super) struct LostShare {
     attempt: Option<ShareRecovery>,
     next_attempt_time: MonotonicTime,
     pub recovered_share: Option<GroupKeyShare>,
+    /// The part of this replica in the recoveries of other members.
+    helper: RecoveryHelper,
+}
+
+fn build_recovery_keys<'a>(registry: &Registry, group: GroupId, identity: &'a SigningKey) -> RecoveryKeys<'a> {
+    let members = registry.groups[group.to_index()].members.iter().map(|member| member.key).collect();
+    RecoveryKeys { scope: registry.get_scope(group), members, identity }
 }
 
 impl Replica {
@@ -58,8 +67,10 @@ impl Replica {
         let transcript = self.state.get_executor_status().and_then(|status| status.find_key_generation(&group_key));
         let Some(transcript) = transcript.filter(|_| peers.len() >= helper_count) else { return Ok(()) };
         let helpers = BTreeSet::from_iter(peers.into_iter().choose_multiple(&mut self.random, helper_count));
-        let (identity, generator) = (&self.config.keys.identity, &mut self.participation.secret_source);
-        self.lost_share.attempt = ShareRecovery::new(transcript, identity, helpers.clone(), generator);
+        let keys =
+            build_recovery_keys(self.get_history().get_registry(), self.config.id.group, &self.config.keys.identity);
+        self.lost_share.attempt =
+            ShareRecovery::new(&keys, transcript, helpers.clone(), &mut self.participation.secret_source);
         if let Some(attempt) = &self.lost_share.attempt {
             let message = PeerMessage::ShareRequest(Box::new(attempt.get_request().clone()));
             helpers.into_iter().for_each(|helper| self.outbox.send_member(helper, &message));
@@ -71,12 +82,16 @@ impl Replica {
 
     pub(super) fn serve_share_request(&mut self, now: Now, member: MemberIndex, request: &ShareRequest) {
         self.serve_budgets[usize::from(member)].charge_item(now.monotonic, CONTRIBUTION_COST_BYTES);
-        let (group, scope) =
-            (self.get_newest_group(), self.get_history().get_registry().get_scope(self.config.id.group));
-        let share = self.config.keys.group_share.as_ref().filter(|share| share.get_group_key() == group.key);
-        let key = group.members[usize::from(member)].key;
-        if let Some(contribution) = share.and_then(|share| share.build_contribution(scope, member, key, request)) {
-            self.outbox.send_member(member, &PeerMessage::ShareContribution(contribution));
+        let keys =
+            build_recovery_keys(self.get_history().get_registry(), self.config.id.group, &self.config.keys.identity);
+        let group_key = self.get_newest_group().key;
+        let Some(share) = self.config.keys.group_share.as_ref().filter(|share| share.get_group_key() == group_key)
+        else {
+            return;
+        };
+        let generator = &mut self.participation.secret_source;
+        for (recipient, contribution) in self.lost_share.helper.handle_request(&keys, share, request, generator) {
+            self.outbox.send_member(recipient, &PeerMessage::ShareContribution(contribution));
         }
     }
 
@@ -87,8 +102,15 @@ impl Replica {
         contribution: &ShareContribution,
     ) {
         self.serve_budgets[usize::from(helper)].charge_item(now.monotonic, CONTRIBUTION_COST_BYTES);
-        if let Some(share) =
-            self.lost_share.attempt.as_mut().and_then(|attempt| attempt.add_contribution(helper, contribution))
+        let keys =
+            build_recovery_keys(self.get_history().get_registry(), self.config.id.group, &self.config.keys.identity);
+        let group_key = self.get_newest_group().key;
+        if let Some(share) = self.config.keys.group_share.as_ref().filter(|share| share.get_group_key() == group_key) {
+            if let Some((member, sigma)) = self.lost_share.helper.handle_delta(&keys, share, helper, contribution) {
+                self.outbox.send_member(member, &PeerMessage::ShareContribution(sigma));
+            }
+        } else if let Some(attempt) = &mut self.lost_share.attempt
+            && let Some(share) = attempt.handle_sigma(&keys, helper, contribution)
         {
             self.lost_share.recovered_share = Some(share);
             self.wake_at(now.monotonic);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use frost_core::keys::dkg::verify_proof_of_knowledge;
-use frost_ed25519::Identifier;
 use frost_ed25519::keys::{PublicKeyPackage, SecretShare, SigningShare, VerifiableSecretSharingCommitment, dkg};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
@@ -17,7 +16,7 @@ use ssc_types::{Digest, MemberIndex, PublicKey, Signature};
 use zeroize::Zeroizing;
 
 use crate::threshold::dealer::{LibraryGenerator, draw_bytes};
-use crate::threshold::key_share::{PublicShares, compute_threshold, encode_point};
+use crate::threshold::key_share::{PublicShares, compute_threshold, convert_to_identifier, encode_point};
 
 /// The X25519 public key with which one dealer encrypts the share of one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,10 +149,6 @@ pub(super) fn compute_public_shares<'a>(
 
 fn decode_point(bytes: &[u8; 32]) -> EdwardsPoint {
     CompressedEdwardsY(*bytes).decompress().expect("the library has decoded the point")
-}
-
-fn convert_to_identifier(member: MemberIndex) -> Identifier {
-    (u16::from(member) + 1).try_into().expect("the identifier is not zero")
 }
 
 fn build_info(session: &Digest, dealer: MemberIndex, recipient: MemberIndex) -> Vec<u8> {

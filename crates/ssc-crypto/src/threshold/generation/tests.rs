@@ -4,6 +4,7 @@ use ssc_types::codec;
 
 use super::*;
 use crate::{GroupKeyShare, sign_with_shares};
+use crate::{RecoveryHelper, RecoveryKeys, ShareContribution, ShareRecovery};
 
 struct TestGroup {
     generation: KeyGeneration,
@@ -170,29 +171,53 @@ fn generation_fails_without_enough_dealers() {
     assert_eq!((group.generation.get_phase(), group.generation.get_group_key()), (KeyGenerationPhase::Failed, None));
 }
 
+impl TestGroup {
+    fn build_recovery_keys(&self, member: MemberIndex) -> RecoveryKeys<'_> {
+        let (members, identity) = (self.generation.get_members().to_vec(), &self.identities[usize::from(member)]);
+        RecoveryKeys { scope: Scope::default(), members, identity }
+    }
+}
+
 /// Returns a group with a complete key generation, and an attempt of member 1 to recover its share.
-fn start_recovery(member_count: u8, helpers: &[MemberIndex], seed: u64) -> (TestGroup, crate::ShareRecovery) {
+fn start_recovery(member_count: u8, helpers: &[MemberIndex], seed: u64) -> (TestGroup, ShareRecovery) {
     let mut group = TestGroup::new(member_count, 0);
     (0..3).for_each(|_| group.add_messages(0..member_count));
     let (helpers, mut generator) = (helpers.iter().copied().collect(), ChaCha20Rng::seed_from_u64(seed));
-    let recovery = crate::ShareRecovery::new(&group.generation, &group.identities[1], helpers, &mut generator).unwrap();
-    (group, recovery)
+    let recovery = ShareRecovery::new(&group.build_recovery_keys(1), &group.generation, helpers, &mut generator);
+    (group, recovery.unwrap())
+}
+
+fn deliver_request(
+    group: &TestGroup,
+    helper: MemberIndex,
+    state: &mut RecoveryHelper,
+    recovery: &ShareRecovery,
+) -> Vec<(MemberIndex, ShareContribution)> {
+    let (share, mut generator) = (group.compute_share(helper).unwrap(), ChaCha20Rng::seed_from_u64(helper.into()));
+    state.handle_request(&group.build_recovery_keys(helper), &share, recovery.get_request(), &mut generator)
 }
 
 #[test]
-fn a_lost_share_is_recovered_only_from_all_correct_contributions() {
+fn a_lost_share_is_recovered_also_if_deltas_arrive_before_the_request() {
     for (member_count, helpers) in [(4, &[0, 2, 3][..]), (7, &[0, 2, 4, 5, 6])] {
         let (group, mut recovery) = start_recovery(member_count, helpers, 0);
-        let (key, mut share) = (group.identities[1].get_public_key(), None);
+        let mut states = Vec::from_iter((0..member_count).map(|_| RecoveryHelper::default()));
+        let mut sigmas = Vec::new();
         for &helper in helpers {
+            for (recipient, message) in deliver_request(&group, helper, &mut states[usize::from(helper)], &recovery) {
+                if recipient == 1 {
+                    sigmas.push((helper, message));
+                    continue;
+                }
+                let (keys, share) = (group.build_recovery_keys(recipient), group.compute_share(recipient).unwrap());
+                let sigma = states[usize::from(recipient)].handle_delta(&keys, &share, helper, &message);
+                sigmas.extend(sigma.map(|(_, sigma)| (recipient, sigma)));
+            }
+        }
+        let mut share = None;
+        for (helper, sigma) in sigmas {
             assert!(share.is_none());
-            let helper_share = group.compute_share(helper).unwrap();
-            let contribution =
-                helper_share.build_contribution(Scope::default(), 1, key, recovery.get_request()).unwrap();
-            let mut forged = codec::encode(&contribution).to_vec();
-            forged[40] ^= 1;
-            assert!(recovery.add_contribution(helper, &codec::decode(&forged).unwrap()).is_none());
-            share = recovery.add_contribution(helper, &contribution);
+            share = recovery.handle_sigma(&group.build_recovery_keys(1), helper, &sigma);
         }
         assert_eq!(codec::encode(&share), codec::encode(&group.compute_share(1)));
     }
@@ -201,11 +226,38 @@ fn a_lost_share_is_recovered_only_from_all_correct_contributions() {
 #[test]
 fn a_helper_answers_only_the_signed_request_of_a_member_of_its_epoch() {
     let (group, recovery) = start_recovery(4, &[0, 2, 3], 0);
-    let (share, scope) = (group.compute_share(0).unwrap(), Scope::default());
-    let [key, other_key] = [1, 2].map(|member| group.identities[member].get_public_key());
-    assert!(share.build_contribution(scope, 1, other_key, recovery.get_request()).is_none());
-    assert!(share.build_contribution(Scope { epoch: 1, ..scope }, 1, key, recovery.get_request()).is_none());
-    for helpers in [&[0][..], &[0, 1, 2], &[0, 2, 4]] {
-        assert!(share.build_contribution(scope, 1, key, start_recovery(4, helpers, 0).1.get_request()).is_none());
+    let (share, mut state) = (group.compute_share(0).unwrap(), RecoveryHelper::default());
+    let [mut other_epoch, mut other_member] = [0, 0].map(|member| group.build_recovery_keys(member));
+    other_epoch.scope.epoch += 1;
+    other_member.members.swap(1, 2);
+    for keys in [other_epoch, other_member] {
+        let generator = &mut ChaCha20Rng::seed_from_u64(0);
+        assert_eq!(state.handle_request(&keys, &share, recovery.get_request(), generator), []);
     }
+    for helpers in [&[0][..], &[0, 1, 2], &[0, 2, 4]] {
+        assert_eq!(deliver_request(&group, 0, &mut state, &start_recovery(4, helpers, 0).1), []);
+    }
+}
+
+#[test]
+fn a_sigma_needs_the_delta_of_each_helper_for_this_request_and_recipient_and_consumes_it() {
+    let (group, recovery) = start_recovery(4, &[0, 2, 3], 0);
+    let other_recovery = start_recovery(4, &[0, 2, 3], 1).1;
+    let build_deltas = |helper, recovery| deliver_request(&group, helper, &mut RecoveryHelper::default(), recovery);
+    let (keys, share) = (group.build_recovery_keys(0), group.compute_share(0).unwrap());
+    let mut state = RecoveryHelper::default();
+    deliver_request(&group, 0, &mut state, &recovery);
+    // The sender, the signer, the request, the index of the recipient among the other helpers, and the result.
+    for (sender, signer, recovery, index, expects_sigma) in [
+        (2, 2, &recovery, 0, false),
+        (3, 2, &recovery, 0, false),
+        (3, 3, &recovery, 1, false),
+        (3, 3, &other_recovery, 0, false),
+        (3, 3, &recovery, 0, true),
+        (3, 3, &recovery, 0, false),
+    ] {
+        let sigma = state.handle_delta(&keys, &share, sender, &build_deltas(signer, recovery)[index].1);
+        assert_eq!(sigma.is_some(), expects_sigma, "sender {sender}, signer {signer}, index {index}");
+    }
+    assert!(deliver_request(&group, 0, &mut state, &recovery).iter().all(|(recipient, _)| *recipient != 1));
 }
