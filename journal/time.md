@@ -33,8 +33,8 @@ Only the last one was built. The numbers of the others are calculated.
 - `Expired` needs a record while the expiry is not confirmed. Otherwise the request could run after the correction, when
   its client has already signed a second one.
 - Confirmation takes an hour. That bounds the records with a long retention, at 12 to 24 times the normal 5 minutes.
-- A leader that sees its wall clock step against its monotonic clock sets one byte in its block. Voters do not check it. A
-  false mark can only delay timers after an outage, and a missing one has the effect of a restart.
+- A leader that sees its wall clock step against its monotonic clock sets one byte in its block. Only a member that has
+  seen a step too votes for it; see the [review](review-version-2.md). A missing mark has the effect of a restart.
 - Consensus no longer compares a time with that of the parent. Execution ignores decreases below 40 s, and voters accept a
   range of 25 s, so a faulty leader cannot gain served time by alternating its readings.
 - The cost is one record per block, and no further read or write per request.

@@ -1,7 +1,7 @@
 //! Detects a forward step of the wall clock by comparing it with the monotonic clock.
 //!
-//! A leader marks its blocks while its clock is stepped, and block time then does not follow the step. A process that
-//! starts after a step cannot detect it.
+//! A leader marks its blocks while its clock is stepped, and block time then does not follow the step. Only a member that
+//! has seen a step too votes for such a block. A process that starts after a step cannot detect it.
 
 use ssc_types::{MIN_CLOCK_STEP_MS, Now, Timestamp};
 

@@ -51,6 +51,7 @@ impl Replica {
 
     fn perform_action(&mut self, now: Now, action: Action) -> Result<(), ReplicaError> {
         match action {
+            Action::Send { message: Message::Vote { vote, .. }, .. } if self.reports_unseen_step(now, vote.block) => {}
             Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
             Action::Send { after_persist: true, .. } if self.held_messages.len() >= MAX_HELD_MESSAGE_COUNT => {}
             Action::Send { to, message, after_persist: true } => {
@@ -210,10 +211,19 @@ impl Replica {
         self.pacer.get_next_proposal_time(senders, self.config.get_group().get_fault_tolerance())
     }
 
-    pub(super) fn propose_block(&mut self, now: Now) {
+    fn detect_clock_step(&mut self, now: Now) -> bool {
         let clock = self.get_clock_status();
-        let block_time = clock.wall_time.add_offset_ms(clock.block_time_offset_ms);
-        let is_clock_stepped = self.step_detector.observe_clocks(now, block_time);
+        self.step_detector.observe_clocks(now, clock.wall_time.add_offset_ms(clock.block_time_offset_ms))
+    }
+
+    /// Returns whether `block` would hold block time back for a clock step that this replica has not seen (C6).
+    fn reports_unseen_step(&mut self, now: Now, block: ssc_consensus::BlockId) -> bool {
+        let entry = self.window.blocks.get(&(block.rank.height, block.digest));
+        entry.is_some_and(|entry| entry.list.is_clock_stepped) && !self.detect_clock_step(now)
+    }
+
+    pub(super) fn propose_block(&mut self, now: Now) {
+        let is_clock_stepped = self.detect_clock_step(now);
         let Some(slot) = self.consensus.can_propose() else { return };
         let mut list = BatchList { batches: Vec::new(), is_clock_stepped };
         if !slot.must_execute_nothing {

@@ -1,6 +1,8 @@
 //! Faulty peers and slow disks against a group of 4 replicas whose messages and jobs take no time.
 
 mod attestations;
+mod clock;
+mod key_generation;
 
 use ssc_consensus::Message;
 use ssc_crypto::deal_cluster;
@@ -44,8 +46,12 @@ impl Group {
     }
 
     fn start_with_limits(limits: Limits) -> Self {
+        Self::start_with_operators(limits, ssc_types::Operators::new(OPERATOR_KEYS))
+    }
+
+    fn start_with_operators(limits: Limits, operators: ssc_types::Operators) -> Self {
         let (registry, mut keys) = deal_cluster(&[4], |_| String::new(), [1; 32]);
-        let registry = Arc::new(Registry { limits, operators: ssc_types::Operators::new(OPERATOR_KEYS), ..registry });
+        let registry = Arc::new(Registry { limits, operators, ..registry });
         let mut group = Self {
             replicas: Vec::new(),
             time: Duration::ZERO,
