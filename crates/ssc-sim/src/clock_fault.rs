@@ -53,7 +53,7 @@ impl Simulation {
         }
         self.check_repetition(keyed_operation, Repetition::SameKey)?;
         self.wait_for_convergence()?;
-        self.replica_checker.allows_time_lead = false;
+        (self.replica_checker.allows_time_lead, self.replica_checker.allows_time_decrease) = (false, false);
         Ok(())
     }
 

@@ -123,7 +123,7 @@ impl Simulation {
             let has_space = |details: ReplicaDetails| details.disk_required_bytes < DISK_BYTES * 7 / 8;
             simulation.get_details(0).is_some_and(has_space)
         })?;
-        let refused_count = self.write_rows(16)?;
+        let refused_count = self.write_rows(32)?;
         require!(refused_count == 0, Property::Liveness, "{refused_count} writes were refused after the deletion");
         Ok(())
     }

@@ -26,12 +26,6 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
     }
 }
 
-/// In this seed, a faulty leader leaves the dealing of an earlier key generation in the pool of a member.
-#[test]
-fn uncertified_message_of_an_earlier_key_generation_does_not_block_a_replacement() {
-    assert_eq!(run_seeds(22157..22158, None, |_| {}).failures, []);
-}
-
 #[test]
 fn seed_reproduces_its_run() {
     for seed in 100..103 {

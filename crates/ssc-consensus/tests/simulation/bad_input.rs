@@ -126,6 +126,16 @@ fn a_replica_votes_once_per_rank_and_only_on_a_prepared_parent() {
 }
 
 #[test]
+fn a_replica_votes_only_for_a_time_near_its_clock() {
+    for (offset_ms, expects_vote) in [(5000, true), (5001, false), (-5000, true), (-20_001, false)] {
+        let mut fixture = Fixture::new();
+        let mut content = BlockContent::clone(&fixture.build_block(0, (&fixture.root).into(), 0));
+        content.time = content.time.add_offset_ms(offset_ms);
+        assert_eq!(fixture.propose(&Arc::new(Block::new(content)), None), Ok(expects_vote), "offset_ms = {offset_ms}");
+    }
+}
+
+#[test]
 fn a_replica_votes_for_at_most_three_uncertified_blocks() {
     let mut fixture = Fixture::new();
     let mut parent = BlockId::from(&fixture.root);

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use ssc_consensus::{Block, Message, Rank};
-use ssc_types::{Digest, Header, Height, MemberIndex, View};
+use ssc_types::{Digest, Header, Height, MemberIndex, Timestamp, View};
+
+/// The default `max_clock_skew`, plus the largest offset of an honest clock.
+const MAX_TIME_LEAD_MS: u64 = 5000 + 2000;
 
 #[derive(Default)]
 pub struct Checker {
@@ -40,10 +43,10 @@ impl Checker {
         }
     }
 
-    pub fn check_commit(&mut self, block: &Block, header: &Header) {
+    pub fn check_commit(&mut self, block: &Block, header: &Header, true_time: Timestamp) {
         self.rejoin_nonces.retain(|_, nonces| !block.rejoins.iter().any(|rejoin| nonces.contains(&rejoin.nonce)));
-        let parent_time = self.committed_headers.get(&(header.height - 1)).map(|parent| parent.time);
-        assert!(parent_time <= Some(header.time), "block time decreases at height {}", header.height);
+        let lead_ms = block.time.get_ms_since(true_time);
+        assert!(lead_ms <= MAX_TIME_LEAD_MS, "the time of block {} is {lead_ms} ms ahead", header.height);
         let expected = self.committed_headers.entry(header.height).or_insert_with(|| header.clone());
         assert_eq!(expected, header, "the log forks at height {}", header.height);
     }

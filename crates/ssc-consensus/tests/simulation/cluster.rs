@@ -410,7 +410,7 @@ impl Cluster {
         let mut header = self.nodes[index].get_root();
         for block in &blocks {
             header = compute_header(&header, block);
-            self.checker.check_commit(block, &header);
+            self.checker.check_commit(block, &header, Timestamp(START_TIME_MS as u64 + self.time.as_millis() as u64));
         }
         assert_eq!(header, certificate.header);
         self.get_process(index).overlay.retain(|_, executed| executed.height > header.height);
