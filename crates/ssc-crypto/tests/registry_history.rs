@@ -203,7 +203,7 @@ fn changes_are_checked_before_they_are_signed() {
 fn any_two_updates_have_at_least_two_common_signers() {
     let registry = Fixture::new().genesis;
     for key_count in 2..=MAX_OPERATOR_COUNT as u8 {
-        let default = Operators::new((0..key_count).map(|index| PublicKey([index; 32])));
+        let default = Operators::new((1..=key_count).map(|index| PublicKey([index; 32])));
         assert!(3 * default.threshold > 2 * key_count);
         for threshold in 0..=key_count {
             let change = RegistryChange::SetOperators(Operators { threshold, ..default.clone() });
