@@ -97,8 +97,10 @@ fn a_call_after_a_rollback_waits_for_the_repair_and_gets_an_unknown_outcome() {
 
         cluster.run_line("stream repair --operator-key .ssc/developer.key").assert_error(1, "is not an operator key");
         cluster.run_line("stream repair --between 0 2").assert_error(1, "no stream between group 0 and group 2");
-        for _ in 0..2 {
-            assert_eq!(cluster.run_line("stream repair").parse_json(0)["version"], 2);
+        let outputs = [(); 2].map(|()| cluster.run_line("stream repair"));
+        assert!(outputs[0].stderr.contains("replica 0.2 is unreachable"), "{outputs:#?}");
+        for output in outputs {
+            assert_eq!(output.parse_json(0)["version"], 2);
         }
         let failure = call.join().unwrap()["Call"]["Failed"].take();
         assert_eq!((&failure["reason"], &failure["has_committed"]), (&json!({ "Other": 5 }), &json!(true)));
