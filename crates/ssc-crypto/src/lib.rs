@@ -1,5 +1,6 @@
 //! Signatures, group keys and Merkle proofs.
 
+mod hashing;
 mod merkle;
 mod random;
 mod registry_history;
@@ -8,6 +9,7 @@ mod test_records;
 mod threshold;
 mod verification;
 
+pub use hashing::*;
 pub use merkle::*;
 pub use random::*;
 pub use registry_history::*;

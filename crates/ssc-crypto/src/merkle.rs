@@ -8,6 +8,11 @@ use std::collections::BTreeMap;
 
 use ssc_types::{Digest, Domain};
 
+use crate::HashBatch;
+
+/// The nodes of a smaller level are faster to hash one at a time.
+const MIN_BATCHED_LEVEL_SIZE: usize = 24;
+
 /// Returns the parent of the nodes `left` and `right`.
 pub fn hash_merkle_node(left: &Digest, right: &Digest) -> Digest {
     Digest::hash_parts(Domain::MerkleNode, &[&left.0, &right.0])
@@ -28,7 +33,7 @@ impl MerkleTree {
         }
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push((0..level.len().div_ceil(2)).map(|index| compute_parent(level, index)).collect());
+            levels.push(compute_parent_level(level));
         }
         Self { levels }
     }
@@ -88,6 +93,18 @@ impl MerkleTree {
         }
         proof
     }
+}
+
+fn compute_parent_level(level: &[Digest]) -> Vec<Digest> {
+    if level.len() < MIN_BATCHED_LEVEL_SIZE {
+        return (0..level.len().div_ceil(2)).map(|index| compute_parent(level, index)).collect();
+    }
+    let (pairs, unpaired) = level.as_chunks();
+    let mut batch = HashBatch::with_capacity(pairs.len());
+    pairs.iter().for_each(|[left, right]| batch.push_parts(Domain::MerkleNode, &[&left.0, &right.0]));
+    let mut parents = batch.compute_digests();
+    parents.extend(unpaired);
+    parents
 }
 
 fn compute_parent(level: &[Digest], parent_index: usize) -> Digest {

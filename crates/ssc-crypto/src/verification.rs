@@ -6,19 +6,19 @@
 
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
-use commonware_codec::DecodeExt as _;
+use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography::{BatchEntry, BatchVerifier as _};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
-use ssc_types::{Bytes, STATEMENT_NAMESPACE, SignedStatement};
+use ssc_types::{STATEMENT_NAMESPACE, SignedStatement};
 
 /// Fewer signatures than this are faster to verify alone.
 const MIN_BATCH_SIZE: usize = 5;
 
 fn convert_signed(signed: &SignedStatement) -> (VerifyingKey, Signature) {
-    let key = VerifyingKey::decode(Bytes::copy_from_slice(&signed.key.0));
-    let signature = Signature::decode(Bytes::copy_from_slice(&signed.signature.to_bytes()));
+    let key = VerifyingKey::decode(Copying(&signed.key.0));
+    let signature = Signature::decode(Copying(&signed.signature.to_bytes()));
     (key.expect("any 32 bytes decode"), signature.expect("any 64 bytes decode"))
 }
 
@@ -45,7 +45,7 @@ fn verify_batch(statements: &[SignedStatement]) -> bool {
         transcript.update(&statement[..]);
         transcript.update(signature.to_bytes());
     }
-    let items: Vec<_> = statements.iter().map(|signed| (convert_signed(signed), signed.statement)).collect();
+    let items: Vec<_> = statements.iter().map(|signed| (convert_signed(signed), &signed.statement)).collect();
     VerifyingKey::verify_batch(
         &mut ChaCha20Rng::from_seed(transcript.finalize().into()),
         &items,

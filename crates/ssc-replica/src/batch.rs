@@ -108,7 +108,7 @@ impl Batch {
         }
         let BatchContent { requests, slices, records, key_generation, disk_report, .. } = codec::decode(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
-        let requests = requests.into_iter().map(|request| (request.compute_id(cluster, group), request)).collect();
+        let requests = ssc_crypto::compute_request_ids(&requests, cluster, group).into_iter().zip(requests).collect();
         let batch = Self::assemble(digest, encoded, Payload { requests, slices, records, key_generation, disk_report });
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
     }

@@ -35,6 +35,14 @@ pub enum ClientMessage {
     Admin(AdminCommand),
 }
 
+impl ClientMessage {
+    /// Returns the encoding of [`Self::Submit`] without cloning `request`.
+    pub fn encode_submit(tag: RequestTag, request: &Request) -> crate::Bytes {
+        const SUBMIT_VARIANT_INDEX: u32 = 0;
+        crate::codec::encode(&(SUBMIT_VARIANT_INDEX, tag, request))
+    }
+}
+
 /// A message to a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerMessage {

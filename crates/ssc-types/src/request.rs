@@ -131,7 +131,23 @@ pub struct RequestReference {
 impl RequestReference {
     /// Returns the ID of the request if `sender` sent it to `group` of `cluster`.
     pub fn compute_id(&self, cluster: ClusterId, group: GroupId, sender: Option<&PublicKey>) -> RequestId {
-        RequestId(Digest::hash_value(Domain::Request, &(cluster, group, sender, self)).0)
+        self.visit_id_parts(cluster, group, sender, |parts| RequestId(Digest::hash_parts(Domain::Request, parts).0))
+    }
+
+    /// Passes the encoding of `(cluster, group, sender, self)`, which the ID hashes, to `visit` in parts. The serializer
+    /// would write it byte by byte.
+    #[inline]
+    pub fn visit_id_parts<T>(
+        &self,
+        cluster: ClusterId,
+        group: GroupId,
+        sender: Option<&PublicKey>,
+        visit: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let (mut group_buffer, mut expiry_buffer) = ([0; 4], [0; 10]);
+        let group = postcard::to_slice(&(group, sender.is_some()), &mut group_buffer).expect("a u16 takes 3 bytes");
+        let expiry = postcard::to_slice(&self.expiry, &mut expiry_buffer).expect("a u64 takes 10 bytes");
+        visit(&[&cluster.0, group, sender.map_or(&[], |key| &key.0), &self.nonce.0, expiry, &self.action_digest.0])
     }
 }
 
