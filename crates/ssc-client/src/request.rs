@@ -1,5 +1,7 @@
 //! Requests that are ready to send, and their certified outcomes.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use ssc_crypto::SigningKey;
 use ssc_types::{
@@ -13,7 +15,8 @@ use crate::{ReplyError, decode_cbor};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PreparedRequest {
     group: GroupId,
-    request: Request,
+    /// Shared, so that the futures and queues that hold the request stay small.
+    request: Arc<Request>,
     id: RequestId,
     action_digest: Digest,
     pub(crate) flow: FlowIndex,
@@ -48,7 +51,7 @@ impl PreparedRequest {
         let mut request = Request { nonce, expiry, action, authentication };
         request.expiry = request.get_delegation().map_or(expiry, |delegation| expiry.min(delegation.terms.expiry));
         let mut prepared = Self::from_request(cluster, group, request);
-        if let Some((key, authentication)) = key.zip(prepared.request.authentication.as_mut()) {
+        if let Some((key, authentication)) = key.zip(Arc::make_mut(&mut prepared.request).authentication.as_mut()) {
             authentication.signature = key.sign(&prepared.id.build_statement(cluster, group));
         }
         prepared
@@ -64,7 +67,7 @@ impl PreparedRequest {
     pub fn from_request(cluster: ClusterId, group: GroupId, request: Request) -> Self {
         let reference = request.compute_reference();
         let id = reference.compute_id(cluster, group, request.get_sender());
-        Self { group, request, id, action_digest: reference.action_digest, flow: 0 }
+        Self { group, request: request.into(), id, action_digest: reference.action_digest, flow: 0 }
     }
 
     /// Sends the request in `flow`. Only an overload of the default, flow 0, makes the client hold back other requests.

@@ -34,6 +34,14 @@ const CERTIFICATE_CACHE_SIZE: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A connection on which a status request stays unanswered for this long is closed.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The ratio of timer entries to operations above which the stale entries are dropped.
+const MAX_TIMERS_PER_OPERATION: usize = 3;
+/// A busy thread writes to a group this often within its smoothed latency.
+const WRITES_PER_LATENCY: u32 = 8;
+/// Requests of this total size are written at once.
+const FULL_WRITE_BYTES: usize = 8 << 10;
+/// The typical size of a signed request without its payload.
+const REQUEST_OVERHEAD_BYTES: usize = 160;
 
 pub(crate) type OperationResult = Result<CertifiedOutcome<RequestOutcome>, ClientError>;
 
@@ -119,6 +127,11 @@ pub(crate) struct Session {
     rotation: Rotation,
     operations: HashMap<OperationId, Box<Operation>>,
     next_operation: OperationId,
+    /// They become operations together, at `next_write_time` at the latest.
+    submissions: Vec<Submission>,
+    /// Their estimated size.
+    submission_bytes: usize,
+    next_write_time: Instant,
     /// Completion leaves its entry behind, which is cheaper than removing it.
     timers: BinaryHeap<Reverse<(Instant, OperationId)>>,
     /// Operations that wait for a member to make their first attempt.
@@ -145,6 +158,9 @@ impl Session {
             rotation: Rotation { member: rand::random_range(0..member_count), start_time: now, sent_bytes: 0 },
             operations: HashMap::default(),
             next_operation: 0,
+            submissions: Vec::new(),
+            submission_bytes: 0,
+            next_write_time: now,
             timers: BinaryHeap::new(),
             unsent_queue: VecDeque::new(),
             retry_queue: VecDeque::new(),
@@ -176,11 +192,32 @@ impl Session {
         self.operations.len()
     }
 
-    pub(crate) fn get_latency(&self) -> Option<Duration> {
-        self.latency.get_mean()
+    /// Returns the least interval between two writes of first attempts by a busy thread.
+    pub(crate) fn get_write_interval(&self) -> Duration {
+        (self.latency.get_mean().unwrap_or_default() / WRITES_PER_LATENCY).min(self.settings.max_coalescing_delay)
     }
 
-    pub(crate) fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
+    pub(crate) fn push_submission(&mut self, submission: Submission) {
+        self.submission_bytes += REQUEST_OVERHEAD_BYTES + submission.request.get_payload_bytes();
+        self.submissions.push(submission);
+    }
+
+    /// Starts the operations of the submissions, or returns the time until which they wait for others.
+    fn start_submissions(&mut self, now: Instant, endpoint: &mut Endpoint, is_busy: bool) -> Option<Instant> {
+        if self.submissions.is_empty() {
+            return None;
+        }
+        if is_busy && self.submission_bytes < FULL_WRITE_BYTES && now < self.next_write_time {
+            return Some(self.next_write_time);
+        }
+        (self.submission_bytes, self.next_write_time) = (0, now + self.get_write_interval());
+        for submission in std::mem::take(&mut self.submissions) {
+            self.start_operation(now, endpoint, submission);
+        }
+        None
+    }
+
+    fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
         let id = self.next_operation;
         self.next_operation += 1;
         let operation = Operation {
@@ -216,23 +253,15 @@ impl Session {
     }
 
     /// Runs the due timers, drains the queues, and returns when it must be called again.
-    pub(crate) fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Instant> {
+    pub(crate) fn advance(&mut self, now: Instant, endpoint: &mut Endpoint, is_busy: bool) -> Option<Instant> {
+        let write_deadline = self.start_submissions(now, endpoint, is_busy);
         for index in 0..self.members.len() {
             if self.members[index].status_waiters.front().is_some_and(|(_, time)| now >= *time + STATUS_TIMEOUT) {
                 self.disconnect_member(now, endpoint, index, &format!("no status arrived within {STATUS_TIMEOUT:?}"));
             }
             self.enforce_attempt_limit(now, endpoint, index);
         }
-        while let Some(&Reverse((time, id))) = self.timers.peek() {
-            let is_stale = self.operations.get(&id).is_none_or(|operation| operation.timer != time);
-            if !is_stale && time > now {
-                break;
-            }
-            self.timers.pop();
-            if !is_stale {
-                self.handle_timer(now, endpoint, id);
-            }
-        }
+        self.run_timers(now, endpoint);
         if !self.operations.is_empty() {
             self.dial_members(now, endpoint);
         }
@@ -246,8 +275,31 @@ impl Session {
             .map(|Reverse((time, _))| *time)
             .into_iter()
             .chain(queue_deadline)
+            .chain(write_deadline)
             .chain(self.events.advance(now))
             .min()
+    }
+
+    /// Under load, the heap is rebuilt before its stale entries are due, which is cheaper than popping each.
+    fn run_timers(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        if self.timers.len() > MAX_TIMERS_PER_OPERATION * self.operations.len() {
+            self.operations.shrink_to(MAX_TIMERS_PER_OPERATION * self.timers.len());
+            self.timers.clear();
+            self.timers.extend(self.operations.iter().map(|(id, operation)| Reverse((operation.timer, *id))));
+        }
+        if self.timers.peek().is_none_or(|Reverse((time, _))| *time > now) {
+            return;
+        }
+        while let Some(&Reverse((time, id))) = self.timers.peek() {
+            let is_stale = self.operations.get(&id).is_none_or(|operation| operation.timer != time);
+            if !is_stale && time > now {
+                break;
+            }
+            self.timers.pop();
+            if !is_stale {
+                self.handle_timer(now, endpoint, id);
+            }
+        }
     }
 
     fn dial_members(&mut self, now: Instant, endpoint: &mut Endpoint) {

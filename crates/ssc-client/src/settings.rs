@@ -23,7 +23,7 @@ pub struct ClientSettings {
     /// unreachable. It keeps the backlog of an open-loop caller from growing. It is off by default because the caller
     /// must then handle every short outage itself; see `journal/client-retries.md`.
     pub fail_fast: bool,
-    /// The longest time for which a busy I/O thread collects requests and replies before it handles them together.
+    /// The longest time for which a busy I/O thread collects the requests for a group before it writes them together.
     pub max_coalescing_delay: Duration,
     /// The maximum number of I/O threads. Each group belongs to one thread.
     pub max_thread_count: usize,
@@ -43,7 +43,7 @@ impl Default for ClientSettings {
             connect_timeout: Duration::from_secs(10),
             min_attempt_timeout: Duration::from_millis(250),
             fail_fast: false,
-            max_coalescing_delay: Duration::from_millis(4),
+            max_coalescing_delay: Duration::from_millis(8),
             max_thread_count: core_count.div_ceil(2).min(4),
             max_pending_bytes: 256 << 20,
             admin_key: None,

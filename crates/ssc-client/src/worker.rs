@@ -1,8 +1,8 @@
 //! An I/O thread, which owns the connections and sessions of its groups.
 //!
 //! A lone request wakes the thread and is written at once. While many operations are in progress, the thread instead
-//! pauses between rounds for a small fraction of their latency. Requests then share one wake-up and one write per
-//! connection, and replies share one wake-up.
+//! pauses between rounds for a small fraction of their latency, so that requests and replies share one wake-up. It then
+//! also keeps a longer interval between two writes to one group, so that its requests share one packet.
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -18,8 +18,8 @@ use crate::shared_history::SharedHistory;
 const COALESCING_OPERATION_COUNT: usize = 32;
 /// The least interval between two searches for the members of an unreachable group.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// The pause is the lowest smoothed latency of a busy group divided by this.
-const COALESCING_LATENCY_DIVISOR: u32 = 16;
+/// The pause is the shortest write interval of a busy group divided by this.
+const ROUNDS_PER_WRITE_INTERVAL: u32 = 4;
 
 pub(crate) enum Command {
     Submit(Submission),
@@ -151,9 +151,12 @@ impl Worker {
             for command in commands.drain(..) {
                 self.handle_command(now, command);
             }
-            deadline = self.sessions.values_mut().filter_map(|session| session.advance(now, &mut self.endpoint)).min();
+            let is_busy =
+                self.sessions.values().map(Session::get_operation_count).sum::<usize>() >= COALESCING_OPERATION_COUNT;
+            let sessions = self.sessions.values_mut();
+            deadline = sessions.filter_map(|session| session.advance(now, &mut self.endpoint, is_busy)).min();
             self.endpoint.flush();
-            if !self.endpoint.has_pending_work() {
+            if is_busy && !self.endpoint.has_pending_work() {
                 std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
             }
         }
@@ -175,7 +178,7 @@ impl Worker {
         let create_session = || Session::new(self.registry.clone(), self.settings.clone(), group, now);
         let session = self.sessions.entry(group).or_insert_with(create_session);
         match command {
-            Command::Submit(submission) => session.start_operation(now, &mut self.endpoint, submission),
+            Command::Submit(submission) => session.push_submission(submission),
             Command::GetStatus(replica, request) => {
                 session.request_status(now, &mut self.endpoint, replica.member.into(), request);
             }
@@ -183,12 +186,8 @@ impl Worker {
     }
 
     fn compute_pause(&self) -> Duration {
-        if self.sessions.values().map(Session::get_operation_count).sum::<usize>() < COALESCING_OPERATION_COUNT {
-            return Duration::ZERO;
-        }
         let busy_sessions = self.sessions.values().filter(|session| session.get_operation_count() > 0);
-        let latency = busy_sessions.filter_map(Session::get_latency).min().unwrap_or_default();
-        (latency / COALESCING_LATENCY_DIVISOR).min(self.settings.max_coalescing_delay)
+        busy_sessions.map(Session::get_write_interval).min().unwrap_or_default() / ROUNDS_PER_WRITE_INTERVAL
     }
 }
 

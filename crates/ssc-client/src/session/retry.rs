@@ -16,7 +16,7 @@
 use std::time::{Duration, Instant};
 
 use ssc_transport::{Endpoint, Priority, compute_backoff};
-use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT, codec};
+use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT};
 
 use super::member::{Attempt, Member};
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
@@ -115,11 +115,11 @@ impl Session {
         }
         let target = &mut self.members[member];
         let tag = u64::from(submission.request.flow) << FLOW_INDEX_SHIFT | target.next_tag;
-        let request = submission.request.get_request().clone();
+        let request = submission.request.get_request();
         target.next_tag += 1;
         let attempt = Attempt { operation: id, id: submission.request.get_id(), nonce: request.nonce, send_time: now };
         target.attempts.insert(tag, attempt);
-        let message = codec::encode(&ClientMessage::Submit { tag, request });
+        let message = ClientMessage::encode_submit(tag, request);
         let size = message.len();
         endpoint.send(target.connection.expect("the member is connected"), message, Priority::Bulk);
 
