@@ -70,6 +70,9 @@ pub struct BenchArguments {
     /// Writes the history to this file, for `ssc check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Fails if the latency objective is missed or the run is invalid
+    #[arg(long)]
+    pub require_objective: bool,
     /// Prints the report as one JSON object on the last line
     #[arg(long)]
     pub json: bool,
@@ -81,6 +84,9 @@ pub struct CheckArguments {
     /// The history files of one run, one per generator
     #[arg(value_name = "HISTORY", required = true)]
     pub histories: Vec<PathBuf>,
+    /// Fails if the latency objective is missed or the run is invalid
+    #[arg(long)]
+    pub require_objective: bool,
     /// Prints the report as one JSON object on the last line
     #[arg(long)]
     pub json: bool,

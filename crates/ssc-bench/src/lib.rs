@@ -27,11 +27,11 @@ pub use self::run::run_bench;
 /// Runs `ssc check`. A violation is an error.
 pub fn run_check(arguments: CheckArguments) -> Result<()> {
     let histories = arguments.histories.iter().map(|path| History::load_file(path)).collect::<Result<Vec<_>>>()?;
-    print_report(&Report::build(&histories)?, arguments.json)
+    print_report(&Report::build(&histories)?, arguments.json, arguments.require_objective)
 }
 
-/// Prints `report`, and then fails if it has a violation.
-fn print_report(report: &Report, is_json: bool) -> Result<()> {
+/// Prints `report`, and then fails if it has a violation, or misses a required objective.
+fn print_report(report: &Report, is_json: bool, is_objective_required: bool) -> Result<()> {
     if is_json {
         eprintln!("{report}");
         writeln!(std::io::stdout(), "{}", serde_json::to_string(report)?)?;
@@ -39,5 +39,5 @@ fn print_report(report: &Report, is_json: bool) -> Result<()> {
         writeln!(std::io::stdout(), "{report}")?;
     }
     ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
-    Ok(())
+    if is_objective_required { report.check_objective() } else { Ok(()) }
 }

@@ -51,6 +51,7 @@ fn request_matches_the_test_vectors() {
         "submit",
         &codec::encode(&ClientMessage::Submit { tag: TAG, request: request.get_request().clone() }),
     );
+    assert_vector("submit", &ClientMessage::encode_submit(TAG, request.get_request()));
     assert_vector("get_status", &codec::encode(&ClientMessage::GetStatus));
     let reason = DeclineReason::Overloaded { retry_after_ms: 200 };
     assert_vector("declined", &codec::encode(&ServerMessage::Declined { tag: TAG, reason }));

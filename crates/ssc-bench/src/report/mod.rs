@@ -7,7 +7,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use ssc_types::QueueStatus;
 
@@ -155,6 +155,18 @@ impl Report {
             timeline: tally.seconds.iter().enumerate().map(build_second).collect(),
             capacity_rate_scale: None,
         })
+    }
+
+    /// Fails unless the run is valid and meets the latency objective.
+    pub fn check_objective(&self) -> Result<()> {
+        ensure!(self.is_valid, "the run is invalid: the p99 send lag of a phase exceeds {MAX_SEND_LAG_P99_MS} ms");
+        for (number, phase) in (1..).zip(&self.phases) {
+            let missed_classes = phase.operations.iter().filter(|class| !class.is_objective_met);
+            let names =
+                Vec::from_iter(missed_classes.map(|class| class.name.clone().unwrap_or(class.kind.to_string())));
+            ensure!(phase.is_objective_met, "phase {number} misses the latency objective for {}", names.join(", "));
+        }
+        Ok(())
     }
 }
 

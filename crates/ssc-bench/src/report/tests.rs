@@ -49,6 +49,8 @@ fn refused_operations_count_as_infinite_latency() {
         assert_eq!((class.offered, class.refused), (20_000, 20_000_000 / period_us));
         assert_eq!((class.p50_ms, class.p99_ms), (10.0, if is_p99_finite { 10.0 } else { INFINITE_MS }));
         assert_eq!(report.is_objective_met, is_met);
+        let error = report.check_objective().err().map(|error| error.to_string());
+        assert_eq!(error.as_deref(), (!is_met).then_some("phase 1 misses the latency objective for read_room"));
     }
 }
 
@@ -60,6 +62,7 @@ fn shards_merge_and_one_lagging_generator_invalidates_the_run() {
     }
     assert!(Report::build(&histories[..1]).unwrap().is_valid);
     let report = Report::build(&histories).unwrap();
+    assert!(report.is_objective_met && report.check_objective().is_err());
     assert!(!report.is_valid && report.is_check_complete);
     assert_eq!((report.phases[0].offered_per_s, report.phases[0].replica_cpu_s), (2000.0, 2.0));
     assert_eq!((report.timeline.len(), report.timeline[3].completed), (20, 2000));

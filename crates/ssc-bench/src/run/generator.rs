@@ -1,14 +1,10 @@
-//! The open-loop load generator.
-//!
-//! One thread follows the schedule and starts a task for the operations that are due, whatever the state of earlier
-//! ones. The task builds and signs their requests, and records each certified outcome as it arrives.
+//! The operations of the open-loop load generator. Each builds and signs its request, and records its certified outcome.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use slab::Slab;
 use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
@@ -18,18 +14,9 @@ use crate::beryl::Deployment;
 use crate::beryl::operations::{build_detail, describe_refusal};
 use crate::beryl::payload::IdSource;
 use crate::history::{Detail, Effect, Operation, OperationLog, Outcome, RefusalCause, ServiceAudit};
-use crate::schedule::{PlannedOperation, Schedule};
+use crate::schedule::PlannedOperation;
 use crate::tasks::run_concurrently;
 
-/// The schedule pauses at this many outstanding operations, which shows as send lag.
-const MAX_OUTSTANDING_COUNT: usize = 4_000_000;
-/// Operations share one wake-up if they are due within this time per operation per second: 0.1 ms at 10,000 per second.
-const PACING_INTERVAL_PER_RATE: Duration = Duration::from_nanos(10);
-const MAX_PACING_INTERVAL: Duration = Duration::from_micros(500);
-/// One task runs operations that are due together, up to this total cost, which takes about 0.3 ms to sign.
-const MAX_TASK_BYTES: u32 = 128 << 10;
-/// The payload size that costs as much as the rest of an operation.
-const OPERATION_COST_BYTES: u32 = 2048;
 /// A declined request is sent again after each of these delays, which leave time to meet the latency objective.
 const RESEND_DELAYS_MS: [u64; 3] = [20, 40, 80];
 /// After a request was given up, others to its group are not resent for this long, so overload is not amplified.
@@ -50,7 +37,8 @@ struct Attempt {
 /// An update that ended without a certified outcome.
 struct UncertifiedUpdate {
     attempt: Attempt,
-    outcome: Outcome,
+    /// What the user saw, and when.
+    record: Operation,
     group: GroupId,
     reference: RequestReference,
 }
@@ -118,44 +106,14 @@ impl Generator {
         Counts { outstanding_count: records.outstanding.len(), ..records.counts }
     }
 
-    /// Starts each operation of `schedule` at its time. It blocks the thread, and stops early if `is_cancelled`.
-    pub fn follow_schedule(self: &Arc<Self>, mut schedule: Schedule, is_cancelled: impl Fn() -> bool) {
-        let mut next = schedule.next();
-        while let Some(intended_us) = next.as_ref().map(|planned| planned.intended_us).filter(|_| !is_cancelled()) {
-            let now_us = self.get_time_us();
-            if intended_us >= now_us {
-                let interval = (PACING_INTERVAL_PER_RATE * schedule.get_rate() as u32).min(MAX_PACING_INTERVAL);
-                std::thread::sleep(Duration::from_micros(intended_us - now_us).clamp(interval, POLL_INTERVAL));
-                continue;
-            }
-            let (mut attempts, mut task_bytes) = (Vec::new(), 0);
-            while let Some(planned) =
-                next.take_if(|planned| planned.intended_us < now_us && task_bytes < MAX_TASK_BYTES)
-            {
-                task_bytes += OPERATION_COST_BYTES + planned.payload_bytes;
-                let id = self.ids.issue_id(planned.payload_bytes);
-                attempts.push(Attempt { id, planned: planned.into(), send_lag_us: 0 });
-                next = schedule.next();
-            }
-            self.start_task(attempts);
-            while self.get_counts().outstanding_count >= MAX_OUTSTANDING_COUNT && !is_cancelled() {
-                std::thread::sleep(POLL_INTERVAL);
-            }
-        }
+    /// Counts `planned` as outstanding, and returns the future that runs and records it.
+    pub fn start_operation(self: &Arc<Self>, planned: PlannedOperation) -> impl Future<Output = ()> + use<> {
+        let attempt = Attempt { id: self.ids.issue_id(planned.payload_bytes), planned: planned.into(), send_lag_us: 0 };
+        let key = self.lock_records().outstanding.insert(attempt.clone());
+        self.clone().run_operation(key, attempt)
     }
 
-    fn start_task(self: &Arc<Self>, attempts: Vec<Attempt>) {
-        let mut records = self.lock_records();
-        let keys: Vec<_> = attempts.iter().map(|attempt| records.outstanding.insert(attempt.clone())).collect();
-        drop(records);
-        let this = self.clone();
-        tokio::spawn(async move {
-            let operations = keys.into_iter().zip(attempts).map(|(key, attempt)| this.run_operation(key, attempt));
-            operations.collect::<FuturesUnordered<_>>().collect::<()>().await;
-        });
-    }
-
-    async fn run_operation(&self, key: usize, mut attempt: Attempt) {
+    async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
         let request = self.prepare_request(&attempt);
         attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
         let result = self.submit_request(&request).await;
@@ -171,7 +129,7 @@ impl Generator {
         records.counts.refused_count += u64::from(matches!(outcome, Outcome::Refused(_)));
         if is_uncertified && !attempt.planned.kind.is_read() && records.uncertified.len() < MAX_LOOKUP_COUNT {
             let (group, reference) = (request.get_group(), request.get_reference());
-            records.uncertified.push(UncertifiedUpdate { attempt, outcome, group, reference });
+            records.uncertified.push(UncertifiedUpdate { attempt, record: operation, group, reference });
         } else {
             records.log.push_operation(&operation);
         }
@@ -251,12 +209,15 @@ impl Generator {
         let resolve_update = |update: UncertifiedUpdate| {
             let this = self.clone();
             async move {
-                let Attempt { planned, id, .. } = &update.attempt;
                 let lookup = (Instant::now() < deadline)
                     .then(|| tokio::time::timeout_at(deadline.into(), this.look_up_update(&update)));
                 let detail = if let Some(lookup) = lookup { lookup.await.ok().flatten() } else { None };
-                let detail = detail.unwrap_or_else(|| build_detail(planned, *id, Effect::Unknown));
-                let operation = this.build_record(&update.attempt, update.outcome, detail);
+                let mut operation = update.record.clone();
+                operation.detail = detail.unwrap_or(operation.detail);
+                // The checker takes the reply time as the time at which the execution was observed.
+                if operation.iter_executing_services().next().is_some() {
+                    operation.latency_us = this.get_time_us() - operation.intended_us;
+                }
                 this.lock_records().log.push_operation(&operation);
                 Ok(())
             }

@@ -7,6 +7,7 @@ mod faults;
 mod generator;
 mod host;
 mod monitor;
+mod pacing;
 mod read_back;
 mod session;
 
@@ -58,7 +59,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
     };
     let write_result =
         history_file.map_or(Ok(()), |file| history.write_file(file)).context("cannot write the history file");
-    let report_result = print_report(&report, arguments.json);
+    let report_result = print_report(&report, arguments.json, arguments.require_objective);
     stop_result.and(report_result).and(write_result)
 }
 

@@ -15,6 +15,7 @@ use super::control::{Control, SetupRecord};
 use super::faults::{inject_faults, plan_faults};
 use super::generator::Generator;
 use super::monitor::Monitor;
+use super::pacing::follow_schedule;
 use super::read_back::read_back_data;
 use crate::BenchArguments;
 use crate::beryl::payload::IdSource;
@@ -208,8 +209,10 @@ impl<'a> Session<'a> {
             Generator::new(self.deployment.clone(), self.load_client.clone(), ids, header.initial_state.clone(), start);
         let cancellation = CancelOnDrop(Arc::default());
         let (pacing_generator, is_cancelled) = (generator.clone(), cancellation.0.clone());
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         let pacing = tokio::task::spawn_blocking(move || {
-            pacing_generator.follow_schedule(schedule, || is_cancelled.load(Ordering::Relaxed));
+            let start_operation = |planned| pacing_generator.start_operation(planned);
+            follow_schedule(schedule, start, thread_count, start_operation, || is_cancelled.load(Ordering::Relaxed));
         });
         let usage = tokio::spawn(monitor.clone().measure_phases(start, phase_ends_us));
         let load = async {

@@ -99,6 +99,21 @@ fn bench_records_a_history_that_check_accepts() {
 }
 
 #[test]
+fn outage_without_reads_is_timed_and_fails_a_required_objective() {
+    let directory = tempfile::tempdir().unwrap();
+    let outage = "[[fault]]\nat_s = 3\nduration_s = 21\nkind = \"kill\"\nscope = \"group\"\ngroups = \"third\"\n";
+    let workload = std::fs::read_to_string(format!("{ROOT}/workloads/peer_mix.toml")).unwrap() + outage;
+    std::fs::write(directory.path().join("workload"), workload).unwrap();
+    let command = "bench workload --groups=1 --replicas=1 --rate-scale=0.2 --duration-scale=0.1 --history=history";
+    let arguments = Vec::from_iter(command.split(' ').chain(["--json", "--require-objective"]));
+    let report = run_ssc(directory.path(), &arguments).parse_json(1);
+    // A declined update is looked up when it expires, after 10 s.
+    assert!(report["faults"][0]["unavailable_after_ms"].as_f64().unwrap() < 9900.0, "{}", report["faults"]);
+    assert_eq!(run_ssc(directory.path(), &["--json", "check", "history"]).parse_json(0)["violation_count"], 0);
+    run_ssc(directory.path(), &["check", "history", "--require-objective"]).assert_error(1, "misses the latency");
+}
+
+#[test]
 fn sim_reports_its_seeds() {
     let report = Cluster::prepare().run(&["sim", "--seeds=0..1", "--json"]).parse_json(0);
     assert_eq!((&report["seed_count"], &report["violation_count"]), (&json!(1), &json!(0)));
