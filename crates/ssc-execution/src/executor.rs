@@ -14,7 +14,7 @@ pub use self::status::ExecutorStatus;
 use crate::clock::GroupClock;
 use crate::context::{BlockContext, BlockOutput};
 use crate::group_state::GroupState;
-use crate::keys::decode_record;
+use crate::keys::{decode_record, parse_storage_owner};
 use crate::modules::ModuleCache;
 use crate::service_load::LoadTable;
 use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
@@ -185,6 +185,7 @@ impl Executor {
         let mut output = BlockOutput::default();
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
+            self.state = None;
             let _ = self.roll_back(&self.header.clone());
             return Err(error);
         }
@@ -239,12 +240,19 @@ impl Executor {
     }
 
     /// Discards the uncommitted blocks after `header`, which is the header of an executed block.
+    ///
+    /// The cached rows stay, except those of the services that the discarded blocks wrote.
     pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
-        self.tree.roll_back(header.height);
+        let mut written_ids = foldhash::HashSet::default();
+        self.tree.roll_back_and_visit_keys(header.height, |key| written_ids.extend(parse_storage_owner(key)));
         self.header = header.clone();
         self.modules.clear_ids();
-        self.state = None;
-        self.load_state()
+        let previous = self.state.take();
+        self.load_state()?;
+        if let Some((state, previous)) = self.state.as_mut().zip(previous) {
+            state.service_states.inherit_rows(previous.service_states, written_ids);
+        }
+        Ok(())
     }
 
     /// Returns whether an uploaded module is being loaded, for which a block that deploys it would have to wait.

@@ -154,6 +154,11 @@ pub fn build_storage_prefix(mut service_id: u64) -> Key {
     key
 }
 
+/// Returns the ID of the service to whose storage `key` belongs.
+pub fn parse_storage_owner(key: &[u8]) -> Option<u64> {
+    Some(postcard::take_from_bytes(key.strip_prefix(&[Table::Storage as u8])?).ok()?.0)
+}
+
 /// Returns the key in the state tree of the storage key `key` of a service.
 pub fn build_storage_key(service_id: u64, key: &[u8]) -> Key {
     let mut tree_key = build_storage_prefix(service_id);

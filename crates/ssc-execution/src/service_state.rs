@@ -51,6 +51,13 @@ impl ServiceStates {
         }
     }
 
+    /// Takes over the cached rows of `previous`, except those of the services `stale_ids`. Both are between blocks.
+    pub fn inherit_rows(&mut self, mut previous: Self, stale_ids: impl IntoIterator<Item = u64>) {
+        let stale_rows = stale_ids.into_iter().filter_map(|id| Some((id, previous.states.remove(&id)?.rows)));
+        previous.budget.release_caches(&stale_rows.collect());
+        (self.states, self.budget) = (previous.states, previous.budget);
+    }
+
     /// Makes the service `id` the active one.
     pub fn activate_service(&mut self, state: &mut impl StateWrite, id: u64) -> Result<(), StateError> {
         if self.active_id != Some(id) || self.committed_count > MAX_COMMITTED_WRITE_COUNT {

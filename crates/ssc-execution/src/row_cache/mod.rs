@@ -115,6 +115,12 @@ impl CacheBudget {
         (self.size_bytes > self.capacity_bytes).then(|| self.eviction_queue[0].0)
     }
 
+    /// Stops accounting for the pages of `caches`, which are keyed by service ID.
+    pub fn release_caches(&mut self, caches: &foldhash::HashMap<u64, RowCache>) {
+        self.size_bytes -= caches.values().flat_map(|cache| &cache.pages).map(Page::compute_memory_bytes).sum::<i64>();
+        self.eviction_queue.retain(|(service_id, _)| !caches.contains_key(service_id));
+    }
+
     /// Returns whether a page may be loaded: the misses have paid for the earlier loads, and no eviction is due.
     fn pay_for_miss(&mut self) -> bool {
         let is_filling = self.size_bytes + (PAGE_BYTES as i64) < self.capacity_bytes - self.capacity_bytes / 8;

@@ -83,6 +83,11 @@ impl Memtable {
         self.get_partition(kind).apply_undo(undo);
     }
 
+    /// Returns the key of a write that is not final yet.
+    pub fn get_written_key(&mut self, Undo(kind, undo): &Undo) -> &[u8] {
+        self.get_partition(*kind).get_written_key(undo)
+    }
+
     /// Makes the oldest write final that is not yet.
     pub fn discard_undo(&mut self, Undo(kind, undo): Undo) {
         self.get_partition(kind).discard_undo(undo);

@@ -350,6 +350,11 @@ impl StateTree {
 
     /// Discards the blocks above `height`, which must be uncommitted, and an unfinished block.
     pub fn roll_back(&mut self, height: Height) {
+        self.roll_back_and_visit_keys(height, |_| {});
+    }
+
+    /// As [`Self::roll_back`], and calls `visit_key` at least once for each key that the discarded blocks wrote.
+    pub fn roll_back_and_visit_keys(&mut self, height: Height, mut visit_key: impl FnMut(&[u8])) {
         let committed_height = self.get_committed_height();
         assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
         let buffer = self.write_buffer.get_mut();
@@ -362,6 +367,7 @@ impl StateTree {
                 buffer.memtable = self.checkpointer.unfreeze();
             }
             for undo in buffer.undo_log.drain(block.first_write_index - self.committed_write_count..).rev() {
+                visit_key(buffer.memtable.get_written_key(&undo));
                 buffer.memtable.apply_undo(undo);
             }
             (self.chain, self.schedule) = (block.previous_chain, block.previous_schedule);

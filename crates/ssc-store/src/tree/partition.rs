@@ -107,6 +107,10 @@ impl Partition {
         }
     }
 
+    pub fn get_written_key(&self, undo: &PartitionUndo) -> &[u8] {
+        self.arena.get_record(undo.written).get_key()
+    }
+
     /// Makes the oldest write final that is not yet.
     pub fn discard_undo(&mut self, undo: PartitionUndo) {
         if let Some(index) = undo.large_value_index {
