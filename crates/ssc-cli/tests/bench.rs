@@ -71,9 +71,13 @@ impl Fixture {
 
     /// Starts 2 groups of 4, which `--cluster cluster/cluster.toml` names.
     fn start_cluster(&self) -> LocalCluster {
+        self.start_cluster_with(LocalClusterOptions::default())
+    }
+
+    fn start_cluster_with(&self, options: LocalClusterOptions) -> LocalCluster {
         let directory =
             ClusterDirectory::create(self.directory.path().join("cluster"), &[4, 4], 0, Limits::default()).unwrap();
-        let cluster = LocalCluster::start(SSC, directory, LocalClusterOptions::default()).unwrap();
+        let cluster = LocalCluster::start(SSC, directory, options).unwrap();
         block_on(cluster.wait_until_ready(READY_TIMEOUT)).unwrap();
         cluster
     }
@@ -241,6 +245,32 @@ fn killing_a_leader_and_then_every_process_loses_and_duplicates_nothing() {
     let report = expect_clean_run(bench.wait_with_output().unwrap());
     assert!(sum_classes(&report, "completed") > 0 && sum_classes(&report, "refused") > 0, "{report}");
     cluster.check_processes().unwrap();
+}
+
+#[test]
+fn replicas_with_different_thread_counts_agree_on_every_header() {
+    let fixture = Fixture::new("");
+    let replicas = [0, 1].map(|group| [0, 1, 2, 3].map(|member| ReplicaId { group: GroupId(group), member })).concat();
+    let thread_counts = replicas.iter().map(|replica| (*replica, 1 << replica.member)).collect();
+    let cluster = fixture.start_cluster_with(LocalClusterOptions { thread_counts, ..Default::default() });
+    expect_clean_run(fixture.build_bench("--cluster cluster/cluster.toml --rate-scale 10").output().unwrap());
+
+    // A replica applies a block only if its own header is the certified one.
+    let client = Client::new(cluster.get_registry().clone(), ClientSettings::default()).unwrap();
+    let wait_for_height = async |replica: ReplicaId| {
+        let height = client.get_status(ReplicaId { member: 0, ..replica }).await.unwrap().height;
+        while client.get_status(replica).await.unwrap().height < height {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    block_on(async {
+        for replica in replicas {
+            tokio::time::timeout(READY_TIMEOUT, wait_for_height(replica)).await.unwrap();
+            let log = std::fs::read_to_string(cluster.get_directory().get_log_path(replica)).unwrap();
+            assert!(log.contains(&format!("thread_count={}", 1 << replica.member)), "{log}");
+        }
+        cluster.wait_until_ready(READY_TIMEOUT).await.unwrap();
+    });
 }
 
 #[test]

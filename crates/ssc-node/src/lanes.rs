@@ -147,10 +147,8 @@ impl Lanes {
             let index = usize::from(self.has_just_written).min(self.inline_jobs.len());
             return self.inline_jobs.insert(index, job);
         }
-        // The replica runs the short work of `Lane::Clients` itself.
-        if matches!(lane, Lane::Execution | Lane::Verification)
-            && (self.get_thread_count().get() == 1 || job.is_short())
-        {
+        // The replica returns a short job of `Lane::Clients` only if it must follow another one.
+        if lane != Lane::Clients && job.is_inline(self.get_thread_count().get()) {
             return self.inline_jobs.push_back(job);
         }
         let pending_count = &mut self.pending_job_counts[lane as usize];

@@ -35,6 +35,8 @@ pub struct LocalClusterOptions {
     pub cores: Vec<usize>,
     /// Cores of single replicas, instead of `cores`.
     pub replica_cores: BTreeMap<ReplicaId, Vec<usize>>,
+    /// The thread counts of single replicas, instead of their share of the cores.
+    pub thread_counts: BTreeMap<ReplicaId, usize>,
     /// The size of the state cache of each replica.
     pub cache_bytes: Option<usize>,
     /// The highest rate at which a replica fetches state files.
@@ -275,6 +277,7 @@ impl LocalCluster {
         let mut command = Command::new(&self.executable);
         command.args(["node", "run", "--cluster"]).arg(self.directory.get_cluster_path());
         command.args([format!("--replica={replica}"), format!("--parent-pid={}", std::process::id())]);
+        command.args(self.options.thread_counts.get(&replica).map(|count| format!("--threads={count}")));
         command.args(self.options.cache_bytes.map(|cache_bytes| format!("--cache-bytes={cache_bytes}")));
         command.args(self.options.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
         // In a process group of its own, a replica does not see the terminal's Ctrl-C before its parent does.

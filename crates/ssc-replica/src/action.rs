@@ -94,8 +94,7 @@ impl Lane {
         Self::Clients,
     ];
 
-    /// Returns whether the jobs are steps of a block that need only a core. Without a spare core, the driver runs them
-    /// on its own thread, after it has sent the messages before them.
+    /// Returns whether the jobs are steps of a block that need only a core.
     pub fn is_cpu_bound(self) -> bool {
         matches!(self, Self::Execution | Self::Verification | Self::Clients)
     }
@@ -152,15 +151,22 @@ impl Job {
         }
     }
 
-    /// Returns whether the job is known to be too short to be worth another thread.
-    pub fn is_short(&self) -> bool {
-        let cost_us = match &*self.0 {
+    /// Returns the estimated CPU time of the requests, slices or replies of the job.
+    pub fn estimate_cost_us(&self) -> u64 {
+        match &*self.0 {
+            Work::Execute(job) => job.compute_cost_us(),
             Work::VerifyBatches(job) => job.compute_cost_us(),
             Work::BuildBatch(job) => job.compute_cost_us(),
             Work::BuildReplies(job) => job.compute_cost_us(),
-            _ => return false,
-        };
-        cost_us < MIN_THREADED_COST_US
+            _ => 0,
+        }
+    }
+
+    /// Returns whether a driver with `thread_count` cores runs the job on its own thread, after it has sent the
+    /// messages before it. The batches of a block do not tell how long it executes.
+    pub fn is_inline(&self, thread_count: usize) -> bool {
+        let is_short = self.get_lane() != Lane::Execution && self.estimate_cost_us() < MIN_THREADED_COST_US;
+        self.get_lane().is_cpu_bound() && (thread_count == 1 || is_short)
     }
 
     /// Does the work.

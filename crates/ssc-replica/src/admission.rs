@@ -157,6 +157,10 @@ impl Admission {
         if self.is_overloaded(now) { percent.min(99) as u8 } else { 100 }
     }
 
+    pub fn is_window_reduced(&self) -> bool {
+        self.scale < INITIAL_SCALE
+    }
+
     /// Returns the cost at which an own batch is full.
     pub fn get_batch_cost_us(&self) -> u64 {
         self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE).min(self.max_batch_cost_us)

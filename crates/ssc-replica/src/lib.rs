@@ -47,6 +47,6 @@ pub use load_balancer::LoadReport;
 pub use member_keys::{MemberKeys, PendingSecret};
 pub use message::PeerMessage;
 pub use replay::{LogReplay, ReplayedBlock};
-pub use replica::Replica;
+pub use replica::{ControllerStatus, Replica};
 pub use ssc_execution::DiskReport;
 pub use ssc_execution::KeyOwner;

@@ -58,6 +58,7 @@ pub(crate) struct LoadBalancer {
     resignation_history: u8,
     /// The number of measurements until the own standby ends.
     standby_count: u32,
+    pub resignation_count: u64,
 }
 
 impl LoadBalancer {
@@ -71,6 +72,7 @@ impl LoadBalancer {
             standby_history: 0,
             resignation_history: 0,
             standby_count: 0,
+            resignation_count: 0,
         }
     }
 
@@ -109,8 +111,7 @@ impl LoadBalancer {
         let [needs_standby, needs_resignation] = [STANDBY_MULTIPLE, RESIGNATION_MULTIPLE].map(exceeds);
         self.standby_history = self.standby_history << 1 | u8::from(needs_standby);
         self.resignation_history = self.resignation_history << 1 | u8::from(needs_resignation);
-        let is_slow = self.standby_history.count_ones() >= MIN_SLOW_COUNT;
-        self.standby_count = if is_slow { RECOVERY_COUNT } else { self.standby_count.saturating_sub(1) };
+        self.standby_count = if self.is_slow() { RECOVERY_COUNT } else { self.standby_count.saturating_sub(1) };
         for peer in &mut self.peers {
             peer.missed_report_count = peer.missed_report_count.saturating_add(1);
         }
@@ -123,6 +124,11 @@ impl LoadBalancer {
         let mut delays: Vec<_> = current_peers.filter_map(|peer| Some(peer.report?.response_delay_us)).collect();
         delays.sort_unstable();
         delays.get((delays.len() / 2).max((self.peers.len() - 1) / 3)).copied()
+    }
+
+    /// Returns whether this replica is so slow that it should carry no streams and clients.
+    pub fn is_slow(&self) -> bool {
+        self.standby_history.count_ones() >= MIN_SLOW_COUNT
     }
 
     /// Returns whether this replica is so slow that it should not lead.

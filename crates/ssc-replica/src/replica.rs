@@ -53,6 +53,7 @@ use crate::subscribers::Subscribers;
 use crate::unverified_batches::UnverifiedBatches;
 use crate::waiters::Waiters;
 use crate::write_throttle::WriteThrottle;
+pub use balancing::ControllerStatus;
 use syncing::State;
 
 /// The period of the checks that run only while the replica has work or waiters.
@@ -279,7 +280,7 @@ impl Replica {
         let has_predecessor = is_batch && self.batch_job_count > 0;
         *(if is_batch { &mut self.batch_job_count } else { &mut self.reply_job_count }) += 1;
         let job = Job(Box::new(work));
-        if has_predecessor || (self.thread_count > 1 && !job.is_short()) {
+        if has_predecessor || !job.is_inline(self.thread_count) {
             self.outbox.actions.push_back(Action::RunJob(job));
         } else {
             self.handle_job_result(now, job.run());

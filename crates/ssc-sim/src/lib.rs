@@ -8,6 +8,7 @@ mod checker;
 mod client;
 mod clock_fault;
 mod command;
+mod cpu;
 mod disk_cases;
 mod event;
 mod export;

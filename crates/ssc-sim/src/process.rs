@@ -17,6 +17,7 @@ use ssc_types::{
 
 use crate::byzantine::Adversary;
 use crate::checker::{Property, Violation, check_state_files, require};
+use crate::cpu::{Cpu, CpuUsage};
 use crate::event::{Event, ProcessIndex};
 use crate::fault::{Fault, Repair};
 use crate::network::ConnectionId;
@@ -43,9 +44,10 @@ pub struct Running {
     connections: BTreeMap<ReplicaId, ConnectionId>,
     dialed_peers: BTreeSet<ReplicaId>,
     /// When the last job of each lane runs.
-    lane_times: [Duration; Lane::ALL.len()],
+    pub lane_times: [Duration; Lane::ALL.len()],
     /// When the disk has finished the writes of each lane.
     write_end_times: [Duration; Lane::ALL.len()],
+    pub cpu_usage: CpuUsage,
     step_time: Option<Duration>,
     busy_step_count: u32,
     phase: ReplicaPhase,
@@ -71,6 +73,7 @@ pub struct Process {
     /// Whether the machine is lost for good.
     pub is_destroyed: bool,
     pub adversary: Option<Adversary>,
+    pub cpu: Cpu,
     pub disk: MemoryFileSystem,
     pub disk_damage: DiskDamage,
     /// The contents to which the disk can be rolled back.
@@ -110,6 +113,7 @@ impl Process {
             config,
             adversary,
             disk,
+            cpu: Cpu::default(),
             disk_damage: DiskDamage::None,
             backup: None,
             is_disk_failing: false,
@@ -184,6 +188,8 @@ impl Simulation {
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(mut replica) => {
                 replica.merge_history(now, &process.history);
+                replica.set_thread_count(process.cpu.thread_count);
+                replica.set_cpu_contention(process.cpu.contention);
                 process.running = Some(Box::new(Running {
                     replica,
                     inputs: Vec::new(),
@@ -191,6 +197,7 @@ impl Simulation {
                     dialed_peers: BTreeSet::new(),
                     lane_times: Default::default(),
                     write_end_times: Default::default(),
+                    cpu_usage: CpuUsage::default(),
                     step_time: None,
                     busy_step_count: 0,
                     phase: ReplicaPhase::Starting,
@@ -232,7 +239,7 @@ impl Simulation {
     /// Schedules a step at `time` or a little later, unless an earlier one is scheduled.
     pub fn schedule_step(&mut self, index: ProcessIndex, time: Duration) {
         let Some(running) = &mut self.processes[index].running else { return };
-        let time = time.max(self.queue.get_time())
+        let time = time.max(self.queue.get_time()).max(running.cpu_usage.blocked_until)
             + Duration::from_micros(5)
             + self.random.draw_up_to(self.scenario.step_delay);
         if running.step_time.is_none_or(|scheduled| time < scheduled) {
@@ -306,6 +313,7 @@ impl Simulation {
             self.close_refused_connections(index, &mut running, now);
         }
         self.observe_replica(index, &mut running, now)?;
+        self.observe_controllers(&mut running);
         let deadline = if has_new_records { Some(now.monotonic) } else { running.replica.get_next_deadline() };
         is_spinning &=
             height == get_height(&running.replica) && deadline.is_some_and(|deadline| deadline <= now.monotonic);
@@ -414,10 +422,10 @@ impl Simulation {
                 self.queue.schedule_after(delay, Event::DeliverReply { sender: index, message });
             }
             Action::SaveKeys(keys) => self.save_keys(index, *keys)?,
+            Action::RunJob(job) if job.get_lane().is_cpu_bound() => self.start_cpu_job(index, running, job),
             Action::RunJob(job) => {
                 let (lane, process) = (job.get_lane(), &self.processes[index]);
-                let disk_delay = if lane.is_cpu_bound() { Duration::ZERO } else { process.extra_disk_delay };
-                let max_delay = self.scenario.job_delays[lane as usize] + disk_delay;
+                let max_delay = self.scenario.job_delays[lane as usize] + process.extra_disk_delay;
                 let lane_time = &mut running.lane_times[lane as usize];
                 *lane_time = self.queue.get_time().max(*lane_time) + self.random.draw_up_to(max_delay);
                 self.queue

@@ -11,6 +11,7 @@ use ssc_replica::{Lane, ReplicaConfig, ReplicaSettings};
 use ssc_types::{GroupId, Limits, Operators, Registry, ReplicaId, ServiceName};
 
 use crate::byzantine::{Adversary, Behaviour};
+use crate::cpu::Cpu;
 use crate::fault::Fault;
 use crate::guest::ServiceIndex;
 use crate::process::Process;
@@ -95,8 +96,8 @@ impl Scenario {
                 Lane::Flush => random.draw_duration_us(100, 100_000),
                 Lane::Background => random.draw_duration_us(100, 400_000),
                 Lane::Compile => Duration::from_secs(1),
-                Lane::Execution => Duration::from_millis(3),
-                Lane::Verification | Lane::Clients => Duration::from_millis(1),
+                Lane::Execution => random.draw_duration_us(500, 30_000),
+                Lane::Verification | Lane::Clients => random.draw_duration_us(50, 3000),
             }),
         };
         let processes = scenario.create_processes(random, keys);
@@ -138,6 +139,8 @@ impl Scenario {
                 processes.push(Process::initialize(config, adversary));
             }
         }
+        let is_crowded = random.draw_bool(0.2);
+        processes.iter_mut().for_each(|process| process.cpu = Cpu::generate(random, is_crowded));
         processes
     }
 }

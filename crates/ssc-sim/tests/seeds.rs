@@ -21,7 +21,10 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         "imported_key_of_suspended_update",
     ];
     let clock_names = ["ForwardClockStep", "BackwardClockStep", "LongOutage", "block_time_corrected"];
-    for name in names.into_iter().chain(workload_names).chain(membership_names).chain(clock_names) {
+    let controller_names = ["pacing", "standby", "resignation", "reduced_window"];
+    for name in
+        names.into_iter().chain(controller_names).chain(workload_names).chain(membership_names).chain(clock_names)
+    {
         assert!(report.occurrence_counts.contains_key(name), "no seed reaches {name}");
     }
 }

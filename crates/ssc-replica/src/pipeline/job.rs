@@ -76,6 +76,10 @@ pub(crate) struct ExecutionResult {
 }
 
 impl ExecutionJob {
+    pub fn compute_cost_us(&self) -> u64 {
+        self.request.batches.iter().map(|batch| batch.cost_us).sum()
+    }
+
     pub fn run(self) -> Box<ExecutionResult> {
         let Self { mut executor, request, thread_count } = self;
         let parent_streams = executor.get_stream_snapshot();

@@ -12,7 +12,30 @@ use crate::message::PeerMessage;
 const MAX_LAG_BLOCK_COUNT: Height = 3;
 const MAX_LAG_MS: u64 = 200;
 
+/// Which controllers currently act on a replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ControllerStatus {
+    /// Whether batches wait for a pause after each certificate.
+    pub is_pausing: bool,
+    /// Whether the replica is on standby because it responds much slower than its peers.
+    pub is_slow: bool,
+    /// Whether the admission window is below its initial size.
+    pub is_window_reduced: bool,
+    /// How often the replica has resigned as the leader because it was slow.
+    pub resignation_count: u64,
+}
+
 impl Replica {
+    /// Returns which controllers act.
+    pub fn get_controller_status(&self) -> ControllerStatus {
+        ControllerStatus {
+            is_pausing: !self.pacer.get_pause().is_zero(),
+            is_slow: self.load_balancer.is_slow(),
+            is_window_reduced: self.admission.is_window_reduced(),
+            resignation_count: self.load_balancer.resignation_count,
+        }
+    }
+
     /// Records the time from the arrival of a burst of inputs until the driver had sent what they caused.
     pub fn observe_round(&mut self, duration: Duration) {
         self.load_balancer.observe_round(duration);
@@ -59,6 +82,7 @@ impl Replica {
             if self.load_balancer.should_resign() && !self.pacer.is_contended() && !self.write_throttle.is_group_slow()
             {
                 tracing::info!("resigning, because this replica responds much slower than its peers");
+                self.load_balancer.resignation_count += 1;
                 self.consensus.resign(now);
             }
         }

@@ -87,6 +87,9 @@ impl Replica {
         self.exchange.retry_missed_messages();
         if self.thread_count == 1 {
             self.unverified_batches.restart_waits();
+        } else {
+            // On the thread of the driver, the execution is part of a round.
+            self.observe_round(now.monotonic - start.time);
         }
         self.handle_execution_result(now, result)?;
         self.run_executor_commands(now)?;

@@ -4,6 +4,8 @@ mod attestations;
 mod clock;
 mod key_generation;
 
+mod speculation;
+
 use ssc_consensus::Message;
 use ssc_crypto::deal_cluster;
 use ssc_execution::Payload;
@@ -24,12 +26,17 @@ const STEP_DURATION: Duration = Duration::from_micros(500);
 
 /// Returns whether a message from the first member to the second is lost.
 type MessageFilter = fn(usize, usize, &PeerMessage) -> bool;
+/// Changes a message from the first member to the second.
+type MessageRewriter = Box<dyn FnMut(usize, usize, &mut PeerMessage)>;
 
 struct Group {
     replicas: Vec<Replica>,
     time: MonotonicTime,
     is_dropped: MessageFilter,
     dropped_message_count: usize,
+    rewrite_message: MessageRewriter,
+    /// By member.
+    execution_counts: [usize; 4],
     /// The member whose log writes do not finish, and those writes.
     stalled_disk: Option<(usize, Vec<Job>)>,
     request_count: u128,
@@ -57,6 +64,8 @@ impl Group {
             time: Duration::ZERO,
             is_dropped: |_, _, _| false,
             dropped_message_count: 0,
+            rewrite_message: Box::new(|_, _, _| {}),
+            execution_counts: [0; 4],
             stalled_disk: None,
             request_count: 0,
             client_messages: Vec::new(),
@@ -96,10 +105,14 @@ impl Group {
                 match (action, &mut self.stalled_disk) {
                     (Action::SendPeer { peer, message, .. }, _) => {
                         let peer = usize::from(peer.member);
-                        if (self.is_dropped)(index, peer, &codec::decode(&message).unwrap()) {
+                        let mut message = codec::decode(&message).unwrap();
+                        (self.rewrite_message)(index, peer, &mut message);
+                        if (self.is_dropped)(index, peer, &message) {
                             self.dropped_message_count += 1;
                         } else {
-                            self.replicas[peer].handle_peer_message(now, build_id(index), message).unwrap();
+                            self.replicas[peer]
+                                .handle_peer_message(now, build_id(index), codec::encode(&message))
+                                .unwrap();
                         }
                     }
                     (Action::RunJob(job), Some((stalled, jobs)))
@@ -107,7 +120,10 @@ impl Group {
                     {
                         jobs.push(job);
                     }
-                    (Action::RunJob(job), _) => self.replicas[index].handle_job_result(now, job.run()),
+                    (Action::RunJob(job), _) => {
+                        self.execution_counts[index] += usize::from(job.get_lane() == Lane::Execution);
+                        self.replicas[index].handle_job_result(now, job.run());
+                    }
                     (Action::SendClient { client, message }, _) => {
                         self.client_messages.push((client, codec::decode(&message).unwrap()));
                     }
