@@ -1,15 +1,12 @@
 //! The execution of one block. The other modules add the steps of its phases to [`BlockContext`].
 
-use smallvec::SmallVec;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, Timestamp};
 
-use crate::cost::TASK_FUEL;
-use crate::group_state::{GroupState, is_group_blocked};
+use crate::group_state::GroupState;
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
 use crate::service_load::LoadSample;
-use crate::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::{BlockStatistics, ExecutionError, LogLine, Payload};
 
 pub struct BlockContext<'a> {
@@ -75,54 +72,6 @@ impl BlockContext<'_> {
         statistics.suspended_bytes = state.invocations.get_total_suspended_bytes();
         statistics.storage_bytes = state.counters.storage_bytes;
         Ok(())
-    }
-
-    /// Runs tasks until none is runnable or the block is full. Every block can run at least one.
-    fn run_tasks(&mut self) -> Result<(), ExecutionError> {
-        let max_reply_bytes = self.output.replies.get_bytes() + self.limits.max_block_reply_bytes.div_ceil(2);
-        let max_fuel = self.limits.max_block_fuel;
-        // Tasks keep half of the fuel, whatever uploads and aborts have used.
-        let max_fuel = max_fuel.max(self.output.statistics.fuel_used + max_fuel.div_ceil(2));
-        loop {
-            let has_room =
-                self.output.statistics.fuel_used < max_fuel && self.output.replies.get_bytes() < max_reply_bytes;
-            if has_room && self.run_next_task()? {
-                continue;
-            }
-            // No waiter may be left with available credit, because no event would wake it.
-            if !self.grant_all_credits()? || !has_room {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Loads the records and rows of the services that run next into the CPU cache, so that their misses overlap.
-    fn prefetch_services(&mut self) {
-        let GroupState { scheduler, services, service_states, .. } = &mut *self.state;
-        let names = scheduler.take_activated(PREFETCHED_SERVICE_COUNT);
-        let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
-            names.filter_map(|name| services.find_cached_id(name)).collect();
-        service_states.prefetch_services(&ids);
-    }
-
-    fn run_next_task(&mut self) -> Result<bool, ExecutionError> {
-        if self.output.statistics.transaction_count.is_multiple_of(PREFETCHED_SERVICE_COUNT as u64 / 2) {
-            self.prefetch_services();
-        }
-        let GroupState { scheduler, streams, .. } = &mut *self.state;
-        let is_blocked = |group| is_group_blocked(streams, self.limits, self.group, group);
-        let Some((queue_index, service, task)) =
-            scheduler.pop_task(self.tree, self.limits.max_block_fuel, is_blocked)?
-        else {
-            return Ok(false);
-        };
-        let start_fuel = self.output.statistics.fuel_used;
-        self.charge_fuel(TASK_FUEL);
-        self.run_task(&service, task)?;
-        let fuel = self.output.statistics.fuel_used - start_fuel;
-        self.output.load_sample.observe_entry(self.time, &service, fuel);
-        self.state.scheduler.charge_fuel(queue_index, fuel, self.limits.max_block_fuel);
-        Ok(true)
     }
 
     /// Charges `fuel` to the block and to the running task.

@@ -1,9 +1,10 @@
 //! One FIFO of tasks: stored segments, followed by the newest tasks.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, StateError, StateWrite, codec};
+use ssc_types::{Bytes, StateError, StateRead, StateWrite, codec};
 
 use crate::keys::{Table, build_record_error, read_required};
 use crate::task::{LaneId, Task};
@@ -28,6 +29,9 @@ pub struct Lane {
     head: Option<Bytes>,
     /// The tasks after the segments. Between blocks, at most one short task.
     tail: VecDeque<Task>,
+    /// The number of tasks at the end of the tail that wait for the next wave.
+    #[serde(skip)]
+    deferred_count: usize,
 }
 
 impl Lane {
@@ -54,14 +58,48 @@ impl Lane {
         self.serial == serial && positions.contains(&(segment_index, offset_bytes))
     }
 
-    pub fn push_task(&mut self, task: Task) {
-        self.tail.push_back(task);
+    /// Returns whether a task was queued before the current wave.
+    pub fn has_wave_task(&self) -> bool {
+        self.first_segment < self.end_segment || self.tail.len() > self.deferred_count
     }
 
+    /// Iterates over the tasks that were queued before the current wave, up to a read error.
+    pub fn iter_wave_tasks<'a>(&'a self, state: &'a impl StateRead) -> impl Iterator<Item = Cow<'a, Task>> {
+        let mut cursor = Self { head: self.head.clone(), tail: VecDeque::new(), ..*self };
+        let mut tail = self.tail.range(..self.tail.len() - self.deferred_count);
+        std::iter::from_fn(move || {
+            if cursor.is_empty() {
+                tail.next().map(Cow::Borrowed)
+            } else {
+                cursor.read_stored_task(state).ok().map(Cow::Owned)
+            }
+        })
+    }
+
+    pub fn take_deferred_count(&mut self) -> usize {
+        std::mem::take(&mut self.deferred_count)
+    }
+
+    #[inline]
+    pub fn push_task(&mut self, task: Task, is_deferred: bool) {
+        self.tail.push_back(task);
+        self.deferred_count += usize::from(is_deferred);
+    }
+
+    #[inline]
     pub fn pop_task(&mut self, state: &mut impl StateWrite) -> Result<Task, StateError> {
         if self.first_segment == self.end_segment {
             return Ok(self.tail.pop_front().expect("a lane is not empty"));
         }
+        let task = self.read_stored_task(state)?;
+        if self.offset_bytes == 0 {
+            state.delete(&Table::Segment.build_key(&[self.serial, self.first_segment - 1]));
+        }
+        Ok(task)
+    }
+
+    /// Advances past the first task of the segments, and returns it.
+    fn read_stored_task(&mut self, state: &impl StateRead) -> Result<Task, StateError> {
         let key = Table::Segment.build_key(&[self.serial, self.first_segment]);
         let segment = match self.head.take() {
             Some(segment) => segment,
@@ -70,7 +108,6 @@ impl Lane {
         let (task, remainder) = postcard::take_from_bytes(segment.get(self.offset_bytes..).unwrap_or_default())
             .map_err(|error| build_record_error(&key, error))?;
         if remainder.is_empty() {
-            state.delete(&key);
             self.first_segment += 1;
             self.offset_bytes = 0;
         } else {

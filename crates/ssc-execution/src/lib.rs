@@ -67,6 +67,7 @@ mod task;
 mod timers;
 mod transaction;
 mod waits;
+mod waves;
 mod wire;
 mod write_log;
 

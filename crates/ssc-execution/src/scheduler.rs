@@ -1,11 +1,15 @@
 //! Fair queueing by fuel across services.
 //!
-//! Each service with work has a queue with a virtual time, which advances by the fuel that its tasks use. The queue
-//! with the lowest virtual time runs next; ties go in arrival order. A queue that becomes active starts at the
-//! scheduler's own virtual time, so idleness earns nothing. A queue that empties after using much fuel keeps its
-//! lead, its *debt*, as long as other services have work. After a *long* task, a queue waits until the next block, so
-//! that one service cannot make blocks slow. For the same reason, the queues that are *heavy* in a block share a part
-//! of its fuel.
+//! Each service with work has a queue with a virtual time, which advances by the fuel that its tasks use. Tasks run in
+//! *waves*. A wave consists of the queues whose virtual time is below its *horizon*, which is one quantum after the
+//! lowest. In the order of their virtual times, and then of their arrival, each gets one *turn*: it runs tasks until it
+//! reaches the horizon. A task that is queued during a wave waits for the next, so the tasks of a wave are known before
+//! it starts.
+//!
+//! A queue that becomes active starts at the scheduler's own virtual time, so idleness earns nothing. A queue that
+//! empties after using much fuel keeps its lead, its *debt*, as long as other services have work. After a *long* task, a
+//! queue waits until the next block, so that one service cannot make blocks slow. For the same reason, the queues that
+//! are *heavy* in a block share a part of its fuel.
 //!
 //! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
 //! timers and one for requests. Each lane is a FIFO.
@@ -15,6 +19,7 @@
 //!
 //! A queue that is created and emptied within one block is never stored.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
@@ -35,6 +40,9 @@ const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
 /// The index of a queue in [`Scheduler::queues`]. It is local and never affects an order.
 pub type QueueIndex = usize;
 
+/// The virtual time, the sequence number and the index of a queue, which order the turns.
+type QueuePosition = (u64, u64, QueueIndex);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Clock {
     virtual_time: u64,
@@ -46,8 +54,10 @@ struct Clock {
 enum Status {
     #[default]
     Empty,
-    InHeap,
-    Running,
+    /// It waits for a wave.
+    Waiting,
+    /// It is in the current wave, and its turn has not ended.
+    InWave,
     /// It may use no more fuel in this block, or all its lanes are blocked.
     Blocked,
 }
@@ -92,16 +102,24 @@ impl QueueRecord {
         self.lanes.iter().any(|lane| !self.is_paused || matches!(lane.id, LaneId::Resumes | LaneId::Requests))
     }
 
-    fn select_lane(&self, is_blocked: impl Fn(GroupId) -> bool) -> Option<usize> {
-        if self.lanes.first()?.id == LaneId::Resumes {
+    /// Returns the lane that follows `last_lane_id`, among those for whose index `has_task` holds.
+    #[inline]
+    fn select_lane(
+        &self,
+        last_lane_id: LaneId,
+        is_blocked: impl Fn(GroupId) -> bool,
+        mut has_task: impl FnMut(usize) -> bool,
+    ) -> Option<usize> {
+        if self.lanes.first()?.id == LaneId::Resumes && has_task(0) {
             return Some(0);
         }
-        let start = self.lanes.partition_point(|lane| lane.id <= self.last_lane_id);
-        (start..self.lanes.len()).chain(0..start).find(|&index| match self.lanes[index].id {
+        let is_runnable = |&index: &usize| match self.lanes[index].id {
             LaneId::Calls(group) => !self.is_paused && !is_blocked(group),
             LaneId::Timers => !self.is_paused,
             LaneId::Resumes | LaneId::Requests => true,
-        })
+        };
+        let start = self.lanes.partition_point(|lane| lane.id <= last_lane_id);
+        (start..self.lanes.len()).chain(0..start).filter(is_runnable).find(|&index| has_task(index))
     }
 }
 
@@ -113,11 +131,16 @@ pub struct Scheduler {
     queues: Vec<Queue>,
     free_indices: Vec<QueueIndex>,
     indices: HashMap<ServiceName, QueueIndex>,
-    heap: BinaryHeap<Reverse<(u64, u64, QueueIndex)>>,
+    /// The waiting queues that have missed a wave or a block.
+    heap: BinaryHeap<Reverse<QueuePosition>>,
+    /// The other waiting queues. Without a backlog, they are in order and all run in the next wave.
+    arrivals: Vec<QueuePosition>,
+    /// The virtual times at which the turns of the current wave start at the earliest, and end.
+    wave_times: std::ops::Range<u64>,
+    /// The number of active queues at the start of the current wave.
+    wave_active_count: u64,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
-    /// The queues that this block has activated and [`Self::take_activated`] has not returned, oldest first.
-    activated: VecDeque<QueueIndex>,
     spare_buffers: Vec<VecDeque<Task>>,
     active_count: u64,
     paused_count: u64,
@@ -145,10 +168,11 @@ impl Scheduler {
                 scheduler.list_queue(index);
             } else {
                 scheduler.active_count += 1;
-                scheduler.insert_into_heap(index);
+                scheduler.mark_waiting(index);
             }
             Ok(true)
         })?;
+        scheduler.heap.extend(scheduler.arrivals.drain(..).map(Reverse));
         Ok(scheduler)
     }
 
@@ -202,14 +226,15 @@ impl Scheduler {
     /// Pauses or resumes `service`, whose task is running.
     pub fn set_paused(&mut self, service: &ServiceName, is_paused: bool) {
         let queue = &mut self.queues[self.indices[service]];
-        assert_eq!(queue.status, Status::Running, "only a task of {service} pauses or resumes it");
+        assert_eq!(queue.status, Status::InWave, "only a task of {service} pauses or resumes it");
         let was_paused = std::mem::replace(&mut queue.record.is_paused, is_paused);
         self.paused_count = self.paused_count + u64::from(is_paused) - u64::from(was_paused);
     }
 
     /// Returns whether the next block can run a task.
     pub fn has_runnable_task(&self, is_blocked: impl Fn(GroupId) -> bool) -> bool {
-        self.heap.iter().any(|Reverse((.., index))| self.queues[*index].record.select_lane(&is_blocked).is_some())
+        let mut records = self.heap.iter().map(|Reverse((.., index))| &self.queues[*index].record);
+        records.any(|record| record.select_lane(record.last_lane_id, &is_blocked, |_| true).is_some())
     }
 
     /// Returns the service for which a task in a stored segment is still queued.
@@ -248,79 +273,125 @@ impl Scheduler {
             record.lanes.insert(lane_index, Lane::new(lane_id, self.spare_buffers.pop().unwrap_or_default()));
             lane_index
         });
-        record.lanes[lane_index].push_task(task);
+        record.lanes[lane_index].push_task(task, queue.status == Status::InWave);
         queue.is_changed = true;
         match queue.status {
             Status::Empty if !record.has_work() => {}
             Status::Empty => {
                 record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
                 self.active_count += 1;
-                self.activated.push_back(index);
                 self.assign_sequence(index);
-                self.insert_into_heap(index);
+                self.mark_waiting(index);
             }
-            Status::Blocked => self.insert_into_heap(index),
-            Status::InHeap | Status::Running => {}
+            Status::Blocked => self.mark_waiting(index),
+            Status::Waiting | Status::InWave => {}
         }
         self.list_queue(index);
     }
 
-    /// Returns up to `max_count` services that have become active. They tend to run in this order.
-    pub fn take_activated(&mut self, max_count: usize) -> impl Iterator<Item = &ServiceName> {
-        self.activated.drain(..max_count.min(self.activated.len())).map(|index| &self.queues[index].service)
-    }
-
     /// Yields the tasks that this block has given to idle services, before any of them runs.
     pub fn iter_new_tasks(&self) -> impl Iterator<Item = (&ServiceName, &Task)> {
-        self.activated
+        self.arrivals
             .iter()
-            .map(|index| &self.queues[*index])
+            .map(|(.., index)| &self.queues[*index])
             .flat_map(|queue| queue.record.lanes.iter().flat_map(Lane::iter_tail).map(|task| (&queue.service, task)))
     }
 
-    /// Takes the next task, skipping calls from groups that are blocked. [`Self::charge_fuel`] must follow.
+    /// Replaces the content of `wave` by the queues of the next wave. [`Self::end_turn`] must follow for each.
+    pub fn begin_wave(&mut self, max_block_fuel: u64, wave: &mut Vec<QueueIndex>) {
+        wave.clear();
+        let positions = self.arrivals.iter().chain(self.heap.peek().map(|Reverse(position)| position));
+        let Some(min_time) = positions.map(|(time, ..)| *time).min() else { return };
+        self.clock.virtual_time = self.clock.virtual_time.max(min_time);
+        let horizon = self.clock.virtual_time + max_block_fuel.div_ceil(self.active_count.max(HEAVY_QUEUE_DIVISOR));
+        self.wave_times = self.clock.virtual_time..horizon;
+        self.wave_active_count = self.active_count;
+        while let Some(&Reverse(position)) = self.heap.peek().filter(|Reverse((time, ..))| *time < horizon) {
+            self.arrivals.push(position);
+            self.heap.pop();
+        }
+        // This sort merges sorted runs in linear time.
+        self.arrivals.sort();
+        for position @ (time, _, index) in self.arrivals.drain(..) {
+            if time < horizon {
+                self.queues[index].status = Status::InWave;
+                wave.push(index);
+            } else {
+                self.heap.push(Reverse(position));
+            }
+        }
+    }
+
+    pub fn get_service(&self, index: QueueIndex) -> &ServiceName {
+        &self.queues[index].service
+    }
+
+    /// Returns the fuel from which the turn of queue `index` starts no further task.
+    pub fn get_turn_fuel(&self, index: QueueIndex) -> u64 {
+        self.wave_times.end - self.queues[index].record.virtual_time.max(self.wave_times.start)
+    }
+
+    /// Iterates over the tasks that the turn of queue `index` would take with unlimited fuel, up to a read error.
+    #[expect(dead_code, reason = "speculative execution uses it")]
+    pub fn iter_turn_tasks<'a>(
+        &'a self,
+        index: QueueIndex,
+        state: &'a impl StateRead,
+        is_blocked: impl Fn(GroupId) -> bool,
+    ) -> impl Iterator<Item = Cow<'a, Task>> {
+        let record = &self.queues[index].record;
+        let mut lanes: SmallVec<[_; 2]> =
+            record.lanes.iter().map(|lane| lane.iter_wave_tasks(state).peekable()).collect();
+        let mut last_lane_id = record.last_lane_id;
+        std::iter::from_fn(move || {
+            let lane_index = record.select_lane(last_lane_id, &is_blocked, |index| lanes[index].peek().is_some())?;
+            if record.lanes[lane_index].id != LaneId::Resumes {
+                last_lane_id = record.lanes[lane_index].id;
+            }
+            lanes[lane_index].next()
+        })
+    }
+
+    /// Takes the next task in the turn of queue `index`, skipping calls from groups that are blocked.
+    /// [`Self::charge_fuel`] must follow.
+    #[inline]
     pub fn pop_task(
         &mut self,
+        index: QueueIndex,
         state: &mut impl StateWrite,
         max_block_fuel: u64,
         is_blocked: impl Fn(GroupId) -> bool,
-    ) -> Result<Option<(QueueIndex, ServiceName, Task)>, StateError> {
+    ) -> Result<Option<Task>, StateError> {
         // The budget grows with the other work, so that a block that is long anyway does not starve the heavy queues.
         let has_heavy_budget = self.heavy_fuel < max_block_fuel / HEAVY_BUDGET_DIVISOR + self.light_fuel;
-        while let Some(Reverse((.., index))) = self.heap.pop() {
-            self.list_queue(index);
-            let queue = &mut self.queues[index];
-            let may_run = !queue.has_run_long_task && (has_heavy_budget || !queue.is_heavy(max_block_fuel));
-            let record = &mut queue.record;
-            let Some(lane_index) = record.select_lane(&is_blocked).filter(|_| may_run) else {
-                queue.status = Status::Blocked;
-                continue;
-            };
-            let lane = &mut record.lanes[lane_index];
-            let task = lane.pop_task(state)?;
-            if lane.id != LaneId::Resumes {
-                record.last_lane_id = lane.id;
-            }
-            if lane.is_empty() {
-                let buffer = record.lanes.remove(lane_index).into_buffer();
-                if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
-                    self.spare_buffers.push(buffer);
-                }
-            }
-            if let Task::Request(request) = &task {
-                let bytes = u64::from(compute_task_bytes(request.argument.len()));
-                record.oldest_request_time = request.accepted_time;
-                record.request_bytes -= bytes;
-                self.request_bytes -= bytes;
-            } else if let Task::Call(call) = &task {
-                record.call_count -= 1;
-                record.call_bytes -= u64::from(compute_task_bytes(call.payload.argument.len()));
-            }
-            queue.status = Status::Running;
-            queue.is_changed = true;
-            return Ok(Some((index, queue.service.clone(), task)));
+        let queue = &mut self.queues[index];
+        if queue.has_run_long_task || (queue.is_heavy(max_block_fuel) && !has_heavy_budget) {
+            return Ok(None);
         }
-        Ok(None)
+        let record = &mut queue.record;
+        let has_task = |index: usize| record.lanes[index].has_wave_task();
+        let Some(lane_index) = record.select_lane(record.last_lane_id, is_blocked, has_task) else { return Ok(None) };
+        let lane = &mut record.lanes[lane_index];
+        let task = lane.pop_task(state)?;
+        if lane.id != LaneId::Resumes {
+            record.last_lane_id = lane.id;
+        }
+        if lane.is_empty() {
+            let buffer = record.lanes.remove(lane_index).into_buffer();
+            if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                self.spare_buffers.push(buffer);
+            }
+        }
+        if let Task::Request(request) = &task {
+            let bytes = u64::from(compute_task_bytes(request.argument.len()));
+            record.oldest_request_time = request.accepted_time;
+            record.request_bytes -= bytes;
+            self.request_bytes -= bytes;
+        } else if let Task::Call(call) = &task {
+            record.call_count -= 1;
+            record.call_bytes -= u64::from(compute_task_bytes(call.payload.argument.len()));
+        }
+        Ok(Some(task))
     }
 
     /// Accounts for the task that [`Self::pop_task`] took from queue `index`.
@@ -329,24 +400,37 @@ impl Scheduler {
         *if queue.is_heavy(max_block_fuel) { &mut self.heavy_fuel } else { &mut self.light_fuel } += fuel;
         queue.block_fuel += fuel;
         queue.has_run_long_task = fuel > max_block_fuel / LONG_TASK_DIVISOR;
-        let start_time = queue.record.virtual_time.max(self.clock.virtual_time);
-        queue.record.virtual_time = start_time + fuel;
-        // The clock also advances while only new queues run, so that they cannot starve the older ones.
-        self.clock.virtual_time = start_time + fuel / self.active_count;
-        if !queue.record.has_work() {
-            queue.status = Status::Empty;
-            self.active_count -= 1;
-        } else {
-            self.assign_sequence(index);
-            self.insert_into_heap(index);
+    }
+
+    /// Ends the turn of queue `index`, whose tasks have used `turn_fuel`. Without a task, the queue keeps its position.
+    /// It is then blocked until it gets another task or the block ends.
+    pub fn end_turn(&mut self, index: QueueIndex, turn_fuel: u64) {
+        self.list_queue(index);
+        let queue = &mut self.queues[index];
+        let deferred_count: usize = queue.record.lanes.iter_mut().map(Lane::take_deferred_count).sum();
+        if turn_fuel == 0 && deferred_count == 0 {
+            queue.status = Status::Blocked;
+            return;
         }
+        if turn_fuel > 0 {
+            queue.is_changed = true;
+            queue.record.virtual_time = queue.record.virtual_time.max(self.wave_times.start) + turn_fuel;
+            // The clock also advances while only new queues run, so that they cannot starve the older ones.
+            self.clock.virtual_time += turn_fuel / self.wave_active_count;
+            if !queue.record.has_work() {
+                queue.status = Status::Empty;
+                self.active_count -= 1;
+                return;
+            }
+            self.assign_sequence(index);
+        }
+        self.mark_waiting(index);
     }
 
     /// Stores the queues that have tasks or a debt above `min_debt_fuel`, and removes the others.
     pub fn finish_block(&mut self, state: &mut impl StateWrite, min_debt_fuel: u64) {
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
-        self.activated.clear();
         (self.light_fuel, self.heavy_fuel) = (0, 0);
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
@@ -359,16 +443,17 @@ impl Scheduler {
             }
             queue.is_changed = false;
             match queue.status {
-                Status::Blocked => self.insert_into_heap(index),
+                Status::Blocked => self.mark_waiting(index),
                 Status::Empty if queue.record.is_paused => {}
                 Status::Empty if is_kept => self.list_queue(index),
                 Status::Empty => {
                     self.indices.remove(&queue.service);
                     self.free_indices.push(index);
                 }
-                Status::InHeap | Status::Running => {}
+                Status::Waiting | Status::InWave => {}
             }
         }
+        self.heap.extend(self.arrivals.drain(..).map(Reverse));
         // The order of `listed` differs after a restart.
         writes.sort_unstable_by_key(|(index, _)| &self.queues[*index].service);
         for (index, is_kept) in writes {
@@ -440,9 +525,9 @@ impl Scheduler {
         self.clock.next_sequence += 1;
     }
 
-    fn insert_into_heap(&mut self, index: QueueIndex) {
+    fn mark_waiting(&mut self, index: QueueIndex) {
         let queue = &mut self.queues[index];
-        queue.status = Status::InHeap;
-        self.heap.push(Reverse((queue.record.virtual_time, queue.record.sequence, index)));
+        queue.status = Status::Waiting;
+        self.arrivals.push((queue.record.virtual_time, queue.record.sequence, index));
     }
 }

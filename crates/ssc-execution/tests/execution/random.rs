@@ -241,6 +241,12 @@ impl Workload {
                 outcome => matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))),
             };
             let outcome = outcomes.iter().copied().find(has_run).unwrap_or(outcomes[0]);
+            // A deletion ends the keys of the service, so a retry runs once on its successor.
+            let was_deleted = format!("{outcome:?}").contains(&format!("service {} was deleted", call.call.service));
+            let successor_index = outcomes.iter().position(|other| was_deleted && has_run(other) && *other != outcome);
+            let outcome = successor_index.map_or(outcome, |index| outcomes[index]);
+            let outcomes = &outcomes[successor_index.unwrap_or(0)..];
+            let max_aborted_count = if successor_index.is_some() { 2 } else { 0 };
             // A full table does not keep a large outcome.
             let is_repeated = |other: &RequestOutcome| other == outcome || format!("{other:?}").contains("not kept");
             assert!(outcomes.iter().copied().filter(has_run).all(is_repeated), "{outcomes:?}");
@@ -263,7 +269,8 @@ impl Workload {
                     }
                     _ => vec![0],
                 };
-            assert!(expected_counts.contains(&line_count), "{line_count} lines after {outcome:?}");
+            let is_expected = |count: u32| (count..=count + max_aborted_count).contains(&line_count);
+            assert!(expected_counts.into_iter().any(is_expected), "{line_count} lines after {outcome:?}");
         }
     }
 }
