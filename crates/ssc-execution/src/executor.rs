@@ -241,7 +241,7 @@ impl Executor {
 
     /// Discards the uncommitted blocks after `header`, which is the header of an executed block.
     ///
-    /// The cached rows stay, except those of the services that the discarded blocks wrote.
+    /// The cached rows stay, except those of the services that the discarded blocks created or wrote.
     pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
         let mut written_ids = foldhash::HashSet::default();
         self.tree.roll_back_and_visit_keys(header.height, |key| written_ids.extend(parse_storage_owner(key)));
@@ -250,6 +250,8 @@ impl Executor {
         let previous = self.state.take();
         self.load_state()?;
         if let Some((state, previous)) = self.state.as_mut().zip(previous) {
+            // These IDs are allocated again, and an import writes its rows to the state tree alone.
+            written_ids.extend(state.counters.last_service_id + 1..=previous.counters.last_service_id);
             state.service_states.inherit_rows(previous.service_states, written_ids);
         }
         Ok(())

@@ -90,6 +90,29 @@ fn snapshot_is_unaffected_by_writes_deletions_and_timers() {
 }
 
 #[test]
+fn import_does_not_inherit_the_cached_rows_of_a_rolled_back_service_with_its_id() {
+    let limits = Limits { service_storage_bytes: 4096, ..build_limits() };
+    let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
+    cluster.run_update(&service, "append", ("kept",));
+    let (snapshot, pages) = export_pages(&mut cluster, &service);
+    // Its `init` reads the empty storage, and then exceeds the quota, so the block writes none of its rows.
+    cluster.submit_deploy("dev/fork", snapshot.module, ("x".repeat(8192),));
+    let (time, group) = (cluster.time, &mut cluster.groups[0]);
+    let parent = group.replica.executor.get_header().clone();
+    group.replica.execute_block(time, Some(&std::mem::take(&mut group.payload)));
+    group.replica.executor.roll_back(&parent).unwrap();
+
+    let plan = build_plan(&snapshot, &pages, false);
+    cluster.run_command("dev/copy", Command::StartImport(plan.clone()));
+    for index in 0..pages.len() {
+        cluster.run_command("dev/copy", build_page(&plan, &pages, index));
+    }
+    cluster.run_command("dev/copy", build_finish(&plan));
+    assert_eq!(cluster.call_query::<Vec<String>>("dev/copy", "list_lines", ()), ["init", "kept"]);
+    cluster.finish_test();
+}
+
+#[test]
 fn export_with_a_suspended_invocation_needs_consent() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     cluster.submit_update(&service, "append_after_sleep", ("x", 500));
