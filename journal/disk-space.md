@@ -74,3 +74,7 @@ can restore them, so a peer's claim that the log is trimmed no longer starts a s
 Filters and indexes of 200-byte rows take 1.3% of the tables, which is 22% of the memory at a ratio of 1 to 17. They have their
 own budget, which is used only as far as needed. The limit of 512 open tables was a second cause of reads: each reopening read a
 chunk list. Smaller filters on the oldest run would save memory, but change the table format.
+
+With 4.4 GB of tables in a cgroup of 250 MB, 20,000 uniform reads caused 21,218 to 22,005 requests to the block device, and the
+process had 93 MB of its own. Version 1 did not answer the first such query under that limit. Bytes read were a misleading measure
+at first: a block spans two or three pages, and they include the reads of merges.

@@ -195,6 +195,9 @@ impl Executor {
                 state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
         }
         let summary = self.tree.finish_block();
+        if self.modules.is_preloading() {
+            self.tree.skip_job_pauses();
+        }
         let BlockOutput { replies, mut events, statistics, logs, load_sample, .. } = output;
         self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };

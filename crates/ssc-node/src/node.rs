@@ -137,6 +137,7 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     // Reopening a table costs a further read from the disk.
     settings.tree.max_open_files =
         (raise_descriptor_limit() / 4).clamp(settings.tree.max_open_files as u64, 1 << 16) as usize;
+    settings.tree.sleep = Some(std::thread::sleep);
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok((ReplicaConfig { registry, id, keys, settings }, history))
 }

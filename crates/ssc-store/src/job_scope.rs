@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use crate::StoreError;
+use crate::job_pacing::{JobPacing, SLICE_BYTES};
 
 /// Cancels its jobs when it is dropped.
 #[derive(Default)]
@@ -21,16 +22,38 @@ struct ScopeState {
     /// The bytes that all jobs have processed, and the part of the running ones.
     finished_bytes: AtomicU64,
     running_bytes: AtomicU64,
+    pacing: JobPacing,
 }
 
 /// Counts the bytes that one running job has processed.
 pub(crate) struct JobProgress<'a> {
     scope: &'a ScopeState,
     bytes: u64,
+    /// The work of the current slice, and the part of it that is output.
+    slice_bytes: u64,
+    slice_output_bytes: u64,
 }
 
 impl JobProgress<'_> {
+    /// Counts `bytes` of output. The job may pause.
+    #[inline]
     pub fn add_bytes(&mut self, bytes: u64) {
+        self.slice_output_bytes += bytes;
+        self.add_work(bytes);
+    }
+
+    /// Counts work without output that takes as long as writing `bytes`. The job may pause.
+    #[inline]
+    pub fn add_work(&mut self, bytes: u64) {
+        self.slice_bytes += bytes;
+        if self.slice_bytes >= SLICE_BYTES {
+            self.report_output();
+            self.scope.pacing.finish_slice(std::mem::take(&mut self.slice_bytes));
+        }
+    }
+
+    fn report_output(&mut self) {
+        let bytes = std::mem::take(&mut self.slice_output_bytes);
         self.bytes += bytes;
         self.scope.finished_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.scope.running_bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -39,6 +62,7 @@ impl JobProgress<'_> {
 
 impl Drop for JobProgress<'_> {
     fn drop(&mut self) {
+        self.report_output();
         self.scope.running_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
@@ -50,6 +74,14 @@ pub(crate) struct ScopedResult<T> {
 }
 
 impl JobScope {
+    pub fn with_pacing(pacing: JobPacing) -> Self {
+        Self(JobToken(Arc::new(ScopeState { pacing, ..ScopeState::default() })))
+    }
+
+    pub fn get_pacing(&self) -> &JobPacing {
+        &self.0.0.pacing
+    }
+
     pub fn create_token(&self) -> JobToken {
         self.0.clone()
     }
@@ -83,7 +115,7 @@ impl Drop for JobScope {
 
 impl JobToken {
     pub fn track_progress(&self) -> JobProgress<'_> {
-        JobProgress { scope: &self.0, bytes: 0 }
+        JobProgress { scope: &self.0, bytes: 0, slice_bytes: 0, slice_output_bytes: 0 }
     }
 
     /// A long job polls this, because the thread that cancels it waits. It may then return any result.

@@ -7,6 +7,7 @@ mod blob;
 mod checkpoint;
 mod error;
 mod file_system;
+mod job_pacing;
 mod job_scope;
 mod log;
 mod sync;

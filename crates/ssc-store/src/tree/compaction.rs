@@ -18,6 +18,8 @@ use crate::table::{Entry, Geometry, Run, RunCursor, Table, TableReader, TableWri
 const ENTRY_OVERHEAD_BYTES: usize = 8;
 /// Garbage is read and not written, so it counts towards a step at this fraction of its size.
 const GARBAGE_COST_DIVISOR: usize = 4;
+/// One pass of a sort over an entry takes about as long as writing this many bytes.
+const SORT_COST_BYTES: usize = 16;
 
 /// The tables that a flush or a merge step adds to a run.
 #[derive(Clone, Default)]
@@ -109,7 +111,7 @@ pub(super) fn flush_memtable(
 ) -> Result<RunExtension, StoreError> {
     let mut writer = RunWriter::new(directory, geometry, "flush".to_owned(), time, &manifest.levels);
     let mut progress = token.track_progress();
-    for (key, entry) in memtable.iter_entries() {
+    for (key, entry) in memtable.sort_entries(&mut |count| progress.add_work((count * SORT_COST_BYTES) as u64)) {
         progress.add_bytes(measure_entry(key, entry) as u64);
         if token.is_cancelled() {
             return Ok(RunExtension::default());
@@ -156,7 +158,9 @@ pub(crate) fn run_merge_step(
         let counter = if entry.get_live_value(time).is_some() { &mut live_bytes } else { &mut garbage_bytes };
         *counter += measure_entry(key, entry);
         progress.add_bytes(measure_entry(key, entry) as u64);
-        garbage_bytes += cursor.advance()?;
+        let shadowed_bytes = cursor.advance()?;
+        garbage_bytes += shadowed_bytes;
+        progress.add_work((shadowed_bytes / GARBAGE_COST_DIVISOR) as u64);
     }
     Ok(RunExtension::default())
 }

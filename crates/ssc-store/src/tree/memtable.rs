@@ -93,9 +93,15 @@ impl Memtable {
         self.get_partition(kind).discard_undo(undo);
     }
 
-    /// Yields all entries in increasing key order.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
-        self.partitions.iter().flatten().flat_map(|partition| partition.iter_entries())
+    /// Returns all entries in increasing key order. `report_work` gets the number of entries of each short step of the sort.
+    pub fn sort_entries<'a>(
+        &'a self,
+        report_work: &mut dyn FnMut(usize),
+    ) -> impl Iterator<Item = (&'a [u8], Entry<'a>)> + use<'a> {
+        let sorted = Vec::from_iter(
+            self.partitions.iter().flatten().map(|partition| (partition, partition.sort_records(report_work))),
+        );
+        sorted.into_iter().flat_map(|(partition, records)| partition.iter_entries(records))
     }
 
     /// Yields a cursor for each partition that has keys with `start <= key < end`.
@@ -206,7 +212,7 @@ mod tests {
                 memtable.get_size(),
                 model.iter().map(|(key, value)| compute_entry_size(key, value.len())).sum()
             );
-            let entries = memtable.iter_entries().map(|(key, entry)| (key, entry.value.unwrap()));
+            let entries = memtable.sort_entries(&mut |_| ()).map(|(key, entry)| (key, entry.value.unwrap()));
             assert!(entries.eq(model.iter().map(|(key, value)| (&key[..], &value[..]))), "block {block_index}");
             if block_index > 500 {
                 assert_scan_matches(&memtable, &model, random);

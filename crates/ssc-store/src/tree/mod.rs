@@ -57,6 +57,7 @@ use write_digest::WriteHasher;
 use crate::blob::{list_complete_blobs, remove_temporary_files, remove_unlisted_blobs};
 use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME, read_pointer};
 use crate::file_system::Directory;
+use crate::job_pacing::JobPacing;
 use crate::job_scope::JobScope;
 use crate::table::{Geometry, TableReader};
 use crate::{FileSystem, ServeJob, StoreError, SyncRequest};
@@ -78,6 +79,8 @@ pub struct TreeSettings {
     pub lease_timeout: Duration,
     /// The size of the old files and log that all leases together keep, beside a sixteenth of the size of the tables.
     pub lease_bytes: u64,
+    /// Suspends the thread of a job that is ahead of the blocks. Without it, jobs run at full speed.
+    pub sleep: Option<fn(Duration)>,
 }
 
 impl Default for TreeSettings {
@@ -88,6 +91,7 @@ impl Default for TreeSettings {
             max_open_files: 512,
             lease_timeout: Duration::from_secs(30),
             lease_bytes: 96 << 20,
+            sleep: None,
         }
     }
 }
@@ -165,6 +169,8 @@ pub struct StateTree {
     schedule: Schedule,
     /// See [`CheckpointBacklog::block_fraction`].
     block_fraction: f64,
+    /// The jobs have paused between the last two executing blocks.
+    are_jobs_ahead: bool,
     open_block: Option<BlockInfo>,
     write_hasher: WriteHasher,
     /// Oldest first. The last one is the open block, if there is one.
@@ -199,7 +205,7 @@ impl StateTree {
             is_metadata_job_in_flight: false,
             directory,
             limits: limits.clone(),
-            job_scope: JobScope::default(),
+            job_scope: JobScope::with_pacing(JobPacing::new(settings.sleep)),
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
             write_buffer: RwLock::default(),
@@ -213,6 +219,7 @@ impl StateTree {
             },
             checkpointer: Checkpointer::new(checkpoint, Retention::new(&settings)),
             block_fraction: 0.0,
+            are_jobs_ahead: false,
             open_block: None,
             write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
@@ -323,6 +330,9 @@ impl StateTree {
             self.checkpointer.freeze(memtable, self.chain, forecast, self.schedule.log_bytes);
             self.schedule = Schedule::after_checkpoint(forecast);
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
+        }
+        if let Some(last) = self.uncommitted_blocks.back().filter(|_| !block.executes_nothing) {
+            self.pace_jobs(self.chain.time.get_ms_since(last.previous_chain.time));
         }
         BlockSummary { state_digest: self.chain.state_digest, checkpoint: self.chain.named_checkpoint }
     }

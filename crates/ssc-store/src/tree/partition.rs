@@ -4,6 +4,7 @@
 //! indexes. Gets and writes use a hash table. Only a scan builds the ordered index.
 
 use std::collections::{BTreeMap, btree_map};
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,6 +19,31 @@ use crate::table::{Entry, InlineKey, compare_keys};
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// A flush prefetches this many records ahead.
 const FLUSH_LOOKAHEAD_COUNT: usize = 8;
+/// A sort compares this many bytes of the keys at a time.
+const WINDOW_BYTES: usize = 15;
+const MAX_SORT_STEP_COUNT: usize = 2048;
+
+/// A record, with a result of [`read_key_window`].
+type SortedRecord = ([u64; 2], RecordAddress);
+
+/// Returns [`WINDOW_BYTES`] of `key` from `offset` on, padded with zeros and followed by their length.
+fn read_key_window(key: &[u8], offset: usize) -> [u64; 2] {
+    let (length, mut window) = (WINDOW_BYTES.min(key.len() - offset), [[0; 8]; 2]);
+    window.as_flattened_mut()[..length].copy_from_slice(&key[offset..][..length]);
+    window.as_flattened_mut()[WINDOW_BYTES] = length as u8;
+    window.map(u64::from_be_bytes)
+}
+
+fn sort_in_steps(records: &mut [SortedRecord], report_work: &mut dyn FnMut(usize)) {
+    let get_window = |([high, low], _): &SortedRecord| u128::from(*high) << 64 | u128::from(*low);
+    if records.len() <= MAX_SORT_STEP_COUNT {
+        records.sort_unstable_by_key(get_window);
+        return report_work(records.len());
+    }
+    let (lower, _, upper) = records.select_nth_unstable_by_key(records.len() / 2, get_window);
+    sort_in_steps(lower, report_work);
+    sort_in_steps(upper, report_work);
+}
 
 /// Returns what an entry counts towards a flush.
 pub(super) fn compute_entry_size(key: &[u8], value_length: usize) -> u64 {
@@ -174,24 +200,33 @@ impl Partition {
         previous
     }
 
-    /// Returns the current records in key order, each with the first 16 bytes of its key.
-    fn sort_records(&self) -> Vec<([u64; 2], RecordAddress)> {
+    /// Returns the current records in key order. `report_work` gets the number of records of each short step.
+    pub fn sort_records(&self, report_work: &mut dyn FnMut(usize)) -> Vec<SortedRecord> {
         let mut records = Vec::with_capacity(self.hashed_keys.len());
-        records.extend(self.arena.iter_current_records(usize::MAX).map(|(address, record)| {
-            let (key, mut head) = (record.get_key(), [[0; 8]; 2]);
-            head.as_flattened_mut()[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
-            (head.map(u64::from_be_bytes), address)
-        }));
-        let get_key = |address| self.arena.get_record(address).get_key();
-        records.sort_unstable_by(|left: &([u64; 2], _), right| {
-            left.0.cmp(&right.0).then_with(|| compare_keys(get_key(left.1), get_key(right.1)))
-        });
+        for (address, record) in self.arena.iter_current_records(usize::MAX) {
+            records.push((read_key_window(record.get_key(), 0), address));
+            report_work(1);
+        }
+        // Each range has keys that are equal before its offset. No comparison reads a record, which would miss the cache.
+        let mut ranges = vec![(0..records.len(), 0)];
+        while let Some((Range { mut start, end }, offset)) = ranges.pop() {
+            sort_in_steps(&mut records[start..end], report_work);
+            for ties in records[start..end].chunk_by_mut(|left, right| left.0 == right.0) {
+                if ties.len() > 1 {
+                    for (window, address) in ties.iter_mut() {
+                        *window = read_key_window(self.arena.get_record(*address).get_key(), offset + WINDOW_BYTES);
+                        report_work(1);
+                    }
+                    ranges.push((start..start + ties.len(), offset + WINDOW_BYTES));
+                }
+                start += ties.len();
+            }
+        }
         records
     }
 
-    /// Yields all entries in increasing key order.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
-        let records = self.sort_records();
+    /// Yields the entries of `records`.
+    pub fn iter_entries(&self, records: Vec<SortedRecord>) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
         (0..records.len()).map(move |index| {
             if let Some((_, address)) = records.get(index + FLUSH_LOOKAHEAD_COUNT) {
                 self.arena.prefetch_record(*address);
@@ -204,7 +239,7 @@ impl Partition {
     pub fn find_range(&self, start: &[u8], end: &[u8]) -> btree_map::Range<'_, InlineKey, u32> {
         self.is_scanned.store(true, Ordering::Relaxed);
         let keys = self.ordered_keys.get_or_init(|| {
-            let records = self.sort_records().into_iter().map(|(_, address)| self.arena.get_record(address));
+            let records = self.sort_records(&mut |_| ()).into_iter().map(|(_, address)| self.arena.get_record(address));
             records.map(|record| (InlineKey::new(record.get_key()), record.get_hash())).collect()
         });
         keys.range(InlineKey::new(start)..InlineKey::new(end))

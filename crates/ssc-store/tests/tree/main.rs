@@ -5,6 +5,7 @@ mod faults;
 mod growth;
 mod harness;
 mod network;
+mod pacing;
 mod space;
 mod sync;
 mod tombstones;
