@@ -8,7 +8,7 @@ use ssc_consensus::Block;
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, View};
 
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
-use crate::block_log::{BlockKey, get_block_key};
+use crate::block_log::{BlockKey, BlockLog, get_block_key};
 
 /// The timeout of the first request for the batches of a block. It grows with each attempt.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(150);
@@ -97,9 +97,17 @@ pub(crate) struct Fetch {
 #[derive(Default)]
 pub(crate) struct BlockWindow {
     pub blocks: BTreeMap<BlockKey, WindowBlock>,
+    /// The blocks from the certified chain up to the lock.
+    pub locked_chain: Vec<BlockKey>,
 }
 
 impl BlockWindow {
+    /// Returns the certified block at `height`, or else the one in the chain to the lock.
+    pub fn find_target_digest(&self, log: &BlockLog, height: Height) -> Option<Digest> {
+        let locked_key = || self.locked_chain.iter().copied().find(|key| key.0 == height);
+        log.find_certified_key(height).or_else(locked_key).map(|(_, digest)| digest)
+    }
+
     /// Adds a block, with the batches that other blocks of the window already have.
     pub fn insert(&mut self, mut entry: WindowBlock) -> &mut WindowBlock {
         entry.fill(|digest| self.find_batch(digest));

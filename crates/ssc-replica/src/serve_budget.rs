@@ -15,6 +15,8 @@ const ITEM_OVERHEAD_BYTES: u64 = 2048;
 
 #[derive(Clone, Default)]
 pub(crate) struct ServeBudget {
+    /// The number of running jobs that serve its state sync.
+    pub sync_job_count: usize,
     /// When the charges so far are paid off.
     paid_time: MonotonicTime,
 }

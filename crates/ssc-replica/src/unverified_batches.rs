@@ -81,12 +81,14 @@ pub(crate) struct UnverifiedBatches {
     /// In the order of their arrival.
     entries: Vec<ReceivedBatch>,
     pub attestations: Attestations,
+    /// Whether a verification has finished since the last chance to propose.
+    has_just_verified: bool,
 }
 
 impl UnverifiedBatches {
     pub fn new(own_member: MemberIndex, group: &ssc_types::Group) -> Self {
         let attestations = Attestations::new(group.members.len(), group.get_fault_tolerance());
-        Self { own_member, entries: Vec::new(), attestations }
+        Self { own_member, entries: Vec::new(), has_just_verified: false, attestations }
     }
 
     pub fn iter_entries(&self) -> std::slice::Iter<'_, ReceivedBatch> {
@@ -100,6 +102,11 @@ impl UnverifiedBatches {
     /// Returns whether this replica has yet to start or to finish the verification of a batch.
     pub fn has_pending_verification(&self) -> bool {
         self.entries.iter().any(|entry| matches!(entry.stage, Stage::Queued | Stage::Verifying))
+    }
+
+    /// Returns whether a proposal waits for a verification. It waits for one only, because batches may keep arriving.
+    pub fn poll_proposal_wait(&mut self) -> bool {
+        !std::mem::take(&mut self.has_just_verified) && self.has_pending_verification()
     }
 
     /// Iterates over the senders of the batches that wait for attestations.
@@ -195,6 +202,7 @@ impl UnverifiedBatches {
 
     /// Records the verdict on the batch `digest`, and returns its entry. An invalid batch is removed.
     pub fn finish_verification(&mut self, digest: &Digest, is_valid: bool) -> ReceivedBatch {
+        self.has_just_verified = true;
         let index = self.entries.iter().position(|entry| entry.batch.digest == *digest);
         let index = index.expect("a batch stays until its verification ends");
         if !is_valid {

@@ -32,7 +32,7 @@ impl Replica {
                 Ok(AdminReply::Progress { is_finished: false })
             }
             AdminCommand::SetDraining(true) => {
-                if self.drain_deadline.is_none() && !is_own_key {
+                if !self.availability.is_draining() && !is_own_key {
                     if !self.approvals.add_approval(now.monotonic, &registry.operators, identity.key, &command) {
                         return Ok(AdminReply::Progress { is_finished: false });
                     }
@@ -87,7 +87,7 @@ impl Replica {
         ReplicaStatus {
             replica: self.config.id,
             phase: match self.get_phase(now) {
-                ReplicaPhase::Serving if self.drain_deadline.is_some() => ReplicaPhase::Draining,
+                ReplicaPhase::Serving if self.availability.is_draining() => ReplicaPhase::Draining,
                 phase => phase,
             },
             epoch: self.get_history().get_registry().get_scope(self.config.id.group).epoch,
@@ -123,7 +123,7 @@ impl Replica {
         ReplicaDetails {
             counters: self.counters,
             durations: self.durations,
-            admission_percent: self.admission.get_queue_percent(now.monotonic),
+            admission_percent: self.clients.admission.get_queue_percent(now.monotonic),
             storage_bytes: status.map_or(0, |status| status.storage_bytes),
             storage_limit_bytes: self.get_applied_registry().limits.group_storage_bytes,
             disk_required_bytes: status.map_or(0, |status| status.required_disk_bytes),

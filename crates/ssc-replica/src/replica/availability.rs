@@ -1,12 +1,31 @@
 //! The phase of a replica, which decides whether it accepts requests and carries streams.
 
 use ssc_consensus::Phase;
-use ssc_types::{Now, ReplicaPhase};
+use ssc_types::{MonotonicTime, Now, ReplicaPhase};
 
 use super::Replica;
 
 /// How far the applied block time may trail the certified one while the replica accepts requests.
 const MAX_SERVING_LAG_MS: u64 = 1000;
+
+/// Whether the replica takes work, and the times from which that follows.
+pub(super) struct Availability {
+    pub is_serving: bool,
+    /// Set during a drain: when the admitted requests are given back to their clients.
+    pub drain_deadline: Option<MonotonicTime>,
+    /// When a block was last applied, or there was last no work.
+    pub last_progress_time: MonotonicTime,
+}
+
+impl Availability {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self { is_serving: false, drain_deadline: None, last_progress_time: now }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain_deadline.is_some()
+    }
+}
 
 impl Replica {
     pub(super) fn is_lagging(&self) -> bool {
@@ -28,7 +47,7 @@ impl Replica {
             return ReplicaPhase::Syncing;
         }
         let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
-        let is_stalled = now.monotonic > self.last_progress_time + self.config.settings.stall_timeout;
+        let is_stalled = now.monotonic > self.availability.last_progress_time + self.config.settings.stall_timeout;
         let phase = self.consensus.get_status().phase;
         match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
             Phase::Starting => ReplicaPhase::Starting,
@@ -44,14 +63,14 @@ impl Replica {
 
     pub(super) fn update_availability(&mut self, now: Now) {
         if self.pool.is_empty() {
-            self.last_progress_time = now.monotonic;
+            self.availability.last_progress_time = now.monotonic;
         }
         let phase = self.get_phase(now);
-        if self.is_serving != (phase == ReplicaPhase::Serving) {
-            self.is_serving = !self.is_serving;
+        if self.availability.is_serving != (phase == ReplicaPhase::Serving) {
+            self.availability.is_serving = !self.availability.is_serving;
             tracing::info!(?phase, height = self.log.get_certified_height(), "availability changed");
-            self.exchange.set_active(now, self.is_serving);
-            if !self.is_serving {
+            self.exchange.set_active(now, self.availability.is_serving);
+            if !self.availability.is_serving {
                 self.decline_all_requests();
             }
         }

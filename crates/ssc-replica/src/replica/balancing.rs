@@ -31,7 +31,7 @@ impl Replica {
         ControllerStatus {
             is_pausing: !self.pacer.get_pause().is_zero(),
             is_slow: self.load_balancer.is_slow(),
-            is_window_reduced: self.admission.is_window_reduced(),
+            is_window_reduced: self.clients.admission.is_window_reduced(),
             resignation_count: self.load_balancer.resignation_count,
         }
     }
@@ -93,7 +93,7 @@ impl Replica {
     pub(super) fn balance_load(&mut self) {
         self.write_throttle
             .set_peers_slow(self.load_balancer.count_slow_disks() + 1 >= self.config.get_group().get_quorum_size());
-        if (self.is_behind() || self.drain_deadline.is_some()) && self.load_balancer.observe_lag() {
+        if (self.is_behind() || self.availability.is_draining()) && self.load_balancer.observe_lag() {
             self.outbox.broadcast(&self.build_load_report());
         }
         self.exchange.set_standby_members(self.load_balancer.iter_standby_members(self.consensus.get_status().leader));

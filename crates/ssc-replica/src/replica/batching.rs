@@ -6,31 +6,19 @@ use std::time::Duration;
 use rand::Rng;
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
-use ssc_types::{
-    Action, ClientMessage, DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Now, Request, ServerMessage,
-};
+use ssc_types::{Action, ClientMessage, DeclineReason, MonotonicTime, Now, Request, ServerMessage};
 
 use super::Replica;
 use crate::action::{ClientId, Work};
 use crate::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
+use crate::clients::{RETRY_AFTER_MS, get_shedding_reason};
 use crate::message::PeerMessage;
 use crate::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
 use crate::request_queue::{FlowId, QueuedRequest};
 use crate::waiters::Waiter;
 
-/// The delay that an overloaded replica asks of its clients.
-const RETRY_AFTER_MS: u32 = 50;
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
-
-/// The client of an `Overloaded` replica holds back its requests for all services.
-fn get_shedding_reason(flow: FlowId) -> DeclineReason {
-    if flow.is_for_dominant_service {
-        DeclineReason::ServiceOverloaded
-    } else {
-        DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS }
-    }
-}
 
 impl Replica {
     /// Handles a message of an anonymous client.
@@ -54,12 +42,12 @@ impl Replica {
 
     fn submit_request(&mut self, now: Now, waiter: Waiter, request: Request) {
         match self.admit_request(now.monotonic, waiter, &request) {
-            Ok(_) if self.held_deployments.can_hold(&request) && self.is_preloading() => {
-                self.held_deployments.push_request(waiter, request);
+            Ok(_) if self.clients.held_deployments.can_hold(&request) && self.is_preloading() => {
+                self.clients.held_deployments.push_request(waiter, request);
             }
             Ok(flow) => {
                 let id = request.compute_id(self.config.registry.cluster, self.config.id.group);
-                self.request_queue.push_request(flow, QueuedRequest::new(now.monotonic, waiter, id, request));
+                self.clients.request_queue.push_request(flow, QueuedRequest::new(now.monotonic, waiter, id, request));
             }
             Err(reason) => self.decline_request(waiter, reason),
         }
@@ -67,36 +55,28 @@ impl Replica {
 
     /// Records time in which the driver has worked for the replica, and has waited neither for input nor for a log write.
     pub fn observe_busy_time(&mut self, duration: Duration) {
-        self.admission.observe_busy_time(duration);
+        self.clients.admission.observe_busy_time(duration);
     }
 
     /// Applies the checks that cost less than the signature, and returns the flow of `request`.
     fn admit_request(
         &mut self,
         now: MonotonicTime,
-        Waiter { client, tag }: Waiter,
+        waiter: Waiter,
         request: &Request,
     ) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
-        let is_admitting = self.is_serving && self.drain_deadline.is_none() && !self.is_behind();
+        let is_admitting = self.availability.is_serving && !self.availability.is_draining() && !self.is_behind();
         let Some(status) = self.state.get_executor_status().filter(|_| is_admitting) else {
             return Err(DeclineReason::Unavailable);
         };
-        if self.waiters.get_count() >= settings.max_waiter_count {
+        if self.clients.waiters.get_count() >= settings.max_waiter_count {
             return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
         }
         if matches!(&request.action, Action::Update(call) if status.is_service_backlogged(&call.service)) {
             return Err(DeclineReason::ServiceOverloaded);
         }
-        let max_cost_us = self.admission.get_queue_cost_us(now);
-        let is_congested = self.admission.is_overloaded(now) || 2 * self.request_queue.get_cost_us() >= max_cost_us;
-        let call = request.action.get_call().filter(|_| is_congested);
-        let is_for_dominant_service = call.is_some_and(|call| self.request_queue.observe_service(&call.service));
-        let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service };
-        if !self.request_queue.has_capacity(flow, max_cost_us) {
-            self.admission.observe_shedding(now);
-            return Err(get_shedding_reason(flow));
-        }
+        let flow = self.clients.assign_flow(now, waiter, request)?;
         validate_request(registry, self.config.id.group, request)
             .map(|()| flow)
             .map_err(|error| DeclineReason::Invalid(error.to_string()))
@@ -111,18 +91,18 @@ impl Replica {
 
     /// Declines the requests whose wait is over at `time`.
     pub(super) fn decline_waiters(&mut self, time: MonotonicTime, reason: DeclineReason) {
-        for waiter in self.waiters.remove_expired(time) {
+        for waiter in self.clients.waiters.remove_expired(time) {
             self.decline_request(waiter, reason.clone());
         }
     }
 
     pub(super) fn decline_all_requests(&mut self) {
-        self.subscribers.end_all_leases(&mut self.outbox);
+        self.clients.subscribers.end_all_leases(&mut self.outbox);
         self.decline_waiters(MonotonicTime::MAX, DeclineReason::Unavailable);
-        for (waiter, _) in self.held_deployments.take_requests() {
+        for (waiter, _) in self.clients.held_deployments.take_requests() {
             self.decline_request(waiter, DeclineReason::Unavailable);
         }
-        for queued in self.request_queue.take_requests(u64::MAX, usize::MAX) {
+        for queued in self.clients.request_queue.take_requests(u64::MAX, usize::MAX) {
             self.decline_request(queued.waiter, DeclineReason::Unavailable);
         }
     }
@@ -133,25 +113,27 @@ impl Replica {
     /// are large, requests get a batch of their own, which a block can contain before those slices.
     pub(super) fn send_own_batch(&mut self, now: Now) {
         if !self.is_preloading() {
-            for (waiter, request) in self.held_deployments.take_requests() {
+            for (waiter, request) in self.clients.held_deployments.take_requests() {
                 self.submit_request(now, waiter, request);
             }
         }
-        self.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
-        if let Some(expiry_time) = self.admission.get_expiry_time(now.monotonic) {
-            for (flow, waiter) in self.request_queue.remove_expired(expiry_time) {
-                self.admission.observe_shedding(now.monotonic);
+        self.clients.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
+        if let Some(expiry_time) = self.clients.admission.get_expiry_time(now.monotonic) {
+            for (flow, waiter) in self.clients.request_queue.remove_expired(expiry_time) {
+                self.clients.admission.observe_shedding(now.monotonic);
                 self.decline_request(waiter, get_shedding_reason(flow));
             }
         }
-        self.admission.follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
-        let batch_cost_us = self.admission.get_batch_cost_us();
+        self.clients
+            .admission
+            .follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
+        let batch_cost_us = self.clients.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
-        let has_requests = !self.request_queue.is_empty() && self.admission.has_batch_capacity();
-        if !self.is_serving || self.batch_job_count > 0 || !(has_slices || has_requests) {
+        let has_requests = !self.clients.request_queue.is_empty() && self.clients.admission.has_batch_capacity();
+        if !self.availability.is_serving || self.clients.batch_job_count > 0 || !(has_slices || has_requests) {
             return;
         }
-        let is_full = has_requests && self.request_queue.get_cost_us() >= batch_cost_us;
+        let is_full = has_requests && self.clients.request_queue.get_cost_us() >= batch_cost_us;
         if !is_full && !self.check_due(now, self.pacer.get_next_batch_time()) {
             return;
         }
@@ -166,14 +148,14 @@ impl Replica {
         }
         if has_requests {
             let max_cost_us = limit_request_cost_us(batch_cost_us, slices.len());
-            let requests = self.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
+            let requests = self.clients.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
             self.start_own_batch(now, requests, slices);
         }
     }
 
     /// Ends the wait of the leader for the batch of this replica.
     pub(super) fn send_ready(&mut self, now: Now) {
-        if self.batch_job_count == 0
+        if self.clients.batch_job_count == 0
             && self.pacer.get_ready_time().is_some_and(|time| self.check_due(now, time))
             && let Some(height) = self.pacer.take_ready_height()
             && let leader = self.consensus.get_status().leader
@@ -204,14 +186,14 @@ impl Replica {
     /// Registers the waiters of the valid requests, declines the others, and broadcasts the batch.
     pub(super) fn handle_own_batch(&mut self, now: Now, result: OwnBatchResult) {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        self.batch_job_count -= 1;
+        self.clients.batch_job_count -= 1;
         for CheckedRequest { id, waiter, admission_time, is_valid } in result.requests {
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
-            } else if !self.is_serving {
+            } else if !self.availability.is_serving {
                 self.decline_request(waiter, DeclineReason::Unavailable);
-            } else if let Some(displaced) = self.waiters.insert(admission_time, id, waiter) {
+            } else if let Some(displaced) = self.clients.waiters.insert(admission_time, id, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);
             }
         }
@@ -220,7 +202,7 @@ impl Replica {
             self.broadcast_batch(now, batch);
         }
         if let Some(requests) = result.batched_requests {
-            self.admission.insert_batch(now.monotonic, requests);
+            self.clients.admission.insert_batch(now.monotonic, requests);
         }
     }
 }

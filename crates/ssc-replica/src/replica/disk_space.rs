@@ -44,7 +44,7 @@ fn is_significant(change_bytes: u64, capacity_bytes: u64, required_bytes: u64) -
 
 impl Replica {
     pub(super) fn monitor_disk(&mut self, now: Now) {
-        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.is_serving) else { return };
+        let Some(pipeline) = self.state.get_pipeline().filter(|_| self.availability.is_serving) else { return };
         let (executor, height) = (&pipeline.executor, pipeline.get_applied_header().height);
         let required_bytes = executor.get_status().required_disk_bytes;
         if std::mem::take(&mut self.disk_monitor.is_report_pending) {

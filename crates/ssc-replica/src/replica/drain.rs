@@ -12,9 +12,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 impl Replica {
     /// Starts or cancels a drain. A repeated call changes nothing.
     pub fn set_draining(&mut self, now: Now, is_draining: bool) {
-        if self.drain_deadline.is_some() != is_draining {
+        if self.availability.is_draining() != is_draining {
             tracing::info!(is_draining, "the drain state changed");
-            self.drain_deadline = is_draining.then_some(now.monotonic + REQUEST_TIMEOUT);
+            self.availability.drain_deadline = is_draining.then_some(now.monotonic + REQUEST_TIMEOUT);
             self.wake_at(now.monotonic);
         }
     }
@@ -23,15 +23,14 @@ impl Replica {
     pub fn is_ready_to_stop(&self) -> bool {
         let has_successor = self.config.get_group().members.len() > 1;
         let must_hand_over = has_successor && self.consensus.get_status().leader == self.config.id.member;
-        self.drain_deadline.is_some()
-            && !(self.is_serving && must_hand_over)
-            && self.request_queue.is_empty()
-            && self.waiters.get_count() + self.batch_job_count + self.reply_job_count == 0
+        self.availability.is_draining()
+            && !(self.availability.is_serving && must_hand_over)
+            && !self.clients.has_unanswered_requests()
     }
 
     pub(super) fn advance_drain(&mut self, now: Now) {
-        self.consensus.set_draining(now, self.drain_deadline.is_some());
-        if self.drain_deadline.is_some_and(|deadline| self.check_due(now, deadline)) {
+        self.consensus.set_draining(now, self.availability.is_draining());
+        if self.availability.drain_deadline.is_some_and(|deadline| self.check_due(now, deadline)) {
             // Unlike `Unavailable`, this reason tells a client that its request may be running.
             self.decline_waiters(Duration::MAX, DeclineReason::WaitExpired);
             self.decline_all_requests();

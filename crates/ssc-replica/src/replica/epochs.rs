@@ -7,18 +7,34 @@
 use std::collections::BTreeMap;
 
 use ssc_consensus::{ConsensusConfig, PastEpoch, Phase};
-use ssc_crypto::RegistryHistory;
+use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
 
 use super::Replica;
+use super::key_generation::Participation;
 use super::share_recovery::LostShare;
 use crate::action::Action;
 use crate::config::ReplicaConfig;
 use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
 
-/// The epoch that each connected member or joining member has announced, or else that of the genesis.
-pub(super) type PeerEpochs = BTreeMap<MemberIndex, Epoch>;
+/// The epochs of the peers, and the ways in which this replica gets its key share.
+pub(super) struct Membership {
+    /// The epoch that each connected member or joining member has announced, or else that of the genesis.
+    pub peer_epochs: BTreeMap<MemberIndex, Epoch>,
+    pub participation: Participation,
+    pub lost_share: LostShare,
+}
+
+impl Membership {
+    pub fn new(secret_source: RandomSource) -> Self {
+        Self {
+            peer_epochs: BTreeMap::new(),
+            participation: Participation::new(secret_source),
+            lost_share: LostShare::default(),
+        }
+    }
+}
 
 /// Returns the configuration for the newest epoch of `history`, to which the keys of `config` must belong.
 pub(super) fn build_consensus_config(config: &ReplicaConfig, history: &RegistryHistory) -> ConsensusConfig {
@@ -65,7 +81,7 @@ impl Replica {
     /// Returns whether consensus is in `phase` only because it has just restarted for a new epoch. The replica then keeps
     /// its clients and streams, as it does during a view change.
     pub(super) fn is_serving_through_handover(&self, phase: Phase) -> bool {
-        self.is_serving
+        self.availability.is_serving
             && match phase {
                 Phase::Starting | Phase::CatchingUp => true,
                 Phase::Observing => {
@@ -85,12 +101,13 @@ impl Replica {
             let transcript = self.state.get_executor_status()?.find_key_generation(&key)?;
             Some(pending.secret.compute_key_share(transcript, self.config.id.member))
         });
-        let recovered_share = self.lost_share.recovered_share.take().filter(|share| share.get_group_key() == key);
+        let recovered_share =
+            self.membership.lost_share.recovered_share.take().filter(|share| share.get_group_key() == key);
         let derivation = derivation.or(recovered_share.map(Some));
         if !is_new_epoch && derivation.is_none() {
             return Ok(());
         }
-        self.lost_share = LostShare::default();
+        self.membership.lost_share = LostShare::default();
         let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
         let keys = &mut self.config.keys;
         keys.pending_secret.take_if(|pending| pending.epoch < epoch || derivation.is_some());
@@ -100,8 +117,8 @@ impl Replica {
         let config = build_consensus_config(&self.config, self.get_history());
         tracing::info!(epoch, has_key_share = config.key_share.is_some(), "the replica enters the epoch");
         self.consensus.reconfigure(now, config);
-        self.held_messages.clear();
-        self.locked_chain.clear();
+        self.log_writer.discard_held_messages();
+        self.window.locked_chain.clear();
         self.unverified_batches.attestations.reset_all_members();
         let start_height = self.consensus.get_certified_height();
         self.window.blocks.retain(|&(height, _), _| height <= start_height);
@@ -109,7 +126,7 @@ impl Replica {
             .filter(|peer| *peer != self.config.id.member)
             .collect::<Vec<_>>()
         {
-            if self.peer_epochs.contains_key(&peer) {
+            if self.membership.peer_epochs.contains_key(&peer) {
                 self.greet_peer(now, peer);
             } else {
                 self.consensus.handle_peer_disconnected(now, peer);
@@ -124,12 +141,12 @@ impl Replica {
 
     /// Returns whether the consensus messages of `peer` belong to the epoch of this replica.
     pub(super) fn is_in_own_epoch(&self, peer: MemberIndex) -> bool {
-        peer < JOINING_MEMBER_OFFSET && self.peer_epochs.get(&peer) == Some(&self.get_epoch())
+        peer < JOINING_MEMBER_OFFSET && self.membership.peer_epochs.get(&peer) == Some(&self.get_epoch())
     }
 
     /// Handles a new connection to a member or a joining member.
     pub(super) fn add_group_peer(&mut self, now: Now, peer: MemberIndex) {
-        self.peer_epochs.insert(peer, self.config.get_group().epoch);
+        self.membership.peer_epochs.insert(peer, self.config.get_group().epoch);
         self.greet_peer(now, peer);
     }
 
@@ -145,7 +162,9 @@ impl Replica {
     }
 
     pub(super) fn handle_peer_epoch(&mut self, now: Now, peer: MemberIndex, epoch: Epoch) {
-        if let Some(known_epoch) = self.peer_epochs.get_mut(&peer).filter(|known_epoch| **known_epoch < epoch) {
+        if let Some(known_epoch) =
+            self.membership.peer_epochs.get_mut(&peer).filter(|known_epoch| **known_epoch < epoch)
+        {
             *known_epoch = epoch;
             if self.is_in_own_epoch(peer) {
                 self.consensus.handle_peer_connected(now, peer);
@@ -169,7 +188,7 @@ impl Replica {
 
     /// Sends `certificate` to the peers that take no part in consensus.
     pub(super) fn forward_certificate(&mut self, certificate: &Certificate) {
-        let observers = self.peer_epochs.keys().copied().filter(|peer| !self.is_in_own_epoch(*peer));
+        let observers = self.membership.peer_epochs.keys().copied().filter(|peer| !self.is_in_own_epoch(*peer));
         for peer in Vec::from_iter(observers) {
             self.outbox.send_member(peer, &PeerMessage::Certificate(Box::new(certificate.clone())));
         }

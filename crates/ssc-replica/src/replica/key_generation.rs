@@ -62,20 +62,22 @@ impl Replica {
             return;
         }
         // A replica that held a share and no durable safety record would be recovering after a power loss.
-        if self.log.log.get_synced_end() < *self.participation.log_position.get_or_insert(self.log.log.get_end()) {
+        if self.log.log.get_synced_end()
+            < *self.membership.participation.log_position.get_or_insert(self.log.log.get_end())
+        {
             return;
         }
         let step = Some((attempt.start_height, attempt.transcript.get_phase()));
-        if self.participation.step != step {
-            self.participation.message = self.build_key_generation_message(&attempt);
-            (self.participation.step, self.participation.send_time) = (step, now.monotonic);
+        if self.membership.participation.step != step {
+            self.membership.participation.message = self.build_key_generation_message(&attempt);
+            (self.membership.participation.step, self.membership.participation.send_time) = (step, now.monotonic);
         }
-        let Some(message) = self.participation.message.clone() else { return };
-        if !self.check_due(now, self.participation.send_time) {
+        let Some(message) = self.membership.participation.message.clone() else { return };
+        if !self.check_due(now, self.membership.participation.send_time) {
             return;
         }
-        self.participation.send_time = now.monotonic + RESEND_INTERVAL;
-        self.wake_at(self.participation.send_time);
+        self.membership.participation.send_time = now.monotonic + RESEND_INTERVAL;
+        self.wake_at(self.membership.participation.send_time);
         if self.has_own_key(&self.get_newest_group().members) {
             self.submit_key_generation_message(now, Box::new(message));
         } else {
@@ -86,7 +88,7 @@ impl Replica {
     fn build_key_generation_message(&mut self, attempt: &KeyGenerationAttempt) -> Option<KeyGenerationMessage> {
         let KeyGenerationAttempt { epoch, start_height, ref transcript, .. } = *attempt;
         if self.config.keys.pending_secret.is_none() {
-            let secret = KeyGenerationSecret::generate(&mut self.participation.secret_source);
+            let secret = KeyGenerationSecret::generate(&mut self.membership.participation.secret_source);
             self.config.keys.pending_secret = Some(PendingSecret { epoch, secret });
             self.save_keys();
         }

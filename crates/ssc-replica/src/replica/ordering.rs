@@ -7,7 +7,7 @@ use rand::Rng;
 use ssc_consensus::{Action, Block, Message, Recipient};
 use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now};
 
-use super::{HeldMessage, Replica};
+use super::Replica;
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
 use crate::block_log::get_block_key;
 use crate::block_window::WindowBlock;
@@ -25,8 +25,6 @@ const MAX_WINDOW_BLOCK_COUNT: Height = 64;
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// If all senders have a batch of this cost, the leader proposes without waiting for the previous certificate.
 const LARGE_BATCH_COST_US: u64 = 5000;
-/// Only a stalled disk lets this many messages wait for it. Further ones are dropped, as by a closed connection.
-const MAX_HELD_MESSAGE_COUNT: usize = 4096;
 
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
@@ -40,9 +38,8 @@ impl Replica {
             self.report_locked_headers(now);
             let has_work = !self.pool.is_empty() || self.has_runnable_work(now);
             self.consensus.set_has_work(now, has_work);
-            let synced_end = self.log.log.get_synced_end();
-            while let Some(held) = self.held_messages.pop_front_if(|held| held.position <= synced_end) {
-                self.send_consensus_message(now, held.recipient, held.message);
+            while let Some((recipient, message)) = self.log_writer.poll_durable_message(&self.log.log) {
+                self.send_consensus_message(now, recipient, message);
             }
             let Some(action) = self.consensus.poll_action() else { return Ok(()) };
             self.perform_action(now, action)?;
@@ -53,13 +50,12 @@ impl Replica {
         match action {
             Action::Send { message: Message::Vote { vote, .. }, .. } if self.reports_unseen_step(now, vote.block) => {}
             Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
-            Action::Send { after_persist: true, .. } if self.held_messages.len() >= MAX_HELD_MESSAGE_COUNT => {}
             Action::Send { to, message, after_persist: true } => {
-                self.held_messages.push_back(HeldMessage { position: self.log.log.get_end(), recipient: to, message });
+                self.log_writer.hold_message(&self.log.log, to, message)
             }
             Action::Persist(safety) => {
                 self.log.append_safety(safety);
-                self.log_write_deadline = Some(now.monotonic);
+                self.log_writer.request_write(now.monotonic);
             }
             Action::StorePayload(block) => match (self.consensus.get_status().view, self.track_block(now, &block)?) {
                 (view, Some(entry)) => {
@@ -69,7 +65,7 @@ impl Replica {
                 (_, None) => self.consensus.handle_payload_invalid(now, block.get_digest()),
             },
             Action::Execute(blocks) => {
-                self.locked_chain = blocks.iter().map(|block| get_block_key(block)).collect();
+                self.window.locked_chain = blocks.iter().map(|block| get_block_key(block)).collect();
                 for block in &blocks {
                     self.track_block(now, block)?;
                     self.pacer.observe_lock(now.monotonic, block.height);
@@ -142,7 +138,9 @@ impl Replica {
     fn store_complete_blocks(&mut self, now: Now) {
         let view = self.consensus.get_status().view;
         self.window.blocks.retain(|key @ &(height, digest), entry| {
-            if entry.request_view < view && height > self.log.get_certified_height() && !self.locked_chain.contains(key)
+            if entry.request_view < view
+                && height > self.log.get_certified_height()
+                && !self.window.locked_chain.contains(key)
             {
                 return false;
             }
@@ -180,7 +178,7 @@ impl Replica {
             let entry = self.window.blocks.get(&get_block_key(block));
             let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
-            self.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
+            self.clients.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
             self.pacer.observe_block_cost(cost_us);
             let has_capacity = self.write_throttle.find_max_block_bytes().is_none()
                 && 2 * cost_us < MAX_BLOCK_COST_US
@@ -223,6 +221,9 @@ impl Replica {
     }
 
     pub(super) fn propose_block(&mut self, now: Now) {
+        if self.clients.batch_job_count > 0 || self.unverified_batches.poll_proposal_wait() {
+            return;
+        }
         let is_clock_stepped = self.detect_clock_step(now);
         let Some(slot) = self.consensus.can_propose() else { return };
         let mut list = BatchList { batches: Vec::new(), is_clock_stepped };
@@ -260,7 +261,7 @@ impl Replica {
         if self.leader_monitor.start_probe(now.monotonic, serial_number) {
             self.outbox.broadcast(&PeerMessage::Ping(serial_number));
         }
-        if self.is_serving && self.leader_monitor.is_leader_suspected(now.monotonic) {
+        if self.availability.is_serving && self.leader_monitor.is_leader_suspected(now.monotonic) {
             self.consensus.suspect_leader(now);
             self.wake_at(now.monotonic);
         }

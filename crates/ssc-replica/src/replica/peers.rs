@@ -35,7 +35,7 @@ impl Replica {
     /// Handles the loss of the connection to `peer`.
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
         if peer.group == self.config.id.group {
-            self.peer_epochs.remove(&peer.member);
+            self.membership.peer_epochs.remove(&peer.member);
         }
         if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
             return;

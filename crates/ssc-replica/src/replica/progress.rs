@@ -2,21 +2,15 @@
 
 use std::time::Duration;
 
-use ssc_types::{Certificate, ClockStatus, DeclineReason, Digest, Height, MIN_CLOCK_STEP_MS, Now};
+use ssc_types::{Certificate, ClockStatus, DeclineReason, Height, MIN_CLOCK_STEP_MS, Now};
 
 use super::Replica;
 use crate::action::Work;
-use crate::block_log::{BlockKey, BlockLog, get_block_key};
+use crate::block_log::{BlockKey, get_block_key};
 use crate::error::ReplicaError;
 use crate::pipeline::{BlockResult, ExecutionResult, Pipeline};
 use crate::reply_job::ReplyJob;
 use crate::waiters::Waiter;
-
-/// Returns the block to execute at `height`: the certified one, or else the one below the lock.
-fn find_target_digest(log: &BlockLog, locked_chain: &[BlockKey], height: Height) -> Option<Digest> {
-    let locked_key = || locked_chain.iter().copied().find(|key| key.0 == height);
-    log.find_certified_key(height).or_else(locked_key).map(|(_, digest)| digest)
-}
 
 impl Replica {
     pub(super) fn get_applied_height(&self) -> Option<Height> {
@@ -50,7 +44,7 @@ impl Replica {
     pub(super) fn find_next_block(&self) -> Option<BlockKey> {
         let pipeline = self.state.get_pipeline()?;
         let parent = &pipeline.executor.get_status().header;
-        let key = match find_target_digest(&self.log, &self.locked_chain, parent.height + 1) {
+        let key = match self.window.find_target_digest(&self.log, parent.height + 1) {
             Some(digest) => (parent.height + 1, digest),
             None => {
                 let block = self.consensus.get_voted_proposal()?;
@@ -65,7 +59,7 @@ impl Replica {
     pub(super) fn start_execution(&mut self, now: Now) -> Result<(), ReplicaError> {
         if let Some(key) = self.poll_executable_block(now) {
             // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
-            let certificate = if self.is_serving { None } else { self.log.read_certificate(key)? };
+            let certificate = if self.availability.is_serving { None } else { self.log.read_certificate(key)? };
             let reply_root = certificate.map(|certificate| certificate.header.reply_root);
             let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
             let job = pipeline.start_execution(now, &self.window.blocks[&key], reply_root, self.thread_count);
@@ -105,7 +99,7 @@ impl Replica {
     /// Gives consensus the headers of the executed blocks that are locked. It signs no other ones (C3).
     pub(super) fn report_locked_headers(&mut self, now: Now) {
         let Some(pipeline) = self.state.get_pipeline_mut() else { return };
-        let get_digest = |height| find_target_digest(&self.log, &self.locked_chain, height);
+        let get_digest = |height| self.window.find_target_digest(&self.log, height);
         while let Some(header) = pipeline.poll_locked_header(get_digest) {
             if header.height > self.log.get_certified_height() {
                 self.consensus.handle_executed(now, header);
@@ -124,7 +118,7 @@ impl Replica {
     /// Discards executed forks, and applies the executed blocks that are certified.
     pub(super) fn apply_blocks(&mut self, now: Now) -> Result<(), ReplicaError> {
         if let Some(pipeline) = self.state.get_pipeline_mut() {
-            let result = pipeline.discard_fork(|height| find_target_digest(&self.log, &self.locked_chain, height));
+            let result = pipeline.discard_fork(|height| self.window.find_target_digest(&self.log, height));
             self.handle_execution_result(now, result)?;
         }
         while let Some(pipeline) = self.state.get_pipeline_mut()
@@ -138,13 +132,13 @@ impl Replica {
                 let (computed, certified) = (Box::new(header.clone()), Box::new(certified.clone()));
                 // A replay needs the block and its certificate, so they become durable first.
                 if self.log.log.get_synced_end() < *pipeline.divergence_log_end.get_or_insert(self.log.log.get_end()) {
-                    self.log_write_deadline = Some(now.monotonic);
+                    self.log_writer.request_write(now.monotonic);
                     return Ok(());
                 }
                 return Err(ReplicaError::Diverged { computed, certified });
             }
             if header.checkpoint != pipeline.get_applied_header().checkpoint {
-                self.checkpoint_certificate_end = self.log.log.get_end();
+                self.log_writer.observe_checkpoint_certificate(&self.log.log);
             }
             let result = pipeline.apply_block();
             let block = &result.block;
@@ -152,7 +146,7 @@ impl Replica {
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();
-            self.last_progress_time = now.monotonic;
+            self.availability.last_progress_time = now.monotonic;
             self.release_results(now, result, certificate);
         }
         Ok(())
@@ -161,7 +155,7 @@ impl Replica {
     fn release_results(&mut self, now: Now, result: BlockResult, certificate: Option<Certificate>) {
         let BlockResult { mut block, segments } = result;
         // A replay or a catch-up would show as a burst of load.
-        if self.is_serving {
+        if self.availability.is_serving {
             self.counters.inducted_message_count += block.statistics.inducted_message_count;
             self.counters.refused_call_count += block.statistics.refused_call_count;
             self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
@@ -172,11 +166,12 @@ impl Replica {
             self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
             self.counters.transaction_count += block.statistics.transaction_count;
         }
-        self.admission.observe_backlog(block.statistics.backlogged_service_count);
+        self.clients.admission.observe_backlog(block.statistics.backlogged_service_count);
         let signature = certificate.as_ref().map(|certificate| certificate.signature);
-        self.subscribers.send_events(&mut self.outbox, &mut block, signature);
-        let leases = self.waiters.assign_leases(std::mem::take(&mut block.leases));
-        let replies_by_client = self.waiters.take_replies(now.monotonic, &mut block, &mut self.durations.request);
+        self.clients.subscribers.send_events(&mut self.outbox, &mut block, signature);
+        let leases = self.clients.waiters.assign_leases(std::mem::take(&mut block.leases));
+        let replies_by_client =
+            self.clients.waiters.take_replies(now.monotonic, &mut block, &mut self.durations.request);
         let Some(certificate) = certificate else {
             // Only a descendant's certificate covers the block. A second submission certifies the outcomes again.
             for (client, replies) in replies_by_client {
@@ -196,7 +191,7 @@ impl Replica {
         // A grant must precede the events of later blocks.
         self.outbox.actions.extend(job.run());
         for (client, lease) in leases {
-            self.subscribers.insert_lease(&mut self.outbox, client, &lease);
+            self.clients.subscribers.insert_lease(&mut self.outbox, client, &lease);
         }
     }
 }

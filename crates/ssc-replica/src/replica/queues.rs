@@ -11,15 +11,15 @@ impl Replica {
         let unverified_sizes = self.unverified_batches.iter_entries().map(|entry| entry.batch.encoded.len());
         let block_sizes = self.window.blocks.values().map(|entry| entry.list.compute_size() as usize);
         let mut queues = vec![
-            QueueStatus::from_sizes("admitted_requests", self.request_queue.iter_sizes()),
-            QueueStatus::from_count("waiting_clients", self.waiters.get_count() as u64),
-            QueueStatus::from_count("event_leases", self.subscribers.get_lease_count() as u64),
+            QueueStatus::from_sizes("admitted_requests", self.clients.request_queue.iter_sizes()),
+            QueueStatus::from_count("waiting_clients", self.clients.waiters.get_count() as u64),
+            QueueStatus::from_count("event_leases", self.clients.subscribers.get_lease_count() as u64),
             QueueStatus::from_bytes("received_slices", self.exchange.compute_held_bytes()),
             QueueStatus::from_sizes("unverified_batches", unverified_sizes),
             QueueStatus::from_sizes("pooled_batches", pooled_batches.map(|pooled| pooled.batch.encoded.len())),
             QueueStatus::from_count("consensus_blocks", self.consensus.get_status().uncommitted_block_count as u64),
             QueueStatus::from_sizes("unapplied_blocks", block_sizes),
-            QueueStatus::from_count("unsynced_messages", self.held_messages.len() as u64),
+            QueueStatus::from_count("unsynced_messages", self.log_writer.get_held_message_count() as u64),
             QueueStatus::from_bytes("log_buffer", self.log.log.get_buffered_bytes() as u64),
             QueueStatus::from_bytes("sync_buffer", self.state.get_sync_buffered_bytes() as u64),
         ];

@@ -104,7 +104,8 @@ impl Replica {
     ///
     /// An activation that this build does not support is left out, so a group that lacks the new build keeps running.
     pub(super) fn submit_registry_records(&mut self, now: Now) {
-        if !self.is_serving || !self.registry.submission_time.is_some_and(|time| self.check_due(now, time)) {
+        if !self.availability.is_serving || !self.registry.submission_time.is_some_and(|time| self.check_due(now, time))
+        {
             return;
         }
         let missing = || self.registry.history.iter_missing(self.registry.applied.get_position());

@@ -50,7 +50,7 @@ impl Replica {
             return Ok(());
         }
         let (group_key, helper_count) = (group.key, group.get_quorum_size());
-        if self.lost_share.log_position.is_none() {
+        if self.membership.lost_share.log_position.is_none() {
             tracing::warn!(
                 epoch = self.get_epoch(),
                 "the key file lacks the key share; the replica recovers it from its peers"
@@ -58,25 +58,27 @@ impl Replica {
             self.consensus.mark_lost_key_share();
             self.run_consensus(now)?;
         }
-        if self.log.log.get_synced_end() < *self.lost_share.log_position.get_or_insert(self.log.log.get_end())
-            || !self.check_due(now, self.lost_share.next_attempt_time)
+        if self.log.log.get_synced_end()
+            < *self.membership.lost_share.log_position.get_or_insert(self.log.log.get_end())
+            || !self.check_due(now, self.membership.lost_share.next_attempt_time)
         {
             return Ok(());
         }
-        let peers = Vec::from_iter(self.peer_epochs.keys().copied().filter(|peer| self.is_in_own_epoch(*peer)));
+        let peers =
+            Vec::from_iter(self.membership.peer_epochs.keys().copied().filter(|peer| self.is_in_own_epoch(*peer)));
         let transcript = self.state.get_executor_status().and_then(|status| status.find_key_generation(&group_key));
         let Some(transcript) = transcript.filter(|_| peers.len() >= helper_count) else { return Ok(()) };
         let helpers = BTreeSet::from_iter(peers.into_iter().choose_multiple(&mut self.random, helper_count));
         let keys =
             build_recovery_keys(self.get_history().get_registry(), self.config.id.group, &self.config.keys.identity);
-        self.lost_share.attempt =
-            ShareRecovery::new(&keys, transcript, helpers.clone(), &mut self.participation.secret_source);
-        if let Some(attempt) = &self.lost_share.attempt {
+        self.membership.lost_share.attempt =
+            ShareRecovery::new(&keys, transcript, helpers.clone(), &mut self.membership.participation.secret_source);
+        if let Some(attempt) = &self.membership.lost_share.attempt {
             let message = PeerMessage::ShareRequest(Box::new(attempt.get_request().clone()));
             helpers.into_iter().for_each(|helper| self.outbox.send_member(helper, &message));
         }
-        self.lost_share.next_attempt_time = now.monotonic + ATTEMPT_INTERVAL;
-        self.wake_at(self.lost_share.next_attempt_time);
+        self.membership.lost_share.next_attempt_time = now.monotonic + ATTEMPT_INTERVAL;
+        self.wake_at(self.membership.lost_share.next_attempt_time);
         Ok(())
     }
 
@@ -89,8 +91,10 @@ impl Replica {
         else {
             return;
         };
-        let generator = &mut self.participation.secret_source;
-        for (recipient, contribution) in self.lost_share.helper.handle_request(&keys, share, request, generator) {
+        let generator = &mut self.membership.participation.secret_source;
+        for (recipient, contribution) in
+            self.membership.lost_share.helper.handle_request(&keys, share, request, generator)
+        {
             self.outbox.send_member(recipient, &PeerMessage::ShareContribution(contribution));
         }
     }
@@ -106,13 +110,15 @@ impl Replica {
             build_recovery_keys(self.get_history().get_registry(), self.config.id.group, &self.config.keys.identity);
         let group_key = self.get_newest_group().key;
         if let Some(share) = self.config.keys.group_share.as_ref().filter(|share| share.get_group_key() == group_key) {
-            if let Some((member, sigma)) = self.lost_share.helper.handle_delta(&keys, share, helper, contribution) {
+            if let Some((member, sigma)) =
+                self.membership.lost_share.helper.handle_delta(&keys, share, helper, contribution)
+            {
                 self.outbox.send_member(member, &PeerMessage::ShareContribution(sigma));
             }
-        } else if let Some(attempt) = &mut self.lost_share.attempt
+        } else if let Some(attempt) = &mut self.membership.lost_share.attempt
             && let Some(share) = attempt.handle_sigma(&keys, helper, contribution)
         {
-            self.lost_share.recovered_share = Some(share);
+            self.membership.lost_share.recovered_share = Some(share);
             self.wake_at(now.monotonic);
         }
     }

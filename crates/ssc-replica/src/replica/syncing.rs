@@ -142,7 +142,7 @@ impl Replica {
     }
 
     pub(super) fn serve_sync_request(&mut self, now: Now, peer: MemberIndex, request: SyncRequest) {
-        let job_count = &mut self.serve_job_counts[usize::from(peer)];
+        let job_count = &mut self.serve_budgets[usize::from(peer)].sync_job_count;
         if *job_count >= MAX_SERVE_JOB_COUNT {
             let response = SyncResponse { part: request.part, data: None };
             return self.outbox.send_member(peer, &PeerMessage::SyncResponse(response));
@@ -163,14 +163,13 @@ impl Replica {
         let Some(pipeline) = self.state.get_pipeline_mut() else { return self.run_sync(now) };
         // A checkpoint replaces the log before it, and a lagging peer can fetch it only with its certificate. So that
         // certificate is durable first (S4).
-        let is_certificate_durable = self.log.log.get_synced_end() >= self.checkpoint_certificate_end;
+        let is_certificate_durable = self.log_writer.is_checkpoint_certificate_durable(&self.log.log);
         while let Some(work) = pipeline.executor.poll_background_work(is_certificate_durable) {
             self.outbox.run_job(work);
         }
         if let Some(retention_height) = pipeline.executor.poll_log_retention_height(now.monotonic)
-            && retention_height > self.trimmed_height
+            && self.log_writer.raise_trimmed_height(retention_height)
         {
-            self.trimmed_height = retention_height;
             let safety = self.consensus.get_safety_record().clone();
             let has_trimmed = self.log.trim(retention_height, self.config.settings.log_retention_bytes, safety);
             self.counters.log_trim_count += u64::from(has_trimmed);

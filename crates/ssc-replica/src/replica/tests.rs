@@ -11,12 +11,14 @@ use ssc_crypto::deal_cluster;
 use ssc_execution::Payload;
 use ssc_store::MemoryFileSystem;
 use ssc_types::{
-    Authentication, ClientMessage, DeclineReason, GroupId, Limits, MemberIndex, MethodCall, Nonce, Registry, ReplicaId,
-    Request, ServerMessage, Timestamp, codec,
+    Authentication, ClientMessage, DeclineReason, GroupId, Height, Limits, MemberIndex, MethodCall, Nonce, Registry,
+    ReplicaId, Request, ServerMessage, Timestamp, codec,
 };
 
 use super::*;
+use crate::admission::Admission;
 use crate::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
+use crate::message::PeerMessage;
 use crate::unverified_batches::VerificationJob;
 use crate::{ClientId, Job, Lane};
 
@@ -84,7 +86,7 @@ impl Group {
             (0..4).filter(|peer| *peer != index).for_each(|peer| replica.handle_peer_connected(now, build_id(peer)));
             group.replicas.push(replica);
         }
-        assert!(group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.is_serving)));
+        assert!(group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
         group
     }
 
@@ -200,7 +202,7 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
     {
         let mut group = Group::start();
         let settings = crate::ReplicaSettings { batch_cost_us: 200, queue_cost_us: 4000, ..Default::default() };
-        group.replicas[1].admission = Admission::new(&settings, 4);
+        group.replicas[1].clients.admission = Admission::new(&settings, 4);
         let mut submit_query = |client, tag, service: String| {
             let (now, mut request) = (group.get_now(), group.build_query(0));
             let ssc_types::Action::Query(call) = &mut request.action else { unreachable!() };
@@ -222,7 +224,7 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
             group.run_until(SECOND, |group| collect_reply_tags(group).contains(&light_tag)),
             "client {light_client}"
         );
-        let is_flood_queued = !group.replicas[1].request_queue.is_empty();
+        let is_flood_queued = !group.replicas[1].clients.request_queue.is_empty();
         assert!(is_flood_queued || (light_client, light_tag) == (1, 0), "the other client waited for the whole flood");
         let reasons = Vec::from_iter(group.client_messages.iter().filter_map(|(_, message)| match message {
             ServerMessage::Declined { reason, .. } => Some(*reason == DeclineReason::ServiceOverloaded),
@@ -350,7 +352,7 @@ fn remote_drain_needs_a_threshold_of_operators_and_a_remaining_quorum() {
         let now = group.get_now();
         let result =
             group.replicas[index].handle_admin_command(now, Some(key), ssc_types::AdminCommand::SetDraining(true));
-        result.map(|_| group.replicas[index].drain_deadline.is_some()).map_err(|error| error.to_string())
+        result.map(|_| group.replicas[index].availability.is_draining()).map_err(|error| error.to_string())
     };
     for index in [2, 2, 3] {
         assert_eq!(send_drain(&mut group, index, OPERATOR_KEYS[0]), Ok(false));

@@ -105,7 +105,6 @@ impl Replica {
 
     /// The leader also attests the batches that it has verified instead of a late verifier, so that no voter has to.
     pub(super) fn handle_verdicts(&mut self, now: Now, verdicts: Vec<(Digest, bool)>) {
-        self.has_just_verified = true;
         let (is_leader, mut digests) = (self.get_leader() == self.config.id, Vec::new());
         for (digest, is_valid) in verdicts {
             let ReceivedBatch { sender, verifiers, .. } =
