@@ -1,7 +1,7 @@
 //! Measures the CPU time of `execute_block` on Beryl's services, without signatures, consensus, network or background jobs.
 //!
-//! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE]]`, where `CASE` is one of
-//! [`CASES`], `extremes` or `growth`.
+//! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE [THREAD_COUNT [BLOCK_FACTOR]]]]`,
+//! where `CASE` is one of [`CASES`], `extremes` or `growth`, and `BLOCK_FACTOR` multiplies the operations per block.
 
 #[path = "../tests/execution/harness.rs"]
 #[expect(dead_code, reason = "the tests use more of the harness")]
@@ -53,7 +53,9 @@ struct Benchmark {
 
 #[derive(Default)]
 struct Totals {
+    /// The CPU time of the calling thread.
     elapsed: Duration,
+    wall_time: Duration,
     /// The CPU time of commits, flushes and merges.
     commit_time: Duration,
     operation_count: u64,
@@ -144,9 +146,10 @@ impl Benchmark {
         for index in 0..self.cluster.groups.len() {
             let group = &mut self.cluster.groups[index];
             let payload = std::mem::take(&mut group.payload);
-            let start_time = measure_cpu_time();
+            let (start_time, start) = (measure_cpu_time(), Instant::now());
             let block = group.replica.execute_block(self.cluster.time, Some(&payload));
             totals.elapsed += measure_cpu_time() - start_time;
+            totals.wall_time += start.elapsed();
             let statistics = block.statistics;
             assert_eq!(statistics.refused_call_count, 0);
             totals.operation_count += block.replies.len() as u64;
@@ -283,22 +286,31 @@ fn main() {
     if selected_case.as_deref() == Some("growth") {
         return measure_growth(group_count);
     }
+    let [thread_count, block_factor]: [u32; 2] =
+        [(); 2].map(|()| arguments.next().map_or(1, |text| text.parse().expect("the argument is a number")));
     let mut benchmark = Benchmark::new(group_count, 1);
+    for group in &mut benchmark.cluster.groups {
+        group.replica.executor.set_thread_count(thread_count as usize);
+    }
     (0..2).for_each(|_| _ = benchmark.run_case("peak", 375));
-    println!("case          us/operation  us/transaction  fuel/transaction  slice bytes/message");
+    println!("case          us/operation  us/transaction  fuel/transaction  slice bytes/message  wall us/operation");
     for (case, operation_count, _) in CASES {
         if selected_case.as_deref().is_some_and(|selected| selected != case) {
             continue;
         }
-        let totals = benchmark.run_case(case, operation_count);
+        let totals = benchmark.run_case(case, operation_count * block_factor);
         let elapsed_us = totals.elapsed.as_secs_f64() * 1e6;
         println!(
-            "{case:13} {:12.2} {:15.2} {:17} {:20}",
+            "{case:13} {:12.2} {:15.2} {:17} {:20} {:18.2}",
             elapsed_us / totals.operation_count as f64,
             elapsed_us / totals.transaction_count as f64,
             totals.fuel / totals.transaction_count,
             (totals.slice_bytes as u64).checked_div(totals.message_count).unwrap_or(0),
+            totals.wall_time.as_secs_f64() * 1e6 / totals.operation_count as f64,
         );
+    }
+    if thread_count > 1 {
+        println!("{:?}", benchmark.cluster.groups[0].replica.executor.get_speculation_counts());
     }
     if selected_case.is_none_or(|selected| selected == "extremes") {
         benchmark.run_extremes();

@@ -18,6 +18,7 @@ pub struct BlockContext<'a> {
     pub tree: &'a mut StateTree,
     pub state: &'a mut GroupState,
     pub modules: &'a mut ModuleCache,
+    pub speculator: &'a mut crate::speculation::Speculator,
     pub output: &'a mut BlockOutput,
 }
 
@@ -30,6 +31,7 @@ pub struct BlockOutput {
     pub logs: Vec<LogLine>,
     pub errors: crate::error_reports::ErrorReports,
     pub load_sample: LoadSample,
+    pub speculation_counts: crate::SpeculationCounts,
 }
 
 impl BlockContext<'_> {
@@ -54,10 +56,10 @@ impl BlockContext<'_> {
         self.state.service_states.flush_writes(self.tree)?;
         self.write_error_reports()?;
         self.record_pending_requests(&admission.accepted);
-        let must_replay_reads = self.prepare_reads(&admission.reads)? || !admission.diagnostic_queries.is_empty();
+        let read_plan = self.plan_reads(admission.reads)?;
+        let must_replay_reads = read_plan.can_change_state || !admission.diagnostic_queries.is_empty();
         if must_replay_reads || needs_replies {
-            self.answer_reads(admission.reads)?;
-            self.state.service_states.flush_writes(self.tree)?;
+            self.answer_reads(read_plan)?;
         }
         let BlockStatistics { fuel_used, query_fuel_used, .. } = self.output.statistics;
         self.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });

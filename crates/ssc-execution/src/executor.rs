@@ -17,6 +17,7 @@ use crate::group_state::GroupState;
 use crate::keys::{decode_record, parse_storage_owner};
 use crate::modules::ModuleCache;
 use crate::service_load::LoadTable;
+use crate::speculation::{SpeculationCounts, Speculator};
 use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
 
 /// How long the oldest queued request of a service may wait before replicas should decline further ones.
@@ -47,6 +48,7 @@ pub struct Executor {
     group: GroupId,
     tree: StateTree,
     modules: ModuleCache,
+    speculator: Speculator,
     header: Header,
     /// `None` after a rollback that could not read the state. The next block tries again.
     state: Option<GroupState>,
@@ -76,6 +78,7 @@ impl Executor {
             group,
             tree,
             modules: ModuleCache::new()?,
+            speculator: Speculator::default(),
             header,
             state: Some(state),
             streams,
@@ -198,6 +201,7 @@ impl Executor {
         if self.modules.is_preloading() {
             self.tree.skip_job_pauses();
         }
+        self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
         let BlockOutput { replies, mut events, statistics, logs, load_sample, .. } = output;
         self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
@@ -260,6 +264,21 @@ impl Executor {
         Ok(())
     }
 
+    /// Sets the number of threads that run the guests of large blocks, the calling one included. It changes no result.
+    pub fn set_thread_count(&mut self, count: usize) {
+        self.speculator.pool.set_thread_count(count);
+    }
+
+    /// With a seed, no thread is started: the calling one does the work of all in a shuffled order, in any block.
+    pub fn set_shuffle_seed(&mut self, seed: Option<u64>) {
+        self.speculator.pool.shuffle_seed = seed;
+    }
+
+    /// Returns what the threads have contributed since the executor was opened.
+    pub fn get_speculation_counts(&self) -> SpeculationCounts {
+        self.speculator.counts
+    }
+
     /// Returns whether an uploaded module is being loaded, for which a block that deploys it would have to wait.
     pub fn is_preloading(&self) -> bool {
         self.modules.is_preloading()
@@ -303,14 +322,14 @@ impl Executor {
         needs_replies: bool,
         output: &mut BlockOutput,
     ) -> Result<(), ExecutionError> {
-        let Self { group, tree, modules, state, .. } = self;
+        let Self { group, tree, modules, speculator, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
         let (group, time) = (*group, clock.block_time);
         state.clock = clock;
         state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;
         let registry = &state.history.get_registry().clone();
-        BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output }
+        BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, speculator, output }
             .execute_payloads(input.payloads, needs_replies)?;
         self.streams = state.streams.finish_block(tree, clock.timer_time)?;
         self.clock = clock;

@@ -4,11 +4,12 @@ use ssc_runtime::{Entry, Handle, Transaction};
 
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::host::{BlockView, TransactionHost, TransactionState};
+use crate::host::{BlockView, TransactionHost, TransactionState, TreeAccess};
 use crate::invocation::SlotState;
 
 impl BlockContext<'_> {
-    /// Runs `transaction`. Its calls then hold their credits, and nothing else of it has taken effect.
+    /// Runs `transaction`, or adopts the result of a worker. Its calls then hold their credits, and nothing else of it
+    /// has taken effect.
     pub fn run_guest(
         &mut self,
         module_id: u64,
@@ -18,12 +19,27 @@ impl BlockContext<'_> {
     ) -> Result<Transaction, ExecutionError> {
         let Self { registry, time, tree, state, modules, output, .. } = self;
         let (last_old_handle, timer_time) = (transaction.slots.last_handle, state.clock.timer_time);
-        let (service_states, ledgers) = state.split_for_guest();
+        let (service_states, mut ledgers) = state.split_for_guest();
         service_states.activate_service(*tree, transaction.service.id)?;
-        let block = BlockView { registry, time: *time, timer_time, tree };
-        let storage = service_states.begin_transaction(block.tree, &transaction.service)?;
-        let mut host = TransactionHost { block, storage, ledgers: Some(ledgers), transaction };
-        let result = host.run_entry(modules.load_module(block.tree, module_id)?, entry, fuel_limit)?;
+        let (runtime, module) = modules.load_module(*tree, module_id)?;
+        let speculation = service_states.take_speculation();
+        let result = match speculation
+            .filter(|_| fuel_limit == registry.limits.max_transaction_fuel)
+            .map(|speculation| speculation.adopt_result(module_id, entry, transaction, &mut ledgers))
+        {
+            Some(Some(result)) => {
+                output.speculation_counts.adopted_count += 1;
+                module.add_fork_fuel(result.fuel_used);
+                result
+            }
+            adoption => {
+                output.speculation_counts.conflict_count += u64::from(adoption.is_some());
+                let block = BlockView { registry, time: *time, timer_time, tree: TreeAccess(Some(tree)) };
+                let storage = service_states.begin_transaction(&block.tree, &transaction.service)?;
+                let mut host = TransactionHost { block, storage, ledgers: Some(ledgers), transaction };
+                host.run_entry((runtime, module), entry, fuel_limit)?
+            }
+        };
 
         output.statistics.transaction_count += 1;
         output.statistics.refused_call_count += transaction.effects.refused_call_count;

@@ -18,7 +18,7 @@ use ssc_runtime::{
 use ssc_store::StateTree;
 use ssc_types::{
     Bytes, Caller, Direction, FailureReason, GroupId, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, ScanVisitor,
-    ServiceName, Timestamp,
+    ServiceName, StateError, StateRead, Timestamp,
 };
 
 use crate::error_reports::Refusals;
@@ -53,6 +53,8 @@ pub struct Effects {
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub has_read_device: Cell<bool>,
+    /// Whether an answer has depended on the counters in the record of the service.
+    pub has_read_record: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
     pub log: LogBuffer,
     pub calls: Vec<NewCall>,
@@ -83,6 +85,21 @@ impl Effects {
 
     pub fn get_growth_bytes(&self) -> i64 {
         self.storage.growth_bytes + self.timers.growth_bytes
+    }
+
+    /// Returns the number of timers and sleeps of `service` with those of the transaction.
+    pub fn count_timers(&self, service: &Service) -> u64 {
+        (service.timer_count + self.sleep_count).strict_add_signed(self.timers.get_count_change())
+    }
+
+    /// Returns whether a task needs no field but `storage`.
+    pub fn has_only_storage_effects(&self) -> bool {
+        let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
+        let has_refusals = self.refused_call_count + self.refusals.count + self.refusals.discarded_count > 0;
+        let has_waits = self.sequence_count > 0 || !self.timers.is_empty();
+        !(has_events || has_refusals || has_waits || self.has_read_device.get())
+            && self.calls.is_empty()
+            && self.log.is_empty()
     }
 
     fn allocate_sequence(&mut self) -> u64 {
@@ -134,7 +151,27 @@ pub struct BlockView<'a> {
     pub registry: &'a Registry,
     pub time: Timestamp,
     pub timer_time: Timestamp,
-    pub tree: &'a StateTree,
+    pub tree: TreeAccess<'a>,
+}
+
+/// The state tree, or `None` while another thread writes it. Every read then fails.
+#[derive(Clone, Copy)]
+pub struct TreeAccess<'a>(pub Option<&'a StateTree>);
+
+impl TreeAccess<'_> {
+    fn get_tree(&self) -> Result<&StateTree, StateError> {
+        self.0.ok_or_else(|| StateError::Io("another thread writes it".into()))
+    }
+}
+
+impl StateRead for TreeAccess<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
+        self.get_tree()?.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
+        self.get_tree()?.scan(start, end, direction, visit)
+    }
 }
 
 /// The ledgers of the group that decide whether a call or a wait for credit is accepted.
@@ -162,11 +199,24 @@ impl CallLedgers<'_> {
         self.credits.acquire_credit(callee, service_id, bytes);
         Ok(())
     }
+
+    /// Acquires the credits for all calls of a speculative transaction, or for none if one would have been refused.
+    pub fn acquire_all_credits(&mut self, service_id: u64, effects: &Effects) -> bool {
+        let mut credits =
+            effects.calls.iter().map(|call| (call.callee, compute_task_bytes(call.payload.argument.len())));
+        let acquired = credits.clone();
+        let Some(count) = credits.position(|(callee, bytes)| self.acquire_credit(callee, service_id, bytes).is_err())
+        else {
+            return true;
+        };
+        acquired.take(count).for_each(|(callee, bytes)| self.credits.release_credit(callee, service_id, bytes));
+        false
+    }
 }
 
 pub struct TransactionHost<'a, 'b> {
     pub block: BlockView<'a>,
-    pub storage: StorageView<'a, StateTree>,
+    pub storage: StorageView<'a, TreeAccess<'a>>,
     pub ledgers: Option<CallLedgers<'a>>,
     pub transaction: &'a mut TransactionState<'b>,
 }
@@ -213,8 +263,8 @@ impl TransactionHost<'_, '_> {
         is_replacement: bool,
     ) -> Result<TimerKey, Refusal> {
         let TransactionState { service, effects, .. } = &self.transaction;
-        let timer_count =
-            (service.timer_count + effects.sleep_count).strict_add_signed(effects.timers.get_count_change());
+        let timer_count = effects.count_timers(service);
+        effects.has_read_record.set(true);
         if delay_ms > max_delay_ms
             || (timer_count >= self.block.registry.limits.max_service_timer_count && !is_replacement)
         {
@@ -384,6 +434,7 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_one_way_failure_count(&self) -> u64 {
         self.transaction.effects.depends_on_block.set(true);
+        self.transaction.effects.has_read_record.set(true);
         self.transaction.service.one_way_failure_count
     }
 
@@ -431,7 +482,7 @@ impl Host for TransactionHost<'_, '_> {
         if self.ledgers.is_none() {
             return self.abandon_speculation(Ok(false));
         }
-        Ok(self.transaction.effects.timers.cancel_timer(self.block.tree, self.transaction.service.id, name)?)
+        Ok(self.transaction.effects.timers.cancel_timer(&self.block.tree, self.transaction.service.id, name)?)
     }
 
     fn observe_refusal(&mut self, subject: std::fmt::Arguments, refusal: Refusal) {
@@ -456,7 +507,9 @@ impl Host for TransactionHost<'_, '_> {
                 // The end of the transaction deletes the blob. The size 0 marks it as read.
                 slot.state = SlotState::StoredOutcome { bytes: 0 };
                 let key = build_blob_key(self.transaction.key, handle);
-                HandleResult::Outcome(decode_record(&key, &read_required(self.block.tree, &key)?)?)
+                let blob = read_required(&self.block.tree, &key).map_err(HostError::State);
+                let blob = convert_read_error(blob, self.ledgers.is_none(), &mut self.transaction.effects)?;
+                HandleResult::Outcome(decode_record(&key, &blob)?)
             }
             SlotState::Refused(refusal) => HandleResult::Refused(refusal),
             _ => HandleResult::Ready,
@@ -477,11 +530,13 @@ impl Host for TransactionHost<'_, '_> {
     fn emit_event(&mut self, value: &[u8]) -> u64 {
         let TransactionState { service, effects, .. } = &mut *self.transaction;
         effects.events.values.push(Bytes::copy_from_slice(value));
+        effects.has_read_record.set(true);
         service.events.next_index + effects.events.values.len() as u64 - 1
     }
 
     fn has_been_subscribed(&self) -> bool {
         self.transaction.effects.depends_on_block.set(true);
+        self.transaction.effects.has_read_record.set(true);
         self.transaction.service.events.has_been_subscribed
     }
 

@@ -15,6 +15,11 @@ use crate::preload::{PreloadJob, Preloads};
 /// The total [`ssc_runtime::LoadCost::memory_bytes`] of the loaded modules. It is part of the protocol.
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
 
+/// The same total for the instances of all workers. No worker runs a module beyond it.
+const MAX_FORK_BYTES: u64 = 512 << 20;
+/// A module loses those instances once other modules have been used this many times since its last use.
+const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
+
 /// The ID and the memory bytes of each module that runs without a charge for its load, least recently used first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ResidentModules(Vec<(u64, u64)>);
@@ -86,6 +91,21 @@ struct CachedModule {
     digest: Digest,
     last_use: u64,
     module: Box<Module>,
+    /// The module for each worker, or none.
+    #[expect(clippy::vec_box, reason = "each wave moves them to the workers and back")]
+    forks: Vec<Box<Module>>,
+}
+
+/// The loaded modules, with the instances of one worker.
+pub struct WorkerModules {
+    runtime: Runtime,
+    modules: Vec<(u64, Box<Module>)>,
+}
+
+impl WorkerModules {
+    pub fn find_module(&mut self, id: u64) -> Option<(&Runtime, &mut Module)> {
+        self.modules.iter_mut().find(|entry| entry.0 == id).map(|(_, module)| (&self.runtime, &mut **module))
+    }
 }
 
 /// The runtime and its loaded modules.
@@ -125,6 +145,40 @@ impl ModuleCache {
         Ok((&self.runtime, &mut cached.module))
     }
 
+    /// Takes the modules for each of `worker_count` workers, until [`Self::return_forks`].
+    pub(crate) fn take_forks(&mut self, worker_count: usize) -> Vec<WorkerModules> {
+        let mut workers = Vec::from_iter(
+            (0..worker_count).map(|_| WorkerModules { runtime: self.runtime.clone(), modules: Vec::new() }),
+        );
+        let mut free_bytes = MAX_FORK_BYTES;
+        for CachedModule { id, last_use, module, forks, .. } in &mut self.modules {
+            let bytes = module.get_load_cost().memory_bytes * worker_count as u64;
+            if bytes > free_bytes || self.use_count - *last_use > MAX_FORK_IDLE_USE_COUNT {
+                forks.clear();
+                continue;
+            }
+            free_bytes -= bytes;
+            if let Some(id) = *id {
+                forks.resize_with(worker_count, || Box::new(module.fork_module()));
+                workers.iter_mut().zip(forks.drain(..)).for_each(|(worker, fork)| worker.modules.push((id, fork)));
+            }
+        }
+        workers
+    }
+
+    /// Returns the modules of each worker, in the order of [`Self::take_forks`] and in the same block.
+    pub(crate) fn return_forks(&mut self, workers: Vec<WorkerModules>) {
+        for (id, fork) in workers.into_iter().flat_map(|worker| worker.modules) {
+            if let Some(cached) = self.modules.iter_mut().find(|cached| cached.id == Some(id)) {
+                cached.forks.push(fork);
+            }
+        }
+    }
+
+    pub(crate) fn drop_forks(&mut self) {
+        self.modules.iter_mut().for_each(|cached| cached.forks = Vec::new());
+    }
+
     pub(crate) fn clear_ids(&mut self) {
         self.modules.iter_mut().for_each(|cached| cached.id = None);
     }
@@ -159,6 +213,7 @@ impl ModuleCache {
         self.is_compiling = false;
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
             cached.module.install(result);
+            cached.forks.clear();
         }
     }
 
@@ -179,7 +234,7 @@ impl ModuleCache {
             total_bytes += cached.module.get_load_cost().memory_bytes;
             total_bytes <= MAX_RESIDENT_BYTES
         });
-        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module });
+        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
         Ok(self.modules.len() - 1)
     }
 }

@@ -10,7 +10,7 @@ use ssc_types::{Action, Caller, MethodCall, Request, ServiceName};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::delegation::build_caller;
-use crate::host::{BlockView, NewCall, TransactionHost, TransactionState};
+use crate::host::{BlockView, NewCall, TransactionHost, TransactionState, TreeAccess};
 use crate::invocation::Slots;
 use crate::task::Task;
 
@@ -96,10 +96,11 @@ impl BlockContext<'_> {
         };
         let (runtime, module) = modules.load_module(*tree, service.module_id)?;
         let Some(method) = module.find_method(probe.call.method.as_str()) else { return Ok(true) };
-        let block = BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree };
+        let block =
+            BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree: TreeAccess(Some(tree)) };
         let (MethodCall { service: name, argument, .. }, mut slots) = (&probe.call, Slots::default());
         let transaction = &mut TransactionState::new(name, service, &probe.caller, argument, &mut slots);
-        let result = state.service_states.probe_storage(block.tree, &service, |storage| {
+        let result = state.service_states.probe_storage(&block.tree, &service, |storage| {
             let mut host = TransactionHost { block, storage, ledgers: None, transaction };
             host.run_entry((runtime, module), Entry::Method(method), MAX_PROBE_FUEL)
         });

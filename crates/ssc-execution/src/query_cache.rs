@@ -36,7 +36,11 @@ pub struct QueryResult {
 
 impl QueryResult {
     pub fn new(outcome: CallOutcome, fuel: u64) -> Self {
-        Self { digest: RequestOutcome::Completed(outcome.clone()).compute_digest(), outcome, fuel }
+        // The first clone of a reply would allocate its reference count.
+        let outcome = RequestOutcome::Completed(outcome);
+        let digest = outcome.compute_digest();
+        let RequestOutcome::Completed(outcome) = outcome else { unreachable!("it is completed") };
+        Self { outcome, digest, fuel }
     }
 }
 

@@ -5,11 +5,14 @@
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
 //! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
 
-use foldhash::HashMap;
-use ssc_runtime::{End, Entry, MethodKind};
+mod plan;
+
+use plan::QueriedService;
+pub use plan::{Read, ReadPlan};
+use ssc_runtime::{End, Entry, Method, MethodKind, Module};
 use ssc_types::{
     Action, Bytes, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
-    ServiceName, StateError, StateRead, StateWrite, SubscriptionRequest, UnknownReason,
+    StateError, StateRead, StateWrite, SubscriptionRequest, UnknownReason,
 };
 
 use crate::ExecutionError;
@@ -40,57 +43,48 @@ struct QueryUsage {
 }
 
 #[derive(Default)]
-struct QueryPass<'a> {
+struct QueryPass {
     is_first: bool,
     has_run_deferred_query: bool,
     /// What the backlogs of all subscriptions have used.
     grant_usage: QueryUsage,
-    usages: HashMap<&'a ServiceName, QueryUsage>,
-    /// The outcomes of public queries, which identical queries share.
-    outcomes: HashMap<&'a MethodCall, (CallOutcome, Digest)>,
+    services: Vec<QueriedService>,
+    shared_outcomes: Vec<Option<(CallOutcome, Digest)>>,
+}
+
+pub fn find_query_method(module: &Module, call: &MethodCall) -> Option<Method> {
+    module.find_method(call.method.as_str()).filter(|method| method.kind == MethodKind::Query)
 }
 
 impl BlockContext<'_> {
-    /// Marks the resident modules of the queries as used, and returns whether answering `reads` can change the state:
-    /// a signed read and the first subscription to a service are recorded, and a load makes its module resident.
-    pub fn prepare_reads(&mut self, reads: &[(RequestOrigin, &Request)]) -> Result<bool, StateError> {
-        let (mut can_change_state, mut service_ids) = (false, Vec::with_capacity(reads.len()));
-        for (_, request) in reads {
-            can_change_state |= request.authentication.is_some();
-            if let Some(call) = request.action.get_query()
-                && let Some(service) = self.state.services.find_service(self.tree, &call.service)?
-            {
-                service_ids.push(service.id);
-                can_change_state |=
-                    matches!(request.action, Action::Subscribe(_)) && !service.events.has_been_subscribed;
-                can_change_state |= !self.state.counters.resident_modules.mark_used(service.module_id);
-            }
+    pub fn answer_reads(&mut self, mut plan: ReadPlan) -> Result<(), ExecutionError> {
+        plan.link_identical_queries();
+        let short_query_fuel = self.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
+        if !self.speculate_queries(&mut plan, short_query_fuel, self.limits.max_block_fuel) {
+            let ids = Vec::from_iter(plan.services.iter().filter_map(|service| Some(service.record?.id)));
+            self.state.service_states.prefetch_services(&ids);
         }
-        self.state.service_states.prefetch_services(&service_ids);
-        Ok(can_change_state)
-    }
-
-    pub fn answer_reads(&mut self, reads: Vec<(RequestOrigin, &Request)>) -> Result<(), ExecutionError> {
         // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
         let half_bytes = self.limits.max_block_reply_bytes.div_ceil(2);
         let max_bytes =
             self.limits.max_block_reply_bytes.max(self.output.replies.get_bytes() + half_bytes.min(1 << 20));
-        let mut pass = QueryPass { is_first: true, ..QueryPass::default() };
+        let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
+        let mut pass = QueryPass { is_first: true, services, shared_outcomes, ..QueryPass::default() };
         let mut remaining = Vec::new();
-        for (origin, request) in reads {
-            if let Some(outcome) = self.check_freshness(&origin, request)? {
-                self.output.replies.push_reply(&origin, outcome);
-            } else if !self.answer_read(&origin, request, &mut pass, max_bytes)? {
-                remaining.push((origin, request));
+        for read in &mut reads {
+            if let Some(outcome) = self.check_freshness(&read.origin, read.request)? {
+                self.output.replies.push_reply(&read.origin, outcome);
+            } else if !self.answer_read(read, &mut pass, max_bytes)? {
+                remaining.push(read);
             }
         }
         pass.is_first = false;
-        for (origin, request) in remaining {
-            if !self.answer_read(&origin, request, &mut pass, max_bytes)? {
-                self.answer_overloaded(&origin);
+        for read in remaining {
+            if !self.answer_read(read, &mut pass, max_bytes)? {
+                self.answer_overloaded(&read.origin);
             }
         }
-        Ok(())
+        Ok(self.state.service_states.flush_writes(self.tree)?)
     }
 
     /// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.
@@ -118,23 +112,18 @@ impl BlockContext<'_> {
     }
 
     /// Answers one read and returns `true`, unless the pass has no budget for it.
-    fn answer_read<'a>(
-        &mut self,
-        origin: &RequestOrigin,
-        request: &'a Request,
-        pass: &mut QueryPass<'a>,
-        max_bytes: u64,
-    ) -> Result<bool, ExecutionError> {
+    fn answer_read(&mut self, read: &mut Read, pass: &mut QueryPass, max_bytes: u64) -> Result<bool, ExecutionError> {
+        let (origin, request) = (&read.origin.clone(), read.request);
         if self.output.replies.get_bytes() >= max_bytes {
             return Ok(false);
         }
         match &request.action {
             Action::Query(call) => {
-                let Some((outcome, digest)) = self.evaluate_query(request, call, pass)? else { return Ok(false) };
+                let Some((outcome, digest)) = self.evaluate_query(read, call, pass)? else { return Ok(false) };
                 self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
             }
             Action::Subscribe(subscription) => {
-                let Some(outcome) = self.evaluate_subscription(origin, request, subscription, pass)? else {
+                let Some(outcome) = self.evaluate_subscription(read, subscription, pass)? else {
                     return Ok(false);
                 };
                 self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
@@ -178,12 +167,11 @@ impl BlockContext<'_> {
 
     /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the
     /// fuel in the second.
-    fn evaluate_subscription<'a>(
+    fn evaluate_subscription(
         &mut self,
-        origin: &RequestOrigin,
-        request: &Request,
-        subscription: &'a SubscriptionRequest,
-        pass: &mut QueryPass<'a>,
+        read: &mut Read,
+        subscription: &SubscriptionRequest,
+        pass: &mut QueryPass,
     ) -> Result<Option<CallOutcome>, ExecutionError> {
         let (limits, usage) = (self.limits, &pass.grant_usage);
         if usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
@@ -191,34 +179,33 @@ impl BlockContext<'_> {
         {
             return Ok(None);
         }
-        let Some((authorization, _)) = self.evaluate_query(request, &subscription.authorization, pass)? else {
+        let Some((authorization, _)) = self.evaluate_query(read, &subscription.authorization, pass)? else {
             return Ok(None);
         };
         let start_fuel = self.output.statistics.query_fuel_used;
-        let outcome = self.decide_subscription(origin.id, request, subscription, authorization)?;
+        let outcome = self.decide_subscription(read.origin.id, read.request, subscription, authorization)?;
+        pass.services[read.service_index.expect("a subscription has a service")].record =
+            self.state.services.find_service(self.tree, &subscription.authorization.service)?;
         self.output.statistics.query_fuel_used += measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
         pass.grant_usage.fuel += self.output.statistics.query_fuel_used - start_fuel;
         pass.grant_usage.reply_bytes += measure_outcome(&outcome);
         Ok(Some(outcome))
     }
 
-    fn evaluate_query<'a>(
+    fn evaluate_query(
         &mut self,
-        request: &Request,
-        call: &'a MethodCall,
-        pass: &mut QueryPass<'a>,
+        read: &mut Read,
+        call: &MethodCall,
+        pass: &mut QueryPass,
     ) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
         let limits = self.limits;
         let (short_query_fuel, share_fuel) =
             (limits.max_query_fuel / SHORT_QUERY_DIVISOR, limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
-        let usage = pass.usages.entry(&call.service).or_default();
+        let QueriedService { record, usage } = &mut pass.services[read.service_index.expect("a query has a service")];
         if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
             return Ok(None);
         }
-        let caller = build_caller(request);
-        if caller == Caller::Anonymous
-            && let Some(shared) = pass.outcomes.get(call)
-        {
+        if let Some(shared) = read.shared_index.and_then(|index| pass.shared_outcomes[index].as_ref()) {
             usage.reply_bytes += measure_outcome(&shared.0);
             return Ok(Some(shared.clone()));
         }
@@ -235,7 +222,7 @@ impl BlockContext<'_> {
         pass.has_run_deferred_query = !pass.is_first;
         let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
         let Some(QueryResult { outcome, digest, fuel: guest_fuel }) =
-            self.run_query(call, &caller, fuel_limit, !pass.is_first)?
+            self.run_query((read, call), record.as_ref(), fuel_limit, !pass.is_first)?
         else {
             return Ok(None);
         };
@@ -252,8 +239,8 @@ impl BlockContext<'_> {
         {
             return Ok(None);
         }
-        if caller == Caller::Anonymous {
-            pass.outcomes.insert(call, (outcome.clone(), digest));
+        if let Some(index) = read.shared_index {
+            pass.shared_outcomes[index] = Some((outcome.clone(), digest));
         }
         Ok(Some((outcome, digest)))
     }
@@ -261,21 +248,24 @@ impl BlockContext<'_> {
     /// Returns the outcome of a query and the fuel of its guest and module, or `None` if it needs a load.
     fn run_query(
         &mut self,
-        call: &MethodCall,
-        caller: &Caller,
+        (read, call): (&mut Read, &MethodCall),
+        service: Option<&Service>,
         fuel_limit: u64,
         may_load: bool,
     ) -> Result<Option<QueryResult>, ExecutionError> {
-        let name = &call.service;
-        let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return Ok(Some(QueryResult::new(reject_missing_service(name), 0)));
+        let Some(service) = service else {
+            return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0)));
         };
         let load_fuel = match self.state.counters.resident_modules.is_resident(service.module_id) {
             true => 0,
             false if may_load => self.make_module_resident(service.module_id)?,
             false => return Ok(None),
         };
-        let result = self.run_resident_query(call, caller, service, fuel_limit)?;
+        let result = match read.speculation.take() {
+            // A reply within the limit of the first pass is also that of a higher limit.
+            Some(speculation) => self.adopt_query(call, service, speculation)?,
+            None => self.run_resident_query(call, &build_caller(read.request), *service, fuel_limit)?,
+        };
         Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
     }
 

@@ -332,7 +332,6 @@ impl Scheduler {
     }
 
     /// Iterates over the tasks that the turn of queue `index` would take with unlimited fuel, up to a read error.
-    #[expect(dead_code, reason = "speculative execution uses it")]
     pub fn iter_turn_tasks<'a>(
         &'a self,
         index: QueueIndex,

@@ -3,81 +3,172 @@
 //! One service is *active* at a time. The writes of its consecutive transactions stay in a log, and the last value of
 //! each key reaches the row cache and the state tree in one *flush*. Flushes depend on the block alone.
 
+use std::collections::VecDeque;
+
 use foldhash::HashMap;
 use ssc_runtime::StorageValue;
 use ssc_types::{StateError, StateRead, StateWrite, prefetch_value};
 
 use crate::keys::{Key, build_storage_key, build_storage_prefix};
 use crate::query_cache::QueryCache;
-use crate::row_cache::{CacheBudget, RowCache, RowReader};
+use crate::row_cache::{CacheBudget, RowCache, RowHint, RowReader};
 use crate::services::Service;
+use crate::speculation::Speculation;
 use crate::storage::{StorageEffects, StorageView};
 use crate::write_log::WriteLog;
 
 /// The query cache gets this fraction of the capacity, and the row caches the rest.
 const QUERY_CACHE_DIVISOR: u64 = 4;
 /// No transaction begins after more committed writes than this, because its scans pass deletions without a charge.
-const MAX_COMMITTED_WRITE_COUNT: usize = 256;
+pub const MAX_COMMITTED_WRITE_COUNT: usize = 256;
 /// The misses of this many services overlap.
 pub const PREFETCHED_SERVICE_COUNT: usize = 16;
 
-/// The part of one service.
-#[derive(Debug, Default)]
-struct ServiceState {
-    rows: RowCache,
+/// All that the consecutive transactions of one service read and write. One thread owns it at a time.
+#[derive(Default)]
+pub struct ServiceState {
+    /// `None` while the value is only a set of spare buffers.
+    pub service_id: Option<u64>,
+    pub rows: RowCache,
+    pub log: WriteLog,
+    committed_count: usize,
+    /// The transactions that a worker has run and the block has not adopted yet. Their writes end the log.
+    pub speculations: VecDeque<Speculation>,
+    /// Whether the row cache has all writes of the log. Otherwise it has none that may still be discarded.
+    is_log_in_rows: bool,
+}
+
+impl ServiceState {
+    pub fn apply_log_to_rows(&mut self, service_id: u64, budget: &mut CacheBudget) {
+        for index in self.log.iter_newest_indices() {
+            let key = (self.log.get_key(index), self.log.get_stored_entry(index).hint);
+            self.rows.set_value(budget, service_id, key, self.log.get_value(index).as_deref());
+        }
+        self.is_log_in_rows = true;
+    }
+
+    /// Loads what a worker has produced into the CPU cache.
+    pub fn prefetch_results(&self) {
+        prefetch_value(self.speculations.as_slices().0);
+        self.log.prefetch_writes();
+    }
+
+    #[inline]
+    fn discard_uncommitted(
+        &mut self,
+        state: &impl StateRead,
+        id: u64,
+        budget: &mut CacheBudget,
+    ) -> Result<(), StateError> {
+        self.speculations.clear();
+        if self.committed_count == self.log.get_write_count() {
+            return Ok(());
+        }
+        if std::mem::take(&mut self.is_log_in_rows) {
+            for key in self.log.iter_keys(self.committed_count..self.log.get_write_count()) {
+                let value = state.get(&build_storage_key(id, key))?;
+                self.rows.set_value(budget, id, (key, RowHint::default()), value.as_deref());
+            }
+        }
+        self.log.truncate_writes(self.committed_count);
+        Ok(())
+    }
+}
+
+/// The row caches of the services that no thread runs.
+pub struct RowCaches {
+    /// By service ID, which is never reused. The entry of a taken cache is empty.
+    caches: HashMap<u64, RowCache>,
+    taken_count: usize,
+    pub budget: CacheBudget,
+}
+
+impl RowCaches {
+    /// Takes the cache of a service, which must not be taken again before [`Self::return_rows`].
+    pub fn take_rows(&mut self, service_id: u64) -> RowCache {
+        self.taken_count += 1;
+        self.caches.get_mut(&service_id).map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Returns a taken cache. The last one causes the evictions that are due.
+    pub fn return_rows(&mut self, service_id: u64, rows: RowCache) {
+        if !rows.is_empty() {
+            let previous = self.caches.insert(service_id, rows);
+            assert!(previous.is_none_or(|rows| rows.is_empty()), "the rows of service {service_id} were taken twice");
+        }
+        self.taken_count -= 1;
+        while self.taken_count == 0
+            && let Some(id) = self.budget.find_eviction_candidate()
+        {
+            let rows = self.caches.get_mut(&id).expect("a queued page is cached");
+            rows.evict_page(&mut self.budget);
+            if rows.is_empty() {
+                self.caches.remove(&id);
+            }
+        }
+    }
 }
 
 /// The parts of all services.
 pub struct ServiceStates {
-    /// By service ID, which is never reused. Only the active service may have an empty entry.
-    states: HashMap<u64, ServiceState>,
-    budget: CacheBudget,
-    active_id: Option<u64>,
-    log: WriteLog,
-    committed_count: usize,
+    pub rows: RowCaches,
+    active: ServiceState,
     /// It is current only after a flush.
     pub queries: QueryCache,
 }
 
 impl ServiceStates {
     pub fn new(cache_bytes: u64) -> Self {
+        let budget = CacheBudget::new(cache_bytes - cache_bytes / QUERY_CACHE_DIVISOR);
         Self {
-            states: HashMap::default(),
-            budget: CacheBudget::new(cache_bytes - cache_bytes / QUERY_CACHE_DIVISOR),
-            active_id: None,
-            log: WriteLog::default(),
-            committed_count: 0,
+            rows: RowCaches { caches: HashMap::default(), taken_count: 0, budget },
+            active: ServiceState::default(),
             queries: QueryCache::new(cache_bytes / QUERY_CACHE_DIVISOR),
         }
     }
 
     /// Takes over the cached rows of `previous`, except those of the services `stale_ids`. Both are between blocks.
     pub fn inherit_rows(&mut self, mut previous: Self, stale_ids: impl IntoIterator<Item = u64>) {
-        let stale_rows = stale_ids.into_iter().filter_map(|id| Some((id, previous.states.remove(&id)?.rows)));
-        previous.budget.release_caches(&stale_rows.collect());
-        (self.states, self.budget) = (previous.states, previous.budget);
+        let stale_rows = stale_ids.into_iter().filter_map(|id| Some((id, previous.rows.caches.remove(&id)?)));
+        previous.rows.budget.release_caches(&stale_rows.collect());
+        assert_eq!(previous.rows.taken_count, 0, "a block has ended with taken rows");
+        self.rows = previous.rows;
     }
 
     /// Makes the service `id` the active one.
     pub fn activate_service(&mut self, state: &mut impl StateWrite, id: u64) -> Result<(), StateError> {
-        if self.active_id != Some(id) || self.committed_count > MAX_COMMITTED_WRITE_COUNT {
+        if self.active.service_id != Some(id) || self.active.committed_count > MAX_COMMITTED_WRITE_COUNT {
             self.flush_writes(state)?;
-            self.active_id = Some(id);
+            (self.active.service_id, self.active.rows) = (Some(id), self.rows.take_rows(id));
         }
         Ok(())
     }
 
-    /// Returns the storage of the active `service`, and discards the writes that have not committed.
+    /// Makes `state` the active one, and leaves spare buffers in its place.
+    pub fn activate_state(&mut self, state: &mut ServiceState) {
+        assert_eq!(self.active.service_id, None, "a flush ends each turn");
+        std::mem::swap(&mut self.active, state);
+    }
+
+    /// Removes the next speculative transaction of the active service, and returns it if it has read the storage as
+    /// it is now.
+    #[inline]
+    pub fn take_speculation(&mut self) -> Option<Speculation> {
+        self.active.speculations.pop_front().filter(|next| next.get_first_write_index() == self.active.committed_count)
+    }
+
+    /// Returns the storage of the active `service`, and discards the transactions that have not committed.
+    #[inline]
     pub fn begin_transaction<'a, State: StateRead>(
         &'a mut self,
         state: &'a State,
         service: &Service,
     ) -> Result<StorageView<'a, State>, StateError> {
-        assert_eq!(self.active_id, Some(service.id), "only the active service runs");
-        self.log.truncate_writes(self.committed_count);
-        self.evict_pages();
-        let rows = &mut self.states.entry(service.id).or_default().rows;
-        Ok(StorageView::new(RowReader::new(state, service, rows, &mut self.budget), &mut self.log))
+        assert_eq!(self.active.service_id, Some(service.id), "only the active service runs");
+        let (active, budget) = (&mut self.active, &mut self.rows.budget);
+        active.discard_uncommitted(state, service.id, budget)?;
+        active.is_log_in_rows = false;
+        Ok(StorageView::new(RowReader::new(state, service, &mut active.rows, budget), &mut active.log))
     }
 
     /// Calls `run_probe` with a storage of `service` that loads no page and discards all writes. No service is active.
@@ -87,75 +178,60 @@ impl ServiceStates {
         service: &Service,
         run_probe: impl FnOnce(StorageView<State>) -> T,
     ) -> T {
-        assert_eq!(self.active_id, None, "probes precede the tasks");
-        let (mut empty_rows, mut empty_budget) = Default::default();
-        let rows = self.states.get_mut(&service.id).map_or(&mut empty_rows, |state| &mut state.rows);
-        let result =
-            run_probe(StorageView::new(RowReader::new(state, service, rows, &mut empty_budget), &mut self.log));
-        self.log.clear_writes();
+        assert_eq!(self.active.service_id, None, "probes precede the tasks");
+        let ((mut empty_rows, mut empty_budget), log) = (Default::default(), &mut self.active.log);
+        let rows = self.rows.caches.get_mut(&service.id).unwrap_or(&mut empty_rows);
+        let result = run_probe(StorageView::new(RowReader::new(state, service, rows, &mut empty_budget), log));
+        log.clear_writes();
         result
     }
 
     /// Returns the keys that the last transaction wrote, as they are in the state tree and in increasing order.
     pub fn list_written_keys(&self, effects: &StorageEffects) -> Vec<Key> {
-        let id = self.active_id.expect("a transaction has run");
-        let mut keys =
-            Vec::from_iter(self.log.iter_keys(effects.write_range.clone()).map(|key| build_storage_key(id, key)));
+        let id = self.active.service_id.expect("a transaction has run");
+        let mut keys = Vec::from_iter(
+            self.active.log.iter_keys(effects.write_range.clone()).map(|key| build_storage_key(id, key)),
+        );
         keys.sort_unstable();
         keys
     }
 
     /// Commits the writes of the last transaction.
     pub fn commit_writes(&mut self, effects: &StorageEffects) {
-        assert_eq!(effects.write_range.start, self.committed_count, "transactions commit in the order of the log");
-        self.committed_count = effects.write_range.end;
+        assert_eq!(
+            effects.write_range.start, self.active.committed_count,
+            "transactions commit in the order of the log"
+        );
+        self.active.committed_count = effects.write_range.end;
     }
 
     /// Moves the committed writes to the state tree, and leaves no service active.
     pub fn flush_writes(&mut self, state: &mut impl StateWrite) -> Result<(), StateError> {
-        let Some(id) = self.active_id.take() else { return Ok(()) };
-        self.log.truncate_writes(std::mem::take(&mut self.committed_count));
-        let (rows, log) = (&mut self.states.entry(id).or_default().rows, &mut self.log);
-        if log.get_write_count() > 0 {
+        let Some(id) = self.active.service_id.take() else { return Ok(()) };
+        let (active, budget) = (&mut self.active, &mut self.rows.budget);
+        active.discard_uncommitted(state, id, budget)?;
+        if std::mem::take(&mut active.committed_count) > 0 {
+            if !active.is_log_in_rows {
+                active.apply_log_to_rows(id, budget);
+            }
             self.queries.invalidate_service(id);
-            apply_to_rows(log, id, rows, &mut self.budget);
-            apply_to_tree(log, id, state);
+            apply_to_tree(&active.log, id, state);
         }
-        log.clear_writes();
-        if rows.is_empty() {
-            self.states.remove(&id);
-        }
-        self.evict_pages();
+        active.log.clear_writes();
+        active.is_log_in_rows = false;
+        self.rows.return_rows(id, std::mem::take(&mut active.rows));
         Ok(())
     }
 
     /// Loads the rows of services into the CPU cache, so that their misses overlap.
     pub fn prefetch_services(&self, service_ids: &[u64]) {
         for ids in service_ids.chunks(PREFETCHED_SERVICE_COUNT) {
-            let mut states = [None; PREFETCHED_SERVICE_COUNT];
-            for (state, id) in states.iter_mut().zip(ids) {
-                *state = self.states.get(id).inspect(|state| prefetch_value(*state));
+            let mut caches = [None; PREFETCHED_SERVICE_COUNT];
+            for (rows, id) in caches.iter_mut().zip(ids) {
+                *rows = self.rows.caches.get(id).inspect(|rows| rows.prefetch_page_headers());
             }
-            states.into_iter().flatten().for_each(|state| state.rows.prefetch_pages());
+            caches.into_iter().flatten().for_each(RowCache::prefetch_pages);
         }
-    }
-
-    #[inline]
-    fn evict_pages(&mut self) {
-        while let Some(id) = self.budget.find_eviction_candidate() {
-            let state = self.states.get_mut(&id).expect("a queued page is cached");
-            state.rows.evict_page(&mut self.budget);
-            if state.rows.is_empty() {
-                self.states.remove(&id);
-            }
-        }
-    }
-}
-
-fn apply_to_rows(log: &WriteLog, service_id: u64, rows: &mut RowCache, budget: &mut CacheBudget) {
-    for index in log.iter_newest_indices() {
-        let key = (log.get_key(index), log.get_stored_entry(index).hint);
-        rows.set_value(budget, service_id, key, log.get_value(index).as_deref());
     }
 }
 

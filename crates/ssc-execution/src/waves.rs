@@ -42,12 +42,13 @@ impl BlockContext<'_> {
         }
     }
 
-    fn has_budget(&self, budget: TaskBudget) -> bool {
+    pub fn has_budget(&self, budget: TaskBudget) -> bool {
         self.output.statistics.fuel_used < budget.max_fuel && self.output.replies.get_bytes() < budget.max_reply_bytes
     }
 
-    fn run_wave(&mut self, wave: &[QueueIndex], budget: TaskBudget) -> Result<(), ExecutionError> {
-        for indices in wave.chunks(PREFETCHED_SERVICE_COUNT) {
+    /// Runs the turns of `queues` on this thread alone.
+    pub fn run_turns(&mut self, queues: &[QueueIndex], budget: TaskBudget) -> Result<(), ExecutionError> {
+        for indices in queues.chunks(PREFETCHED_SERVICE_COUNT) {
             if self.has_budget(budget) {
                 self.prefetch_services(indices);
             }

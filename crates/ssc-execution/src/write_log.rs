@@ -9,7 +9,7 @@ use std::ops::{Bound, Range};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use ssc_runtime::StorageValue;
-use ssc_types::Bytes;
+use ssc_types::{Bytes, prefetch_value};
 
 use crate::keys::Key;
 use crate::row_cache::{KeyRange, RowHint};
@@ -101,6 +101,12 @@ impl WriteLog {
             }
             LoggedValue::Shared(value) => Some(StorageValue::Shared(Bytes::clone(value))),
         }
+    }
+
+    /// Loads the first writes into the CPU cache.
+    pub fn prefetch_writes(&self) {
+        prefetch_value(&self.writes[..self.writes.len().min(RETAINED_WRITE_COUNT)]);
+        prefetch_value(&self.data[..self.data.len().min(MAX_INLINE_VALUE_BYTES)]);
     }
 
     pub fn get_stored_entry(&self, index: usize) -> StoredEntry {

@@ -12,9 +12,8 @@ use std::ops::{ControlFlow, Range};
 
 pub use page::RowHint;
 use page::{Page, RowValue};
-use smallvec::SmallVec;
 use ssc_runtime::StorageValue;
-use ssc_types::{Direction, ScanVisitor, StateError, StateRead};
+use ssc_types::{Direction, ScanVisitor, StateError, StateRead, prefetch_value};
 
 use crate::keys::{Key, build_storage_end, build_storage_key, read_required};
 use crate::services::Service;
@@ -94,14 +93,19 @@ fn build_range_from(key: &[u8]) -> KeyRange<'_> {
     KeyRange { start: key, end: None, direction: Direction::Forward }
 }
 
-/// The memory of the row caches of many services. Each thread has one, of which the first owns the others' pages.
+/// The memory of the row caches of many services. Each worker has a share of it.
 #[derive(Debug, Default)]
+#[repr(align(128))]
 pub struct CacheBudget {
     capacity_bytes: i64,
     size_bytes: i64,
     /// The service and the start of each page, in the order in which the eviction visits them.
     eviction_queue: VecDeque<(u64, Box<[u8]>)>,
     load_credit_bytes: i64,
+    /// The size with which a share was lent.
+    lent_bytes: i64,
+    /// The number of reads that needed the state tree, since a user has reset it.
+    pub miss_count: u64,
 }
 
 impl CacheBudget {
@@ -109,10 +113,23 @@ impl CacheBudget {
         Self { capacity_bytes: capacity_bytes as i64, ..Self::default() }
     }
 
+    /// Gives `share` one of `share_count` equal parts, until [`Self::merge_share`].
+    pub fn lend_share(&self, share: &mut Self, share_count: usize) {
+        share.capacity_bytes = self.capacity_bytes / share_count as i64;
+        share.size_bytes = self.size_bytes / share_count as i64;
+        share.lent_bytes = share.size_bytes;
+    }
+
+    /// Accounts for the pages that `share` has loaded and changed.
+    pub fn merge_share(&mut self, share: &mut Self) {
+        self.size_bytes += share.size_bytes - share.lent_bytes;
+        self.eviction_queue.append(&mut share.eviction_queue);
+    }
+
     /// Returns the service whose [`RowCache::evict_page`] must be called next, while the capacity is exceeded.
     #[inline]
     pub fn find_eviction_candidate(&self) -> Option<u64> {
-        (self.size_bytes > self.capacity_bytes).then(|| self.eviction_queue[0].0)
+        self.eviction_queue.front().filter(|_| self.size_bytes > self.capacity_bytes).map(|(service_id, _)| *service_id)
     }
 
     /// Stops accounting for the pages of `caches`, which are keyed by service ID.
@@ -121,11 +138,13 @@ impl CacheBudget {
         self.eviction_queue.retain(|(service_id, _)| !caches.contains_key(service_id));
     }
 
-    /// Returns whether a page may be loaded: the misses have paid for the earlier loads, and no eviction is due.
+    /// Returns whether a page may be loaded: the misses have paid for the earlier loads, and the pages that await
+    /// their eviction are few.
     fn pay_for_miss(&mut self) -> bool {
+        self.miss_count += 1;
         let is_filling = self.size_bytes + (PAGE_BYTES as i64) < self.capacity_bytes - self.capacity_bytes / 8;
         self.load_credit_bytes += if is_filling { FILLING_MISS_CREDIT_BYTES } else { FULL_MISS_CREDIT_BYTES };
-        self.load_credit_bytes > 0 && self.size_bytes < self.capacity_bytes
+        self.load_credit_bytes > 0 && self.size_bytes < self.capacity_bytes + self.capacity_bytes / 32
     }
 }
 
@@ -133,7 +152,7 @@ impl CacheBudget {
 #[derive(Debug, Default)]
 pub struct RowCache {
     /// Disjoint, and in key order.
-    pages: SmallVec<[Page; 1]>,
+    pages: Vec<Page>,
 }
 
 impl RowCache {
@@ -141,11 +160,18 @@ impl RowCache {
         self.pages.is_empty()
     }
 
-    /// Loads the pages into the CPU cache, unless there are too many to guess which is used next.
+    /// Loads what [`Self::prefetch_pages`] reads into the CPU cache.
+    pub fn prefetch_page_headers(&self) {
+        prefetch_value(self.get_prefetched_pages());
+    }
+
     pub fn prefetch_pages(&self) {
-        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
-            self.pages.iter().for_each(Page::prefetch_contents);
-        }
+        self.get_prefetched_pages().iter().for_each(Page::prefetch_contents);
+    }
+
+    /// Returns all pages, unless there are too many to guess which is used next.
+    fn get_prefetched_pages(&self) -> &[Page] {
+        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT { &self.pages } else { &[] }
     }
 
     /// Mirrors a write to the state tree. `None` is a deletion.
@@ -184,6 +210,9 @@ impl RowCache {
     fn insert_page(&mut self, budget: &mut CacheBudget, service_id: u64, index: usize, page: Page) {
         budget.size_bytes += page.compute_memory_bytes();
         budget.eviction_queue.push_back((service_id, page.start.clone()));
+        if self.pages.is_empty() {
+            self.pages.reserve_exact(1);
+        }
         self.pages.insert(index, page);
     }
 
@@ -255,7 +284,8 @@ impl<'a, State: StateRead> RowReader<'a, State> {
         Ok(match page.map(|page| page.read_value(key)) {
             Some(None) => (None, RowHint::default()),
             Some(Some((RowValue::Inline(value), hint))) => (Some(StorageValue::Borrowed(value)), hint),
-            Some(Some((RowValue::Large, _))) | None => {
+            value @ (Some(Some((RowValue::Large, _))) | None) => {
+                self.budget.miss_count += u64::from(value.is_some());
                 (self.space.state.get(&self.space.build_key(key))?.map(StorageValue::Shared), RowHint::default())
             }
         })

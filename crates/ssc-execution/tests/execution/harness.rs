@@ -62,7 +62,16 @@ pub struct Replica {
 
 impl Replica {
     pub fn open(registry: &Arc<Registry>, group: GroupId, file_system: MemoryFileSystem) -> Self {
-        let tree = StateTree::open(Arc::new(file_system.clone()), TreeSettings::default(), &registry.limits).unwrap();
+        Self::open_with(registry, group, file_system, TreeSettings::default())
+    }
+
+    pub fn open_with(
+        registry: &Arc<Registry>,
+        group: GroupId,
+        file_system: MemoryFileSystem,
+        settings: TreeSettings,
+    ) -> Self {
+        let tree = StateTree::open(Arc::new(file_system.clone()), settings, &registry.limits).unwrap();
         Self {
             executor: Executor::open(registry.clone(), group, tree).unwrap(),
             file_system,
@@ -149,6 +158,15 @@ pub struct Cluster {
 }
 
 impl TestGroup {
+    /// Executes all recorded blocks on the fresh `replica`, and compares the results.
+    pub fn verify_replica(&self, replica: &mut Replica) {
+        for expected in &self.blocks {
+            let block = replica.execute_block(expected.wall_time, expected.payload.as_ref());
+            assert_eq!((&block.header, block.statistics), (&expected.header, expected.statistics));
+            replica.commit_block(&block.header);
+        }
+    }
+
     pub fn count_queue_entries(&self, name: &str) -> u64 {
         self.replica.executor.list_queues().into_iter().find(|queue| queue.name == name).unwrap().count.unwrap()
     }
@@ -431,6 +449,7 @@ impl Cluster {
     }
 
     /// Replays all blocks on fresh replicas that roll back forks and restart at random, and compares the results.
+    /// They vary their thread counts, and shuffle the work of those threads.
     pub fn verify_replay(&self, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         for (group, TestGroup { blocks, .. }) in (0..).map(GroupId).zip(&self.groups) {
@@ -445,6 +464,8 @@ impl Cluster {
                     replica = Replica::open(&self.registry, group, replica.file_system);
                     continue;
                 }
+                replica.executor.set_thread_count([4, 1, 2, 3][((seed + parent.height / 16) % 4) as usize]);
+                replica.executor.set_shuffle_seed(Some(seed << 32 | parent.height << 16));
                 if random.random_bool(0.3) {
                     for _ in 0..random.random_range(0..3) {
                         let fork = &blocks[(parent.height as usize + random.random_range(0..4)).min(blocks.len() - 1)];

@@ -24,3 +24,4 @@ mod registry;
 mod requests;
 mod rollback;
 mod scheduling;
+mod threads;

@@ -82,6 +82,7 @@ impl ExecutionJob {
 
     pub fn run(self) -> Box<ExecutionResult> {
         let Self { mut executor, request, thread_count } = self;
+        executor.set_thread_count(thread_count);
         let parent_streams = executor.get_stream_snapshot();
         let result = request.execute_block(&mut executor).and_then(|block| {
             let segments = if thread_count > 1 && request.reply_root.is_none() {

@@ -1,0 +1,111 @@
+//! Runs the first pass of the queries on the workers. No query writes, so their order does not matter.
+
+use ssc_runtime::{End, Entry};
+use ssc_types::{CallOutcome, Caller, MethodCall};
+
+use super::{Worker, share_tree};
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::delegation::build_caller;
+use crate::host::TransactionState;
+use crate::invocation::Slots;
+use crate::query_cache::{QueryCache, QueryResult};
+use crate::reads::{Read, ReadPlan, find_query_method};
+use crate::row_cache::RowCache;
+use crate::services::Service;
+use crate::write_log::WriteLog;
+
+/// The reply of a query that has depended only on the block and the storage, and has not logged.
+pub struct SpeculativeQuery {
+    pub result: QueryResult,
+    /// Whether it is from the query cache.
+    pub is_cached: bool,
+    pub is_cacheable: bool,
+}
+
+impl BlockContext<'_> {
+    /// Runs the distinct queries of `plan` with `fuel_limit`, until they have used `max_fuel`. Returns `false` if that
+    /// would save no time.
+    pub fn speculate_queries(&mut self, plan: &mut ReadPlan, fuel_limit: u64, max_fuel: u64) -> bool {
+        let Some(min_count) = self.speculator.compute_min_transaction_count() else { return false };
+        let distinct_reads = plan.reads.iter_mut().filter(|read| !read.is_repetition);
+        let mut reads = Vec::from_iter(distinct_reads.filter_map(|read| Some((read.service_index?, read))));
+        if reads.len() < min_count || plan.services.len() < self.speculator.get_min_service_count() {
+            return false;
+        }
+        reads.sort_unstable_by_key(|(service_index, _)| *service_index);
+        let caches = &mut self.state.service_states.rows;
+        let mut jobs = Vec::from_iter(reads.chunk_by_mut(|left, right| left.0 == right.0).filter_map(|reads| {
+            let service = plan.services[reads[0].0].record.as_ref()?;
+            Some((service, caches.take_rows(service.id), reads))
+        }));
+        self.with_speculator(|speculator, context| {
+            speculator.use_workers(context, max_fuel, |context, pool, workers| {
+                let cache = &context.state.service_states.queries;
+                pool.run_jobs(
+                    share_tree(workers, context.tree),
+                    jobs.iter_mut().map(|job| (job.0.id, job)),
+                    |worker, (service, rows, reads)| {
+                        let log = &mut WriteLog::default();
+                        for (_, read) in reads.iter_mut() {
+                            read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
+                        }
+                    },
+                    || (),
+                );
+            })
+        });
+        jobs.into_iter().for_each(|(service, rows, _)| self.state.service_states.rows.return_rows(service.id, rows));
+        true
+    }
+
+    /// Returns the result of `speculation`, and accounts for it like for a run of `call`.
+    pub fn adopt_query(
+        &mut self,
+        call: &MethodCall,
+        service: &Service,
+        speculation: SpeculativeQuery,
+    ) -> Result<QueryResult, ExecutionError> {
+        let SpeculativeQuery { result, is_cached, is_cacheable } = speculation;
+        self.output.statistics.transaction_count += 1;
+        self.speculator.counts.adopted_count += 1;
+        if !is_cached {
+            self.modules.load_module(self.tree, service.module_id)?.1.add_fork_fuel(result.fuel);
+        }
+        if is_cacheable {
+            self.state.service_states.queries.insert_result(call, service, &result);
+        }
+        Ok(result)
+    }
+}
+
+impl Worker<'_> {
+    fn run_query(
+        &mut self,
+        cache: &QueryCache,
+        service: &Service,
+        storage: (&mut RowCache, &mut WriteLog),
+        read: &Read,
+        fuel_limit: u64,
+    ) -> Option<SpeculativeQuery> {
+        let call = read.request.action.get_query().filter(|_| !self.fuel.is_exhausted())?;
+        let (caller, mut slots) = (build_caller(read.request), Slots::default());
+        let is_public = caller == Caller::Anonymous;
+        if is_public && let Some(result) = cache.find_result(call, service, fuel_limit) {
+            return Some(SpeculativeQuery { result, is_cached: true, is_cacheable: false });
+        }
+        let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
+        let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
+        let result =
+            self.run_guest((service.module_id, Entry::Method(method), fuel_limit), storage, &mut transaction)?;
+        let effects = &transaction.effects;
+        // A subscription of this block can change the record.
+        let is_independent = effects.log.is_empty() && !effects.has_read_record.get();
+        let (End::Replied { value, .. }, true) = (result.end, is_independent) else { return None };
+        Some(SpeculativeQuery {
+            result: QueryResult::new(CallOutcome::Replied(value), result.fuel_used),
+            is_cached: false,
+            is_cacheable: is_public && !effects.depends_on_block.get(),
+        })
+    }
+}

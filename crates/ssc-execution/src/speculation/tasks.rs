@@ -1,0 +1,170 @@
+//! Runs the turns of a wave on the workers, ahead of their serial execution.
+//!
+//! Usually the two overlap. The serial execution then writes the state tree, so a worker has only the row cache and
+//! stops at a miss, and a turn that no worker has started runs without a speculation. While misses are frequent, all
+//! threads instead speculate with the state tree, and the serial execution follows.
+
+use std::sync::{Mutex, MutexGuard};
+
+use ssc_types::ServiceName;
+
+use super::record::Input;
+use super::{Speculator, Worker, share_tree};
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::scheduler::QueueIndex;
+use crate::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
+use crate::services::Service;
+use crate::waves::TaskBudget;
+
+/// A longer wave is speculated in parts, which bounds the memory of the results.
+const MAX_JOB_COUNT: usize = 1024;
+/// A prediction has as many tasks as a turn runs if each uses this much fuel.
+const SHORT_TASK_FUEL: u64 = 6_000;
+/// Workers get the state tree if more than one in this many turns has missed the row cache.
+const MISS_DIVISOR: usize = 3;
+/// The serial execution polls a running job this many times before it sleeps. Most jobs end sooner than it could wake.
+const POLL_COUNT: usize = 4096;
+
+/// The turn of one service.
+#[derive(Default)]
+struct Turn {
+    /// `None` once a worker or the serial execution has started the turn.
+    service: Option<(ServiceName, Service)>,
+    /// The transactions that the turn is expected to run, until they have used `max_fuel`.
+    inputs: Vec<Input>,
+    max_fuel: u64,
+    state: ServiceState,
+    /// Whether a read has missed the row cache, if a worker has run the turn.
+    has_missed: Option<bool>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+pub struct TurnJob(Mutex<Turn>);
+
+impl TurnJob {
+    fn lock_turn(&self) -> MutexGuard<'_, Turn> {
+        let mut attempts = (0..POLL_COUNT).map(|_| self.0.try_lock().inspect_err(|_| std::hint::spin_loop()));
+        attempts.find_map(Result::ok).unwrap_or_else(|| self.0.lock().expect("no worker has panicked"))
+    }
+}
+
+impl Worker<'_> {
+    fn run_turn(&mut self, job: &TurnJob) {
+        let turn = &mut *job.lock_turn();
+        let Some((name, mut service)) = turn.service.take() else { return };
+        let (state, mut turn_fuel) = (&mut turn.state, 0);
+        self.budget.miss_count = 0;
+        for input in turn.inputs.drain(..) {
+            if turn_fuel >= turn.max_fuel
+                || state.log.get_write_count() > MAX_COMMITTED_WRITE_COUNT
+                || self.fuel.is_exhausted()
+            {
+                break;
+            }
+            let write_count = state.log.get_write_count();
+            let Some((speculation, fuel)) =
+                self.run_transaction((&name, &mut service), (&mut state.rows, &mut state.log), input)
+            else {
+                state.log.truncate_writes(write_count);
+                break;
+            };
+            state.speculations.push_back(speculation);
+            turn_fuel += fuel;
+        }
+        state.apply_log_to_rows(service.id, self.budget);
+        turn.has_missed = Some(self.budget.miss_count > 0);
+    }
+}
+
+impl BlockContext<'_> {
+    /// Runs the turns of `wave`, with the workers if they save time.
+    pub fn run_wave(&mut self, wave: &[QueueIndex], budget: TaskBudget) -> Result<(), ExecutionError> {
+        wave.chunks(MAX_JOB_COUNT).try_for_each(|queues| {
+            if self.has_budget(budget) && self.should_speculate(queues) {
+                self.with_speculator(|speculator, context| speculator.run_turns(context, queues, budget))
+            } else {
+                self.run_turns(queues, budget)
+            }
+        })
+    }
+
+    fn should_speculate(&self, queues: &[QueueIndex]) -> bool {
+        #[cfg(feature = "injection")]
+        if self.state.injections.is_some() {
+            return false;
+        }
+        self.speculator.compute_min_transaction_count().is_some_and(|min_count| {
+            queues.len() >= self.speculator.get_min_service_count()
+                && self.speculator.task_fuel < self.limits.max_block_fuel
+                && self.has_turn_tasks(queues, min_count)
+        })
+    }
+
+    /// Runs the turns of `queues` in order, with what the workers have finished of their `jobs`. Returns whether the
+    /// workers need the state tree.
+    fn merge_turns(
+        &mut self,
+        queues: &[QueueIndex],
+        jobs: &[TurnJob],
+        budget: TaskBudget,
+    ) -> Result<bool, ExecutionError> {
+        let (mut speculated_count, mut missed_count) = (0, 0);
+        for (index, job) in jobs.iter().enumerate() {
+            jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+            if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
+                next_turn.state.prefetch_results();
+            }
+            let mut turn = job.lock_turn();
+            turn.service = None;
+            turn.inputs.clear();
+            speculated_count += usize::from(turn.has_missed.is_some());
+            missed_count += usize::from(turn.has_missed.take() == Some(true));
+            self.state.service_states.activate_state(&mut turn.state);
+            drop(turn);
+            self.run_turn(queues[index], budget)?;
+        }
+        Ok(missed_count * MISS_DIVISOR > speculated_count)
+    }
+}
+
+impl Speculator {
+    fn run_turns(
+        &mut self,
+        context: &mut BlockContext,
+        queues: &[QueueIndex],
+        budget: TaskBudget,
+    ) -> Result<(), ExecutionError> {
+        let mut spare_jobs = std::mem::take(&mut self.jobs);
+        spare_jobs.resize_with(spare_jobs.len().max(queues.len()), TurnJob::default);
+        let mut service_ids = Vec::with_capacity(queues.len());
+        for (job, queue) in spare_jobs.iter_mut().zip(queues) {
+            let turn = job.0.get_mut().expect("no worker has panicked");
+            turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
+            let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
+            turn.service = context.predict_turn(*queue, max_count as usize, &mut turn.inputs);
+            turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
+            if let Some(id) = turn.state.service_id {
+                turn.state.rows = context.state.service_states.rows.take_rows(id);
+            }
+            service_ids.push(turn.state.service_id);
+        }
+        let jobs = &spare_jobs[..queues.len()];
+        let keyed_jobs = service_ids.into_iter().zip(jobs).filter_map(|(id, job)| Some((id?, job)));
+        let needs_tree = self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
+        let (max_fuel, mut result) = (context.limits.max_block_fuel - self.task_fuel, Ok(true));
+        self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
+            if needs_tree {
+                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, || ());
+                result = context.merge_turns(queues, jobs, budget);
+            } else {
+                let merge_turns = || result = context.merge_turns(queues, jobs, budget);
+                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, merge_turns);
+            }
+        });
+        // After an error, the jobs still hold the states of services, so they are not reused.
+        (self.needs_tree, self.jobs) = (result?, spare_jobs);
+        Ok(())
+    }
+}
