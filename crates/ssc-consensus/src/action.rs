@@ -34,7 +34,8 @@ pub enum Action {
     /// finish, and is issued again if a later view needs it. A stored block must be kept until a block of equal or higher rank is committed.
     StorePayload(Arc<Block>),
     /// Executes these stored blocks, which continue the newest committed block, on an overlay. The replica skips
-    /// those that it has executed, rolls back on a fork, and calls [`crate::Consensus::handle_executed`] per block.
+    /// those that it has executed, rolls back on a fork, and calls [`crate::Consensus::handle_executed`] once per
+    /// block, also for one that it has executed ahead of this action.
     Execute(Vec<Arc<Block>>),
     /// These blocks are final. They continue the previous commit, and their payloads may still be missing.
     Commit {

@@ -6,9 +6,9 @@
 //!
 //! ```text
 //! leader                          follower
-//!   | -- Proposal ---------------> |  stores the payload, persists its vote
+//!   | -- Proposal ---------------> |  stores the payload, persists its vote, executes the block
 //!   | <--------------------- Vote -|
-//!   | -- Prepared ---------------> |  persists its lock, executes the block
+//!   | -- Prepared ---------------> |  persists its lock
 //!   | <-------------------- Share -|  (2f + 1 signers only)
 //!   | -- Certified --------------> |  commits
 //! ```
