@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use ssc_types::Timestamp;
+use ssc_types::{Timestamp, prefetch_value};
 
 use super::{BlockLocation, Entry, NO_EXPIRY, compare_keys};
 
@@ -195,6 +195,7 @@ impl Block {
             return if ordering.is_lt() { 0 } else { self.entry_count };
         }
         let head = compute_head(suffix) as usize;
+        prefetch_value(&self.data[self.slots_start..][..SLOT_BYTES * self.entry_count]);
         let (mut low, mut high) = (0, self.entry_count);
         while low < high {
             let middle = (low + high) / 2;

@@ -12,7 +12,8 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{UnitWeighter, Weighter};
-use ssc_types::{Digest, Timestamp};
+use smallvec::SmallVec;
+use ssc_types::{Digest, Timestamp, prefetch_value};
 
 use super::block::Block;
 use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, hash_key, probe_bucket};
@@ -208,7 +209,9 @@ impl TableReader {
         time: Timestamp,
     ) -> Result<Option<Option<Bytes>>, StoreError> {
         let key_hash = hash_key(key);
-        for table in tables.map(|table| self.open_table(table)) {
+        // The misses of the CPU cache in all filters overlap.
+        let tables = tables.map(|table| self.open_table(table)).inspect(|table| table.prefetch_filter(key_hash));
+        for table in SmallVec::<[OpenTable; 16]>::from_iter(tables) {
             if table.probe_filter(key_hash)?
                 && let Some(value) = table.find_value(key, time)?
             {
@@ -312,6 +315,15 @@ impl OpenTable<'_> {
         let entry_index = data.find_entry_at(offset.saturating_sub(index.get_child(child_index).offset) as usize);
         let entry = data.get_entry(entry_index);
         Ok(([data.get_prefix(), data.get_suffix(entry_index)].concat(), entry.value.map(|_| entry.expiry)))
+    }
+
+    #[inline]
+    fn prefetch_filter(self, hash: u64) {
+        let offset = compute_bucket_offset(hash, self.table.filter_bucket_count as usize);
+        let slot = self.pinned_blocks.get(1 + self.table.index_block_count as usize + offset / PAGE_BYTES);
+        if let Some(page) = slot.and_then(OnceLock::get) {
+            prefetch_value(&page[offset % PAGE_BYTES..][..BUCKET_BYTES]);
+        }
     }
 
     /// Returns false if the table has no entry for the key with `hash`.
