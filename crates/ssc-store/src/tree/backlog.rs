@@ -1,6 +1,7 @@
 //! The work that jobs must finish before a block can name the next checkpoint. It is local, and affects no summary.
 
 use super::StateTree;
+use super::plan::STEP_INTERVAL_MS;
 
 /// Paced jobs work at the rate at which they would finish within this fraction of the remaining blocks.
 const PACING_WINDOW_FRACTION: f64 = 0.5;
@@ -36,15 +37,19 @@ impl StateTree {
     /// Assigns the jobs their share of work for the block that has finished `interval_ms` after its parent.
     pub(super) fn pace_jobs(&mut self, interval_ms: u64) {
         let backlog = self.measure_remaining_work();
-        let deadline = match self.checkpointer.get_frozen_memtable() {
-            Some(_) => self.schedule.get_next_work_time(),
-            None => Some(self.checkpointer.newest.manifest.review_time),
+        let (deadline, job_bytes) = match self.checkpointer.get_frozen_memtable() {
+            Some(_) => (self.schedule.get_next_work_time(), backlog.pending_bytes),
+            // The backlog includes the next flush, which has not started.
+            None => (
+                Some(self.checkpointer.newest.manifest.review_time.add_ms(STEP_INTERVAL_MS)),
+                backlog.pending_bytes.saturating_sub(self.limits.flush_bytes - 1),
+            ),
         };
         let remaining_ms = deadline.map_or(u64::MAX, |time| time.get_ms_since(self.chain.time));
         let time_share = interval_ms as f64 / remaining_ms.max(1) as f64;
         let write_share = backlog.block_fraction / backlog.remaining_fraction.max(f64::MIN_POSITIVE);
         let share = time_share.max(write_share) / PACING_WINDOW_FRACTION;
-        self.are_jobs_ahead = self.job_scope.get_pacing().assign_work(backlog.pending_bytes, share.min(1.0));
+        self.are_jobs_ahead = self.job_scope.get_pacing().assign_work(job_bytes, share.min(1.0));
     }
 
     fn measure_remaining_work(&self) -> CheckpointBacklog {

@@ -1,0 +1,43 @@
+# Latency spikes at checkpoints, and the cost of a get and a put
+
+All runs are on a shared 32-core AMD EPYC virtual machine.
+
+## Problem
+
+On `peer_mix.toml` with 7 replicas on 7 cores, the p99 rose to 250 or 330 ms every 4 s. The seconds of those spikes were the
+seconds in which the log showed a flush (about 40 ms of CPU time) or a merge step (90 ms). That is only 2% of a core on average.
+But all replicas start the job at the same block, and each round of a block waits for five event loops that now share their core.
+
+## Options
+
+Each cell is the p99 of the worst second / of the median second, in ms, in one run of 21 s. The builds of the columns differ.
+
+| Variant | 12,000 updates/s | 17,000 | 20,000, two runs |
+|---|---|---|---|
+| Nice value 5, as before | 114 / 39 | 255 / 71 | 215 / 89, 233 / 91 |
+| `SCHED_IDLE` | 70 / 43 | 87 / 61 | |
+| Sleep 2 ms after every 0.2 ms | 129 / 43 | | |
+| **Sleep only while ahead of the blocks** | | 85 / 67 | 88 / 69, 365 / 80 |
+
+`SCHED_IDLE` is as good on these cores and needs no code. It was rejected because such a thread gets almost no time on a crowded
+host, and an unprivileged process cannot raise its priority again when a block waits for it. Unconditional sleeping limits a job to
+about 20 MB/s. Sleeping costs about 25% more CPU time per job, which is 0.5% of a core.
+
+The guess that freeing the memtable mattered was wrong: no such job took more than a few milliseconds. The 365 ms are in a second
+without a checkpoint job, about when all replicas compile a hot module with Cranelift. That happens once per module.
+
+## Gets and puts
+
+The functions of the state tree take 5.6% of an event loop on this workload, and BLAKE3 0.8% for all its users. The write digest and
+the undo log take about 0.2% each, so they were left alone. Each change below ran at the same time on the same core as the unchanged
+build, on three cores, in `compare tree --key-count 1000000 --operation-count 400000 --cache-mib 1024`. Cells are µs of CPU time.
+
+| Change, by itself | Get, uniform | Put, uniform | Kept |
+|---|---|---|---|
+| None | 7.02, 6.13, 5.72 | 3.49, 3.16, 3.59 | |
+| Prefetch the filter buckets of all runs before the first probe | 6.46, 5.38, 5.62 | 3.46, 3.14, 3.59 | Yes |
+| Prefetch the slots of a block before its binary search | 6.30, 5.26, 5.15 | 3.50, 3.21, 3.57 | Yes |
+| Fewer lookups of a write's partition | 7.02, 6.11, 5.83 | 3.49, 3.15, 3.58 | No |
+| Prefetch the end of the arena | 6.99, 6.19, 5.62 | 3.40, 3.10, 3.56 | No: 1 to 3% |
+
+None changed the cost of a miss on a fresh request ID. Those keys start with their expiry, so most runs are excluded by their key range.
