@@ -22,7 +22,7 @@ pub fn find_key_owner(state: &impl StateRead, key: &[u8]) -> Result<KeyOwner, St
     let mut owner = None;
     if key.first() == Some(&(Table::Service as u8)) {
         owner = parse_name(key).map(KeyOwner::ServiceRecord);
-    } else if key.first() == Some(&(Table::Storage as u8)) {
+    } else if is_storage_key(key) {
         scan_records(state, &Table::Service.build_key(&[]), &Table::Service.get_end_key(), |name_key, value| {
             let prefix = build_storage_prefix(decode_record::<Service>(name_key, value)?.id);
             owner = key
@@ -32,4 +32,9 @@ pub fn find_key_owner(state: &impl StateRead, key: &[u8]) -> Result<KeyOwner, St
         })?;
     }
     Ok(owner.unwrap_or(KeyOwner::System))
+}
+
+/// Returns whether `key` is that of a storage entry of a service.
+pub fn is_storage_key(key: &[u8]) -> bool {
+    key.first() == Some(&(Table::Storage as u8))
 }

@@ -81,7 +81,7 @@ pub use executor::{Executor, ExecutorStatus, compute_genesis_header};
 #[cfg(feature = "injection")]
 pub use injection::{Injection, Injections};
 pub use key_generation::KeyGenerationAttempt;
-pub use key_owner::{KeyOwner, find_key_owner};
+pub use key_owner::{KeyOwner, find_key_owner, is_storage_key};
 pub use modules::{CompileJob, CompileResult, ModuleCache};
 pub use requests::validate_request;
 pub use speculation::SpeculationCounts;

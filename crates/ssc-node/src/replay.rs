@@ -69,7 +69,7 @@ pub struct Divergence {
     pub reference_fields: Option<Vec<String>>,
     /// The number of keys that it writes differently, or without a reference of all keys that it writes.
     pub key_count: usize,
-    /// The first of those, in the order of the writes.
+    /// The first of those, storage entries before other records, and each kind in the order of the writes.
     pub keys: Vec<KeyReport>,
 }
 
@@ -179,9 +179,10 @@ fn compare_writes(
     let write_indices = 0..block.writes.len().max(expected_writes.len());
     let writes = write_indices.flat_map(|index| [expected_writes.get(index), block.writes.get(index)]);
     let keys = writes.flatten().map(|write| &write.key);
-    let keys = Vec::from_iter(
+    let mut keys = Vec::from_iter(
         keys.filter(|key| last_writes.get(key) != last_expected_writes.get(key) && seen_keys.insert(*key)),
     );
+    keys.sort_by_key(|key| !ssc_replica::is_storage_key(key));
     let mut reports = Vec::new();
     for key in keys.iter().take(MAX_REPORTED_KEY_COUNT) {
         let (service, storage_key) = match replay.find_key_owner(key)? {

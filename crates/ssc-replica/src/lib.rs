@@ -51,4 +51,4 @@ pub use message::PeerMessage;
 pub use replay::{LogReplay, ReplayedBlock};
 pub use replica::{ControllerStatus, Replica};
 pub use ssc_execution::DiskReport;
-pub use ssc_execution::KeyOwner;
+pub use ssc_execution::{KeyOwner, is_storage_key};
