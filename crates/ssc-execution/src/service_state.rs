@@ -11,7 +11,7 @@ use ssc_types::{StateError, StateRead, StateWrite, prefetch_value};
 
 use crate::keys::{Key, build_storage_key, build_storage_prefix};
 use crate::query_cache::QueryCache;
-use crate::row_cache::{CacheBudget, RowCache, RowHint, RowReader};
+use crate::row_cache::{CacheBudget, RowCache, RowReader, is_large_value};
 use crate::services::Service;
 use crate::speculation::Speculation;
 use crate::storage::{StorageEffects, StorageView};
@@ -65,10 +65,12 @@ impl ServiceState {
             return Ok(());
         }
         if std::mem::take(&mut self.is_log_in_rows) {
-            for key in self.log.iter_keys(self.committed_count..self.log.get_write_count()) {
-                let value = state.get(&build_storage_key(id, key))?;
-                self.rows.set_value(budget, id, (key, RowHint::default()), value.as_deref());
-            }
+            self.rows.restore_values(
+                state,
+                budget,
+                id,
+                self.log.iter_keys(self.committed_count..self.log.get_write_count()),
+            )?;
         }
         self.log.truncate_writes(self.committed_count);
         Ok(())
@@ -166,8 +168,16 @@ impl ServiceStates {
     ) -> Result<StorageView<'a, State>, StateError> {
         assert_eq!(self.active.service_id, Some(service.id), "only the active service runs");
         let (active, budget) = (&mut self.active, &mut self.rows.budget);
+        let was_log_in_rows = active.is_log_in_rows;
         active.discard_uncommitted(state, service.id, budget)?;
-        active.is_log_in_rows = false;
+        if was_log_in_rows {
+            // A page refers to the state tree for a large value, which reaches the tree only with the flush.
+            let log = &active.log;
+            let is_large = |index: &usize| log.get_value(*index).is_some_and(|value| is_large_value(&value));
+            let keys = (0..log.get_write_count()).filter(is_large).map(|index| log.get_key(index));
+            active.rows.restore_values(state, budget, service.id, keys)?;
+            active.is_log_in_rows = false;
+        }
         Ok(StorageView::new(RowReader::new(state, service, &mut active.rows, budget), &mut active.log))
     }
 

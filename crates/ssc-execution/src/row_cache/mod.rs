@@ -10,8 +10,8 @@ mod page;
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-pub use page::RowHint;
 use page::{Page, RowValue};
+pub use page::{RowHint, is_large_value};
 use ssc_runtime::StorageValue;
 use ssc_types::{Direction, ScanVisitor, StateError, StateRead, prefetch_value};
 
@@ -192,6 +192,21 @@ impl RowCache {
         if let Some(upper) = upper {
             self.insert_page(budget, service_id, index + 1, upper);
         }
+    }
+
+    /// Gives `keys` the values that they have in the state tree.
+    pub fn restore_values<'a>(
+        &mut self,
+        state: &impl StateRead,
+        budget: &mut CacheBudget,
+        service_id: u64,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), StateError> {
+        for key in keys {
+            let value = state.get(&build_storage_key(service_id, key))?;
+            self.set_value(budget, service_id, (key, RowHint::default()), value.as_deref());
+        }
+        Ok(())
     }
 
     /// Removes the page of [`CacheBudget::find_eviction_candidate`], or queues it again if it was used.

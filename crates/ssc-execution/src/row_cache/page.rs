@@ -12,6 +12,11 @@ const MAX_INLINE_VALUE_BYTES: usize = 4 << 10;
 const PAGE_OVERHEAD_BYTES: usize = 512;
 const PREFETCHED_ROW_BYTES: usize = 64;
 
+/// Returns whether a page holds only the length of `value`.
+pub fn is_large_value(value: &[u8]) -> bool {
+    value.len() > MAX_INLINE_VALUE_BYTES
+}
+
 /// The value of an entry.
 #[derive(Clone, Copy, Debug)]
 pub enum RowValue<'a> {

@@ -51,6 +51,19 @@ fn workers_run_most_transactions_without_a_conflict() {
 }
 
 #[test]
+fn exact_scan_passes_a_large_value_that_a_worker_has_written_in_the_same_turn() {
+    let (mut cluster, names) = Cluster::with_services(Limits::default(), [0; 2]);
+    for _ in 0..10 {
+        for name in &names {
+            cluster.submit_update(name, "append", ("x".repeat(5000),));
+            cluster.submit_update(name, "list_lines", ());
+        }
+        cluster.run_rounds(1);
+    }
+    assert!(compare_variants(&cluster).adopted_count > 0);
+}
+
+#[test]
 fn services_that_compete_for_shared_limits_get_the_results_of_one_thread() {
     let limits = Limits {
         max_block_fuel: 6_000_000,
