@@ -18,6 +18,8 @@ const CLASS_COUNT: usize = 28;
 /// A cache holds at most this many blocks and bytes of each class, which is 1.4 MiB in total.
 const MAX_CACHED_BLOCK_COUNT: usize = 512;
 const MAX_CACHED_BYTES: usize = 64 << 10;
+/// `mi_option_purge_delay` of mimalloc 2, which the bindings omit.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 
 const CLASS_BYTES: [usize; CLASS_COUNT] = {
     let (mut sizes, mut class) = ([MIN_CLASS_BYTES; CLASS_COUNT], 1);
@@ -161,6 +163,14 @@ fn free_cached_blocks() {
             unsafe { MiMalloc.dealloc(block, layout) };
         }
     }
+}
+
+/// Makes mimalloc keep free memory for several blocks. With its default of 10 ms, each block pays the page faults of its
+/// large buffers again; see `journal/ingress.md`. Call it before other threads start.
+pub fn extend_purge_delay() {
+    const PURGE_DELAY_MS: std::ffi::c_long = 250;
+    // SAFETY: the option exists, and the function stores one integer.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
 }
 
 /// Returns the free memory of the current thread to the operating system. mimalloc does so only during later

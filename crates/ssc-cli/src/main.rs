@@ -170,6 +170,7 @@ fn main() -> ExitCode {
     let prints_own_report = matches!(command, Command::Bench(_) | Command::Check(_) | Command::Sim(_));
     let printer = Printer { is_json: json };
     ssc_node::raise_descriptor_limit();
+    ssc_allocator::extend_purge_delay();
     let status = run_command(command, printer).unwrap_or_else(|error| {
         let message = format!("{error:#}");
         print_error(&message);

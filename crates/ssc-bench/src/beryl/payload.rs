@@ -40,8 +40,10 @@ pub fn generate_payload(id: u64) -> Vec<u8> {
 
 /// Returns whether `bytes` are the payload of `id`, cut to `max_bytes`.
 pub fn is_payload_of(id: u64, bytes: &[u8], max_bytes: usize) -> bool {
+    let ((words, remainder), mut expected_words) = (bytes.as_chunks(), iter_words(id));
     bytes.len() == get_payload_size(id).min(max_bytes)
-        && bytes.chunks(8).zip(iter_words(id)).all(|(chunk, word)| word.starts_with(chunk))
+        && words.iter().all(|word| expected_words.next() == Some(*word))
+        && expected_words.next().is_some_and(|word| word.starts_with(remainder))
 }
 
 /// Issues IDs that no other generator of the run issues.
