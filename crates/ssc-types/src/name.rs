@@ -1,11 +1,14 @@
 //! Validated names of services and methods.
 
+mod text;
+
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use self::text::NameText;
 use crate::{Digest, Domain};
 
 /// The maximum length of a service name.
@@ -36,8 +39,19 @@ pub fn is_name_segment(text: &str) -> bool {
 }
 
 fn is_segment(bytes: &[u8]) -> bool {
-    !matches!(bytes, b"" | b"." | b"..")
-        && bytes.iter().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
+    !matches!(bytes, b"" | b"." | b"..") && bytes.iter().copied().all(is_segment_byte)
+}
+
+fn is_segment_byte(byte: u8) -> bool {
+    const IS_VALID: [bool; 256] = {
+        let (mut table, mut byte) = ([false; 256], 0);
+        while byte < 128 {
+            table[byte as usize] = matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+            byte += 1;
+        }
+        table
+    };
+    IS_VALID[usize::from(byte)]
 }
 
 fn is_service_name(text: &str) -> bool {
@@ -51,38 +65,43 @@ fn is_method_name(text: &str) -> bool {
 }
 
 macro_rules! define_name {
-    ($(#[$attribute:meta])* $name:ident, $is_valid:path, $error:path) => {
+    ($(#[$attribute:meta])* $name:ident, $inline_bytes:literal, $is_valid:path, $error:path) => {
         $(#[$attribute])*
-        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        #[serde(try_from = "SmolStr")]
-        pub struct $name(SmolStr);
+        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+        pub struct $name(NameText<$inline_bytes>);
 
         impl $name {
             /// Returns the name as text.
+            #[inline]
             pub fn as_str(&self) -> &str {
-                &self.0
+                self.0.as_str()
             }
-        }
 
-        impl TryFrom<SmolStr> for $name {
-            type Error = NameError;
-
-            fn try_from(text: SmolStr) -> Result<Self, NameError> {
-                if $is_valid(&text) { Ok(Self(text)) } else { Err($error(text.chars().take(140).collect())) }
+            fn validate_text(text: &str) -> Result<(), NameError> {
+                if $is_valid(text) { Ok(()) } else { Err($error(text.chars().take(140).collect())) }
             }
         }
 
         impl FromStr for $name {
             type Err = NameError;
 
+            #[inline]
             fn from_str(text: &str) -> Result<Self, NameError> {
-                SmolStr::new(text).try_into()
+                Self::validate_text(text).map(|()| Self(NameText::new(text)))
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let text = NameText::deserialize(deserializer)?;
+                Self::validate_text(text.as_str()).map_err(serde::de::Error::custom)?;
+                Ok(Self(text))
             }
         }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&self.0)
+                formatter.pad(self.as_str())
             }
         }
     };
@@ -91,6 +110,7 @@ macro_rules! define_name {
 define_name!(
     /// The name of a service, `namespace/path`.
     ServiceName,
+    38,
     is_service_name,
     NameError::Service
 );
@@ -98,6 +118,7 @@ define_name!(
 define_name!(
     /// The name of a method of a service.
     MethodName,
+    22,
     is_method_name,
     NameError::Method
 );
@@ -105,7 +126,7 @@ define_name!(
 impl ServiceName {
     /// Returns the first segment, which determines who may deploy the service.
     pub fn get_namespace(&self) -> &str {
-        self.0.split_once('/').expect("a service name contains a slash").0
+        self.as_str().split_once('/').expect("a service name contains a slash").0
     }
 
     /// Returns the first two bytes of the name's digest, big-endian.
@@ -115,7 +136,7 @@ impl ServiceName {
 
     /// Returns the first eight bytes of the name's digest, big-endian.
     pub fn compute_hash(&self) -> u64 {
-        let digest = Digest::hash_parts(Domain::ServiceName, &[self.0.as_bytes()]);
+        let digest = Digest::hash_parts(Domain::ServiceName, &[self.as_str().as_bytes()]);
         u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }

@@ -278,7 +278,7 @@ impl Registry {
 
     /// Returns the group that hosts `service`.
     pub fn route_service(&self, service: &ServiceName) -> GroupId {
-        self.route_slot(service.compute_slot())
+        if self.groups.len() == 1 { GroupId(0) } else { self.route_slot(service.compute_slot()) }
     }
 
     /// Returns the group that hosts the services of `slot`.
