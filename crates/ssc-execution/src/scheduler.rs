@@ -26,7 +26,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec};
+use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec, prefetch_value};
 
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
@@ -270,7 +270,10 @@ impl Scheduler {
         }
         let lane_id = task.get_lane_id();
         let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
-            record.lanes.insert(lane_index, Lane::new(lane_id, self.spare_buffers.pop().unwrap_or_default()));
+            record.lanes.insert(
+                lane_index,
+                Lane::new(lane_id, self.spare_buffers.pop().unwrap_or_else(|| VecDeque::with_capacity(1))),
+            );
             lane_index
         });
         record.lanes[lane_index].push_task(task, queue.status == Status::InWave);
@@ -320,6 +323,17 @@ impl Scheduler {
                 self.heap.push(Reverse(position));
             }
         }
+    }
+
+    /// Loads the queues `indices` and their first tasks into the CPU cache, so that their misses overlap.
+    pub fn prefetch_tasks(&self, indices: &[QueueIndex]) {
+        indices.iter().for_each(|&index| prefetch_value(&self.queues[index]));
+        self.iter_first_tasks(indices).for_each(prefetch_value);
+    }
+
+    /// Iterates over the first task in memory of each lane of the queues `indices`.
+    pub fn iter_first_tasks(&self, indices: &[QueueIndex]) -> impl Iterator<Item = &Task> {
+        indices.iter().flat_map(|&index| &self.queues[index].record.lanes).filter_map(|lane| lane.iter_tail().next())
     }
 
     pub fn get_service(&self, index: QueueIndex) -> &ServiceName {

@@ -1,8 +1,11 @@
 //! Service records, behind a bounded cache that writes each changed record once per block.
 
-use foldhash::HashMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
-use ssc_types::{ServiceName, StateError, StateRead, StateWrite, codec};
+use ssc_types::{ServiceName, StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::keys::{Table, read_record};
 
@@ -27,7 +30,8 @@ pub struct Service {
 
 #[derive(Debug)]
 struct CacheEntry {
-    /// `None` if the current block deleted the service.
+    name: ServiceName,
+    /// `None` if the service has been deleted.
     service: Option<Service>,
     is_changed: bool,
 }
@@ -35,25 +39,58 @@ struct CacheEntry {
 /// The services of a group.
 #[derive(Debug, Default)]
 pub struct ServiceTable {
-    cache: HashMap<ServiceName, CacheEntry>,
-    changed_names: Vec<ServiceName>,
+    entries: Vec<CacheEntry>,
+    indices: HashTable<u32>,
+    hasher: RandomState,
+    /// The entry of the last lookup. All lookups of a turn are usually for one service.
+    recent_index: usize,
+    changed_indices: Vec<usize>,
 }
 
 impl ServiceTable {
+    #[inline]
     pub fn find_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
-        if let Some(entry) = self.cache.get(name) {
-            return Ok(entry.service);
+        match self.find_index(name) {
+            Some(index) => {
+                self.recent_index = index;
+                Ok(self.entries[index].service)
+            }
+            None => self.read_service(state, name),
         }
+    }
+
+    #[cold]
+    fn read_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
         let service = read_record(state, &Table::Service.build_name_key(name))?;
         if service.is_some() {
-            self.cache.insert(name.clone(), CacheEntry { service, is_changed: false });
+            self.insert_entry(name, service);
         }
         Ok(service)
     }
 
-    /// Returns the ID of the service `name` if it is cached.
-    pub fn find_cached_id(&self, name: &ServiceName) -> Option<u64> {
-        Some(self.cache.get(name)?.service?.id)
+    #[inline]
+    fn find_index(&self, name: &ServiceName) -> Option<usize> {
+        if self.entries.get(self.recent_index).is_some_and(|entry| entry.name == *name) {
+            return Some(self.recent_index);
+        }
+        let is_match = |&index: &u32| self.entries[index as usize].name == *name;
+        self.indices.find(self.hasher.hash_one(name), is_match).map(|&index| index as usize)
+    }
+
+    fn insert_entry(&mut self, name: &ServiceName, service: Option<Service>) -> usize {
+        self.recent_index = self.entries.len();
+        self.entries.push(CacheEntry { name: name.clone(), service, is_changed: false });
+        let compute_hash = |&index: &u32| self.hasher.hash_one(&self.entries[index as usize].name);
+        self.indices.insert_unique(self.hasher.hash_one(name), self.recent_index as u32, compute_hash);
+        self.recent_index
+    }
+
+    /// Starts to load the entry that is probably that of `name` into the CPU cache, and returns its record.
+    pub fn prefetch_service(&self, name: &ServiceName) -> &Option<Service> {
+        let Some(&index) = self.indices.find(self.hasher.hash_one(name), |_| true) else { return &None };
+        let entry = &self.entries[index as usize];
+        prefetch_value(entry);
+        &entry.service
     }
 
     /// Returns the service `name` unless it has been deleted since it had the ID `id`.
@@ -68,24 +105,27 @@ impl ServiceTable {
 
     /// Replaces the record of `name`, or deletes it if `service` is `None`.
     pub fn set_service(&mut self, name: &ServiceName, service: Option<Service>) {
-        let previous = self.cache.insert(name.clone(), CacheEntry { service, is_changed: true });
-        if !previous.is_some_and(|entry| entry.is_changed) {
-            self.changed_names.push(name.clone());
+        let index = self.find_index(name).unwrap_or_else(|| self.insert_entry(name, None));
+        let entry = &mut self.entries[index];
+        entry.service = service;
+        if !std::mem::replace(&mut entry.is_changed, true) {
+            self.changed_indices.push(index);
         }
     }
 
     pub fn finish_block(&mut self, state: &mut impl StateWrite) {
-        for name in self.changed_names.drain(..) {
-            let entry = self.cache.get_mut(&name).expect("a changed service is cached");
-            let key = Table::Service.build_name_key(&name);
+        for index in self.changed_indices.drain(..) {
+            let entry = &mut self.entries[index];
+            let key = Table::Service.build_name_key(&entry.name);
             entry.is_changed = false;
             match &entry.service {
                 Some(service) => state.put(&key, codec::encode(service)),
                 None => state.delete(&key),
             }
         }
-        if self.cache.len() > MAX_CACHED_SERVICE_COUNT {
-            self.cache.clear();
+        if self.entries.len() > MAX_CACHED_SERVICE_COUNT {
+            self.entries.clear();
+            self.indices.clear();
         }
     }
 }

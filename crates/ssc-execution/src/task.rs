@@ -128,6 +128,14 @@ pub enum LaneId {
 }
 
 impl Task {
+    pub fn get_argument(&self) -> &[u8] {
+        match self {
+            Self::Request(request) => &request.argument,
+            Self::Call(call) => &call.payload.argument,
+            Self::Resume(_) | Self::Timer(..) => &[],
+        }
+    }
+
     pub fn get_lane_id(&self) -> LaneId {
         match self {
             Self::Resume(_) => LaneId::Resumes,

@@ -1,6 +1,7 @@
 //! Running the tasks of a block, in the waves and turns that the scheduler forms.
 
 use smallvec::SmallVec;
+use ssc_types::prefetch_value;
 
 use crate::ExecutionError;
 use crate::context::BlockContext;
@@ -8,6 +9,9 @@ use crate::cost::TASK_FUEL;
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::scheduler::QueueIndex;
 use crate::service_state::PREFETCHED_SERVICE_COUNT;
+use crate::task::Task;
+
+const MAX_PREFETCHED_ARGUMENT_BYTES: usize = 256;
 
 /// The usage from which a block starts no further task.
 #[derive(Clone, Copy)]
@@ -57,11 +61,17 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Loads the records and rows of the services that run next into the CPU cache, so that their misses overlap.
+    /// Loads the tasks, records and rows of the services that run next into the CPU cache, so that their misses overlap.
     fn prefetch_services(&self, indices: &[QueueIndex]) {
         let GroupState { scheduler, services, service_states, .. } = &*self.state;
+        scheduler.prefetch_tasks(indices);
+        let records: SmallVec<[_; PREFETCHED_SERVICE_COUNT]> =
+            indices.iter().map(|&index| services.prefetch_service(scheduler.get_service(index))).collect();
+        for argument in scheduler.iter_first_tasks(indices).map(Task::get_argument) {
+            prefetch_value(&argument[..argument.len().min(MAX_PREFETCHED_ARGUMENT_BYTES)]);
+        }
         let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
-            indices.iter().filter_map(|&index| services.find_cached_id(scheduler.get_service(index))).collect();
+            records.into_iter().flatten().map(|service| service.id).collect();
         service_states.prefetch_services(&ids);
     }
 
