@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{
-    GroupId, Limits, Registry, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp, codec,
-};
+use ssc_types::{GroupId, Limits, Registry, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp};
 
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
@@ -162,7 +160,7 @@ impl GroupState {
         self.clock.write_record(tree);
         // It is the activated version, so that installing a newer build changes no write.
         let version = self.history.get_registry().get_protocol_version();
-        tree.put(&Table::Counters.build_key(&[]), codec::encode(&(version, &self.counters)));
+        tree.put_record(&Table::Counters.build_key(&[]), &(version, &self.counters), false);
     }
 
     /// Marks the groups that have left a message unacknowledged for too long, and clears the others.

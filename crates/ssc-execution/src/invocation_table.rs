@@ -5,6 +5,7 @@
 //! their own keys, so that handling a response never reads them.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use ssc_runtime::Handle;
 use ssc_types::{StateError, StateRead, StateWrite, codec};
 
@@ -38,14 +39,14 @@ pub struct InvocationEntry {
     deltas: std::ops::Range<u64>,
     is_stored: bool,
     is_base_changed: bool,
-    changed_handles: Vec<Handle>,
+    changed_handles: SmallVec<[Handle; 4]>,
     /// Its part of [`InvocationTable::cache_bytes`].
     cache_bytes: usize,
 }
 
 impl InvocationEntry {
     pub fn new(invocation: Invocation) -> Box<Self> {
-        let changed_handles = Vec::new();
+        let changed_handles = SmallVec::new();
         Box::new(Self {
             invocation,
             deltas: 0..0,
@@ -92,7 +93,7 @@ impl InvocationEntry {
     }
 
     fn write(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
-        let mut delta = Vec::new();
+        let mut delta = SmallVec::<[_; 4]>::new();
         let needs_compaction = self.invocation.needs_compaction();
         if needs_compaction {
             self.invocation.slots.entries.retain(|slot| slot.state != SlotState::Released);
@@ -115,7 +116,7 @@ impl InvocationEntry {
         if writes_base {
             self.write_base(state, key);
         } else {
-            state.put_new(&Table::Delta.build_key(&[key.invocation_id, self.deltas.end]), codec::encode(&delta));
+            state.put_record(&Table::Delta.build_key(&[key.invocation_id, self.deltas.end]), &delta, true);
             self.deltas.end += 1;
         }
     }
@@ -128,12 +129,7 @@ impl InvocationEntry {
             state.put_new(&build_blob_key(key, CONTINUATION_HANDLE), continuation);
         }
         self.delete_deltas(state, key);
-        let base = codec::encode(&(self.deltas.end, &self.invocation));
-        if self.is_stored {
-            state.put(&build_base_key(key), base)
-        } else {
-            state.put_new(&build_base_key(key), base)
-        }
+        state.put_record(&build_base_key(key), &(self.deltas.end, &self.invocation), !self.is_stored);
         self.is_stored = true;
         self.is_base_changed = false;
     }

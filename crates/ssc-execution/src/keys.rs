@@ -95,12 +95,13 @@ pub enum Table {
 
 impl Table {
     /// Returns the prefix followed by `numbers`.
+    #[inline]
     pub fn build_key(self, numbers: &[u64]) -> Key {
-        let mut key = Key::from_slice(&[self as u8]);
-        for number in numbers {
-            key.extend_from_slice(&number.to_be_bytes());
+        let mut bytes = [self as u8; _];
+        for (index, number) in numbers.iter().enumerate() {
+            bytes[1 + 8 * index..][..8].copy_from_slice(&number.to_be_bytes());
         }
-        key
+        Key::from_buf_and_len(bytes, 1 + 8 * numbers.len())
     }
 
     /// Returns the exclusive end of all keys of this table.
@@ -119,10 +120,10 @@ impl Table {
     }
 
     /// Returns the key of a request. Ordering by expiry keeps records that expire together in the same files.
+    #[inline]
     pub fn build_request_key(self, expiry: Timestamp, id: &RequestId) -> Key {
-        let mut key = self.build_key(&[expiry.0]);
-        key.extend_from_slice(&id.0);
-        key
+        let read_word = |index: usize| u64::from_be_bytes(id.0.as_chunks().0[index]);
+        self.build_key(&[expiry.0, read_word(0), read_word(1), read_word(2), read_word(3)])
     }
 }
 

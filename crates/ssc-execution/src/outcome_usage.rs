@@ -41,7 +41,7 @@ impl OutcomeUsage {
 
     pub fn finish_block(&mut self, tree: &mut StateTree) {
         if std::mem::take(&mut self.has_changed) {
-            tree.put(&Table::OutcomeUsage.build_key(&[]), codec::encode(self));
+            tree.put_record(&Table::OutcomeUsage.build_key(&[]), self, false);
         }
     }
 }

@@ -88,9 +88,9 @@ pub fn measure_outcome(outcome: &CallOutcome) -> u64 {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-enum RequestRecord {
+enum RequestRecord<Outcome = CallOutcome> {
     Pending,
-    Completed(CallOutcome),
+    Completed(Outcome),
     /// The outcome is in [`Table::LargeOutcome`].
     CompletedLarge,
     /// It was answered as expired while its expiry was not confirmed.
@@ -304,10 +304,10 @@ impl BlockContext<'_> {
             self.tree.put_expiring(&key, codec::encode(&outcome), retention_end);
             RequestRecord::CompletedLarge
         } else {
-            RequestRecord::Completed(outcome.clone())
+            RequestRecord::Completed(&outcome)
         };
         let key = Table::Request.build_request_key(origin.expiry, &origin.id);
-        self.tree.put_expiring(&key, codec::encode(&record), retention_end);
+        codec::visit_encoding(&record, |value| self.tree.put_expiring_slice(&key, value, retention_end));
         self.output.replies.is_completed.insert(origin.id, true);
         self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
     }
@@ -316,7 +316,7 @@ impl BlockContext<'_> {
     pub fn record_pending_requests(&mut self, accepted: &[RequestOrigin]) {
         for origin in accepted.iter().filter(|origin| !self.output.replies.is_completed[&origin.id]) {
             let key = Table::Request.build_request_key(origin.expiry, &origin.id);
-            self.tree.put(&key, codec::encode(&RequestRecord::Pending));
+            self.tree.put_record(&key, &<RequestRecord>::Pending, false);
         }
     }
 
@@ -350,7 +350,7 @@ impl BlockContext<'_> {
                 return RequestOutcome::Unknown(UnknownReason::Overloaded);
             }
             let retention_end = self.compute_retention_end(expiry);
-            self.tree.put_expiring(&key, codec::encode(&RequestRecord::Expired), retention_end);
+            self.tree.put_expiring(&key, codec::encode(&<RequestRecord>::Expired), retention_end);
             self.count_outcome(0, retention_end);
         }
         self.explain_absence(expiry)

@@ -26,7 +26,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec, prefetch_value};
+use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
 
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
@@ -485,14 +485,14 @@ impl Scheduler {
         for lane in &mut queue.record.lanes {
             lane.write_segments(state, &mut self.clock.next_sequence);
         }
-        state.put(&key, codec::encode(&queue.record));
+        state.put_record(&key, &queue.record, false);
     }
 
     fn write_clock(&mut self, state: &mut impl StateWrite) {
         let key = Table::SchedulerClock.build_key(&[]);
         let has_queues = self.active_count + self.paused_count > 0;
         if has_queues {
-            state.put(&key, codec::encode(&self.clock));
+            state.put_record(&key, &self.clock, false);
         } else {
             if self.is_clock_stored {
                 state.delete(&key);

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
-use ssc_types::{ServiceName, StateError, StateRead, StateWrite, codec, prefetch_value};
+use ssc_types::{ServiceName, StateError, StateRead, StateWrite, prefetch_value};
 
 use crate::keys::{Table, read_record};
 
@@ -119,7 +119,7 @@ impl ServiceTable {
             let key = Table::Service.build_name_key(&entry.name);
             entry.is_changed = false;
             match &entry.service {
-                Some(service) => state.put(&key, codec::encode(service)),
+                Some(service) => state.put_record(&key, service, false),
                 None => state.delete(&key),
             }
         }

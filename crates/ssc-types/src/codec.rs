@@ -1,5 +1,7 @@
 //! The binary encoding of all wire and disk formats: postcard, with trailing bytes refused.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,19 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(compute_encoded_size(value));
     encode_into(value, &mut buffer);
     buffer.into()
+}
+
+/// Passes the encoding of `value` to `visit`. Unlike [`encode`], it takes one pass and usually no allocation.
+pub fn visit_encoding<T: Serialize + ?Sized>(value: &T, visit: impl FnOnce(&[u8])) {
+    const MAX_RETAINED_BYTES: usize = 128 << 10;
+    thread_local!(static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut buffer = BUFFER.take();
+    encode_into(value, &mut buffer);
+    visit(&buffer);
+    if buffer.capacity() <= MAX_RETAINED_BYTES {
+        buffer.clear();
+        BUFFER.set(buffer);
+    }
 }
 
 /// Returns the length of the encoding of `value` in bytes.

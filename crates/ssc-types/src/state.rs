@@ -56,6 +56,19 @@ pub trait StateWrite: StateRead {
     /// Like [`Self::put`], but the entry disappears when the block time exceeds `expiry`.
     fn put_expiring(&mut self, key: &[u8], value: Bytes, expiry: Timestamp);
 
+    /// Like [`Self::put_slice`], for the encoding of `record`.
+    fn put_record(&mut self, key: &[u8], record: &impl serde::Serialize, is_new: bool)
+    where
+        Self: Sized,
+    {
+        crate::codec::visit_encoding(record, |value| self.put_slice(key, value, is_new));
+    }
+
+    /// Like [`Self::put_expiring`], for a value that has no allocation of its own.
+    fn put_expiring_slice(&mut self, key: &[u8], value: &[u8], expiry: Timestamp) {
+        self.put_expiring(key, Bytes::copy_from_slice(value), expiry);
+    }
+
     /// Removes the value of `key`, if it has one.
     fn delete(&mut self, key: &[u8]);
 }

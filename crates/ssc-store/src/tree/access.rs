@@ -216,6 +216,10 @@ impl StateWrite for StateTree {
         self.apply_write(key, Write { value: Some(value), expiry: NO_EXPIRY, is_new });
     }
 
+    fn put_expiring_slice(&mut self, key: &[u8], value: &[u8], expiry: Timestamp) {
+        self.apply_write(key, Write { value: Some(value), expiry, is_new: false });
+    }
+
     fn put_expiring(&mut self, key: &[u8], value: Bytes, expiry: Timestamp) {
         self.apply_write(key, Write { value: Some(value), expiry, is_new: false });
     }
