@@ -115,12 +115,15 @@ impl MessageBuffer {
 struct Destination {
     calls: MessageBuffer,
     responses: MessageBuffer,
+    is_used: bool,
 }
 
 /// The open messages of the current block.
 #[derive(Debug)]
 pub struct Outbox {
     destinations: Vec<Destination>,
+    /// The destinations of the current block.
+    used_groups: Vec<GroupId>,
     block_tag: BlockTag,
 }
 
@@ -128,6 +131,7 @@ impl Outbox {
     pub fn new(group_count: usize) -> Self {
         Self {
             destinations: (0..group_count).map(|_| Destination::default()).collect(),
+            used_groups: Vec::new(),
             block_tag: BlockTag::default(),
         }
     }
@@ -136,7 +140,14 @@ impl Outbox {
         self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
     }
 
+    fn mark_used(&mut self, group: GroupId) {
+        if !std::mem::replace(&mut self.destinations[group.to_index()].is_used, true) {
+            self.used_groups.push(group);
+        }
+    }
+
     pub fn push_call(&mut self, streams: &mut Streams, destination: GroupId, callee: &ServiceName, call: QueuedCall) {
+        self.mark_used(destination);
         let buffer = &mut self.destinations[destination.to_index()].calls;
         if call.payload.argument.len() >= MESSAGE_BYTES {
             buffer.close_message(streams, destination, false);
@@ -164,6 +175,7 @@ impl Outbox {
     }
 
     pub fn push_response(&mut self, streams: &mut Streams, origin: CallOrigin, outcome: CallOutcome) {
+        self.mark_used(origin.group);
         let buffer = &mut self.destinations[origin.group.to_index()].responses;
         if measure_outcome(&outcome) >= MESSAGE_BYTES as u64 {
             buffer.close_message(streams, origin.group, true);
@@ -178,9 +190,12 @@ impl Outbox {
     }
 
     pub fn finish_block(&mut self, streams: &mut Streams) {
-        for (index, destination) in self.destinations.iter_mut().enumerate() {
-            destination.responses.close_message(streams, GroupId(index as u16), true);
-            destination.calls.close_message(streams, GroupId(index as u16), false);
+        self.used_groups.sort_unstable();
+        for group in self.used_groups.drain(..) {
+            let destination = &mut self.destinations[group.to_index()];
+            destination.is_used = false;
+            destination.responses.close_message(streams, group, true);
+            destination.calls.close_message(streams, group, false);
         }
     }
 }

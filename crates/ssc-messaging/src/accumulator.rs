@@ -47,10 +47,28 @@ pub(crate) fn count_right_children(message_count: u64) -> u64 {
 }
 
 /// The roots of the mountain range over the messages below `end_index`, largest tree first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frontier {
     end_index: StreamIndex,
+    #[serde(serialize_with = "serialize_roots")]
     roots: Vec<Digest>,
+}
+
+/// Gives the encoding of `roots` in a write per 8 bytes instead of one per byte. Postcard writes the bits of an `f64`
+/// unchanged and little-endian, and has no other wide type without a variable length.
+fn serialize_roots<S: serde::Serializer>(roots: &[Digest], serializer: S) -> Result<S::Ok, S::Error> {
+    let split_root =
+        |root: &Digest| -> [f64; 4] { std::array::from_fn(|index| f64::from_le_bytes(root.0.as_chunks().0[index])) };
+    serializer.collect_seq(roots.iter().map(split_root))
+}
+
+impl Clone for Frontier {
+    /// Reserves space for further roots, because a frontier is cloned in order to append to it.
+    fn clone(&self) -> Self {
+        let mut roots = Vec::with_capacity(self.roots.len() + 2);
+        roots.extend_from_slice(&self.roots);
+        Self { end_index: self.end_index, roots }
+    }
 }
 
 impl Frontier {
@@ -94,5 +112,19 @@ impl Frontier {
             frontier.push_subtree(subtree.level, *root, |_| {});
         }
         Some(frontier.compute_accumulator())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn roots_keep_their_bytes_even_if_those_are_a_nan() {
+        let words = [0x7ff0_0000_0000_0001, u64::MAX, 1 << 63, 0x0102_0304_0506_0708].map(u64::to_le_bytes);
+        let frontier = Frontier { end_index: 1, roots: vec![Digest(words.as_flattened().try_into().unwrap())] };
+        assert_eq!(codec::encode(&frontier), codec::encode(&(frontier.end_index, &frontier.roots)));
     }
 }

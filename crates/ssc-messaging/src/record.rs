@@ -1,10 +1,19 @@
 //! The encoding of the state entries of this crate: a base value, followed by an extension unless that is the default.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, StateError, codec};
+use ssc_types::{StateError, StateWrite, codec};
 
-pub(crate) fn encode_entry<E: Serialize + Default + PartialEq>(base: &impl Serialize, extension: &E) -> Bytes {
-    if *extension == E::default() { codec::encode(base) } else { codec::encode(&(base, extension)) }
+pub(crate) fn write_entry<E: Serialize + Default + PartialEq>(
+    state: &mut impl StateWrite,
+    key: &[u8],
+    (base, extension): (&impl Serialize, &E),
+    is_new: bool,
+) {
+    if *extension == E::default() {
+        state.put_record(key, base, is_new);
+    } else {
+        state.put_record(key, &(base, extension), is_new);
+    }
 }
 
 /// Returns the base value and the extension. State files are checksummed, so a failure means a format mismatch.

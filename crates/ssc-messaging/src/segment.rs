@@ -6,13 +6,13 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, Digest, Direction, GroupId, StateError, StateRead, Timestamp};
+use ssc_types::{Digest, Direction, GroupId, StateError, StateRead, StateWrite, Timestamp};
 
 use crate::StreamIndex;
 use crate::accumulator::{Frontier, Subtree, count_right_children};
 use crate::continuity::HeadDigest;
 use crate::message_list::{append_message, take_message};
-use crate::record::{decode_entry, encode_entry};
+use crate::record::{decode_entry, write_entry};
 
 /// The first key byte of segments. A new format takes a new prefix.
 const SEGMENT_PREFIX: u8 = 0x12;
@@ -134,8 +134,9 @@ impl SegmentBuilder {
         self.summary.response_bytes += response_bytes;
     }
 
-    pub fn encode_segment(&self) -> Bytes {
+    pub fn write_segment(&self, state: &mut impl StateWrite, destination: GroupId) {
         let segment = Segment { summary: self.summary, messages: &self.messages, right_children: &self.right_children };
-        encode_entry(&segment, &self.summary.digest)
+        let key = build_segment_key(destination, self.summary.start_index);
+        write_entry(state, &key, (&segment, &self.summary.digest), true);
     }
 }

@@ -12,11 +12,11 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use ssc_crypto::MerkleTree;
 use ssc_types::{
-    Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp, codec,
+    Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp,
 };
 
 use crate::continuity::truncate_accumulator;
-use crate::record::{decode_entry, encode_entry};
+use crate::record::{decode_entry, write_entry};
 use crate::segment::{SegmentBuilder, SegmentSummary, build_segment_key, decode_segment};
 use crate::snapshot::{IncomingState, OutgoingState, PairSnapshot, PendingAck};
 use crate::{Continuity, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamSnapshot};
@@ -136,7 +136,7 @@ impl Pair {
         for mut segment in self.new_segments.drain(..) {
             segment.summary.digest.get_or_insert(truncate_accumulator(&accumulator));
             segment.summary.time = time;
-            state.put_new(&build_segment_key(peer, segment.summary.start_index), segment.encode_segment());
+            segment.write_segment(state, peer);
             self.segments.push_back(segment.summary);
         }
         if self.pending_ack.take_if(|ack| has_new_messages || ack.deadline <= time).is_some() {
@@ -148,15 +148,14 @@ impl Pair {
         match (std::mem::replace(&mut self.stored_pending_ack, self.pending_ack), self.pending_ack) {
             (stored, pending) if stored == pending => {}
             (_, None) => state.delete(&key),
-            (None, Some(ack)) => state.put_new(&key, codec::encode(&ack)),
-            (Some(_), Some(ack)) => state.put(&key, codec::encode(&ack)),
+            (stored, Some(ack)) => state.put_record(&key, &ack, stored.is_none()),
         }
         // The previous snapshot shares both states, so every change has replaced the allocation.
         if !Arc::ptr_eq(&self.incoming, &previous.incoming) {
-            state.put(&build_key(INCOMING_PREFIX, peer), encode_entry(&self.incoming, &self.incoming.history));
+            write_entry(state, &build_key(INCOMING_PREFIX, peer), (&self.incoming, &self.incoming.history), false);
         }
         if !Arc::ptr_eq(&self.outgoing, &previous.outgoing) {
-            state.put(&build_key(OUTGOING_PREFIX, peer), encode_entry(&self.outgoing, &self.outgoing.continuity));
+            write_entry(state, &build_key(OUTGOING_PREFIX, peer), (&self.outgoing, &self.outgoing.continuity), false);
         }
         let head = self.outgoing.build_head(peer, accumulator, &self.incoming);
         self.is_changed = false;
