@@ -126,7 +126,7 @@ impl GroupState {
             counters,
             disk: crate::disk_space::DiskState::load(tree)?,
             outcomes: crate::outcome_usage::OutcomeUsage::load(tree)?,
-            services: ServiceTable::default(),
+            services: ServiceTable::load(tree)?,
             scheduler: Scheduler::load(tree)?,
             invocations,
             credits,
