@@ -181,7 +181,7 @@ impl Client {
             return Err(ClientError::Invalid(format!("replica {replica} is not in the registry")));
         }
         let (responder, response) = oneshot::channel();
-        self.send_command(replica.group, Command::GetStatus(replica, StatusRequest { message, responder }));
+        self.send_command(replica.group, Command::GetStatus(replica, Box::new(StatusRequest { message, responder })));
         response.await.map_err(build_worker_error)?
     }
 

@@ -23,7 +23,7 @@ const ROUNDS_PER_WRITE_INTERVAL: u32 = 4;
 
 pub(crate) enum Command {
     Submit(Submission),
-    GetStatus(ReplicaId, StatusRequest),
+    GetStatus(ReplicaId, Box<StatusRequest>),
 }
 
 /// The commands for one thread. The permits of the client bound their number.
@@ -180,7 +180,7 @@ impl Worker {
         match command {
             Command::Submit(submission) => session.push_submission(submission),
             Command::GetStatus(replica, request) => {
-                session.request_status(now, &mut self.endpoint, replica.member.into(), request);
+                session.request_status(now, &mut self.endpoint, replica.member.into(), *request);
             }
         }
     }
