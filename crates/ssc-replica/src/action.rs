@@ -169,6 +169,13 @@ impl Job {
         self.get_lane().is_cpu_bound() && (thread_count == 1 || is_short)
     }
 
+    /// Makes an execution start no thread, and run the work of all its threads in an order that `seed` determines.
+    pub fn set_shuffle_seed(&mut self, seed: u64) {
+        if let Work::Execute(job) = &mut *self.0 {
+            job.set_shuffle_seed(seed);
+        }
+    }
+
     /// Does the work.
     pub fn run(self) -> JobResult {
         JobResult(match *self.0 {

@@ -50,7 +50,8 @@ pub struct CpuUsage {
 
 impl Simulation {
     /// Schedules `job` of a CPU-bound lane, and reports its duration to the replica as the node would.
-    pub fn start_cpu_job(&mut self, index: ProcessIndex, running: &mut Running, job: Job) {
+    pub fn start_cpu_job(&mut self, index: ProcessIndex, running: &mut Running, mut job: Job) {
+        job.set_shuffle_seed(self.random.draw_u64());
         let (time, lane, process) = (self.queue.get_time(), job.get_lane() as usize, &self.processes[index]);
         let duration = process.cpu.slowdown
             * (Duration::from_micros(job.estimate_cost_us() / 4)

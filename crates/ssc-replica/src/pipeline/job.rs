@@ -76,6 +76,10 @@ pub(crate) struct ExecutionResult {
 }
 
 impl ExecutionJob {
+    pub fn set_shuffle_seed(&mut self, seed: u64) {
+        self.executor.set_shuffle_seed(Some(seed));
+    }
+
     pub fn compute_cost_us(&self) -> u64 {
         self.request.batches.iter().map(|batch| batch.cost_us).sum()
     }
