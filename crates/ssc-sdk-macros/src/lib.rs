@@ -2,6 +2,7 @@
 
 mod client;
 mod description;
+mod events;
 mod interface;
 mod key;
 mod method;

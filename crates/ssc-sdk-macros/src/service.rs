@@ -8,12 +8,14 @@ use syn::{Error, Ident, ImplItem, ItemImpl, Path, Result, Type, parse_quote};
 
 use crate::client::generate_client;
 use crate::description::describe_interface;
+use crate::events::insert_event_checks;
 use crate::method::{Kind, Method};
 
 pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<TokenStream> {
     let interfaces = parse_interfaces(arguments)?;
     let service = get_service_identifier(&item)?;
     let methods = take_methods(&mut item)?;
+    insert_event_checks(&mut item);
     let client = interfaces.is_empty().then(|| generate_client(&parse_quote!(pub), &service, &methods)).transpose()?;
     let exports = methods.iter().map(|method| generate_export(&service, method));
     let resume_export = (methods.iter().any(|method| method.is_async))
@@ -111,17 +113,11 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
         ::core::mem::drop(argument);
     };
     let await_suffix = method.is_async.then(|| quote!(.await));
-    // A query commits nothing, so its reply is not decoded before it is sent.
-    let send_reply = if method.kind == Kind::Query {
-        quote!(send_reply(reply, is_error))
-    } else {
-        quote!(send_encoded_reply(#support::TypeProbe::new(&reply).encode_reply(&reply), reply, is_error))
-    };
     let run_method = quote! {
         let mut service = <#service as #support::Storage>::open();
         let reply = service.#identifier(#(#values),*) #await_suffix;
         let is_error = #support::ReplyProbe(&reply).is_error();
-        #support::#send_reply;
+        #support::send_encoded_reply(#support::TypeProbe::new(&reply).encode_value(&reply), reply, is_error);
     };
     let body = if method.is_async {
         // Parameters that the task captured would occupy the continuation twice, so the task reads them itself.

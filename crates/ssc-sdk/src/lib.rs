@@ -64,7 +64,7 @@ pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
 pub use context::{get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
-pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
+pub use event::{emit_checked_event, emit_event, has_been_subscribed, revoke_subscriptions};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
@@ -78,6 +78,7 @@ pub use types::{Bytes, Caller, PublicKey, ServiceName};
 #[doc(hidden)]
 pub mod macro_support {
     pub use crate::argument::{ArgumentReader, ArgumentWriter};
+    pub use crate::event::{EventProbe, OtherEvent};
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
     pub use crate::storage::value_check::check_values;

@@ -32,9 +32,9 @@ impl<T: Value> TypeProbe<T> {
         cbor::check_decoding::<T>(encoded)
     }
 
-    /// Encodes a reply if it round-trips.
+    /// Encodes `value` if it round-trips.
     #[inline]
-    pub fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error> {
+    pub fn encode_value(&self, value: &T) -> Result<Vec<u8>, Error> {
         cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
     }
 }
@@ -51,8 +51,8 @@ pub trait OneDirection<T> {
         Ok(None)
     }
 
-    /// Encodes a reply.
-    fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error>
+    /// Encodes `value`.
+    fn encode_value(&self, value: &T) -> Result<Vec<u8>, Error>
     where
         T: Serialize,
     {

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use ssc_value::Bytes;
-use ssc_value::cbor::{MAX_DEPTH, Reader, decode, encode, encode_checked, try_encode};
+use ssc_value::cbor::{MAX_DEPTH, Reader, check_decoding, decode, encode, encode_checked, try_encode};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
@@ -109,6 +109,61 @@ fn value_that_would_change_is_refused() {
     assert_refusal([Untagged::<String, _>::Second(Bytes(b"a".into()))], "different value");
     assert_refusal([Untagged::<Short, _>::Second(Tagged::Only { content: 1 })], "different value");
     assert_refusal(Untagged::<u8, u8>::Second(5), "different value");
+}
+
+#[test]
+fn variants_with_the_same_encoding_are_refused_in_any_position() {
+    #[derive(Serialize, Deserialize)]
+    struct Newtype<T>(T);
+    fn assert_ambiguity<T: Serialize + DeserializeOwned>(build: fn() -> T) {
+        let (build, expected) = (|| Untagged::<T, T>::Second(build()), "two variants of the untagged enum");
+        assert_refusal(Some(build()), expected);
+        assert_refusal(Box::new(build()), expected);
+        assert_refusal(Newtype(build()), expected);
+        assert_refusal(Ok::<_, ()>(vec![(1, build()), (2, build())]), expected);
+        assert_refusal(Tagged::Only { content: Box::new(build()) }, expected);
+        assert_refusal(Flattened { id: 1, others: [("a".into(), build())].into() }, expected);
+        assert_refusal([Untagged::<bool, _>::Second(build())], expected);
+        assert!(check_decoding::<Untagged<T, T>>(&encode(&build())).is_err());
+    }
+    assert_ambiguity(|| "a".to_string());
+    assert_ambiguity(|| 5u64);
+    assert_ambiguity(|| Some(1.5));
+    assert_ambiguity(|| Bytes(vec![1]));
+    assert_ambiguity(|| vec![1, 2]);
+    assert_ambiguity(|| (1, "a".to_string()));
+    assert_ambiguity(|| BTreeMap::from([("a".to_string(), 1)]));
+    assert_ambiguity(|| Newtype(1));
+    assert_ambiguity(|| Tagged::Only { content: 1 });
+    assert_ambiguity(|| Variant::Unit);
+    assert_refusal([Untagged::<Vec<u8>, Vec<String>>::Second(Vec::new())], "two variants");
+}
+
+#[test]
+fn variants_that_differ_in_their_content_round_trip() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(try_from = "String")]
+    struct Prefixed<const PREFIX: char>(String);
+    impl<const PREFIX: char> TryFrom<String> for Prefixed<PREFIX> {
+        type Error = String;
+
+        fn try_from(text: String) -> Result<Self, String> {
+            if text.starts_with(PREFIX) { Ok(Self(text)) } else { Err(format!("expected the prefix {PREFIX}")) }
+        }
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Shape {
+        Circle { name: String, parts: Vec<Shape>, radius: u8 },
+        Square { name: String, parts: Vec<Shape>, side: u8 },
+    }
+    let build_square = |parts| Shape::Square { name: "a".into(), parts, side: 1 };
+    assert_round_trip([build_square(vec![build_square(Vec::new()), build_square(Vec::new())])]);
+    assert_round_trip([Untagged::<Prefixed<'@'>, Prefixed<'+'>>::Second(Prefixed("+1".into()))]);
+    assert_round_trip([Untagged::First(vec![1]), Untagged::Second(vec!["a".to_string()])]);
+    assert_round_trip([Untagged::First(Variant::Unit), Untagged::Second(Ok::<u8, u8>(1))]);
+    assert_round_trip([Untagged::First((1, 2)), Untagged::Second((true, 2))]);
+    assert_round_trip([(); 3].map(|()| Untagged::<u8, _>::Second(serde_json::json!({ "a": [null] }))));
 }
 
 #[test]

@@ -14,6 +14,14 @@ pub struct Comment {
     replies: Vec<Comment>,
 }
 
+/// Both variants have the same encoding.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Contact {
+    Email(String),
+    Phone(String),
+}
+
 /// A way in which a value leaves an invocation.
 #[derive(Deserialize)]
 pub enum Destination {
@@ -89,6 +97,28 @@ impl ValueService {
             Destination::Reply => return Some(value),
         }
         None
+    }
+
+    #[query]
+    fn build_value(&self, source: Source) -> Value {
+        source.build_value()
+    }
+
+    /// Sends a `Contact::Phone` to `destination`, which is a call, an event, or else the reply.
+    #[update]
+    fn send_phone(&self, destination: Destination) -> Vec<Contact> {
+        let phone = Contact::Phone("1".into());
+        match destination {
+            Destination::Call => ValueServiceClient::new(get_service_name()).into_one_way().is_phone(phone).unwrap(),
+            Destination::Event => _ = emit_event(&Some(phone)),
+            _ => return vec![phone],
+        }
+        Vec::new()
+    }
+
+    #[query]
+    fn is_phone(&self, contact: Contact) -> bool {
+        matches!(contact, Contact::Phone(_))
     }
 
     #[query]

@@ -149,12 +149,21 @@ fn unreadable_value_fails_its_write_with_the_cause() {
         ("Call", "parameter `value`"),
         ("Timer", "parameter `value`"),
         ("Reply", "the reply"),
+        ("Event", "the event"),
     ] {
         assert_failure(&json!({"Flattened": {"Wide": [1, 1]}}), destination, [subject, "u128 is not supported"]);
         assert_failure(&json!({"Large": 5}), destination, [subject, "would decode as a different value"]);
         assert_failure(&json!({"NestedLists": 65}), destination, [subject, "levels deep"]);
     }
-    assert_failure(&json!({"NestedLists": 65}), "Event", ["cannot encode", "more than 128 levels deep"]);
+    for (command, method, argument) in [
+        ("query", "build_value", json!({"Large": 5})),
+        ("call", "send_phone", json!("Call")),
+        ("call", "send_phone", json!("Event")),
+        ("call", "send_phone", json!("Reply")),
+    ] {
+        let outcome = service.run(command, method, json!([argument])).parse_json(5);
+        assert!(outcome["message"].as_str().unwrap().contains("decode as a different value"), "{outcome}");
+    }
     assert_failure(&json!({"NestedLists": 33}), "Cell", ["cannot store", "more than 64 levels deep"]);
     assert_eq!(service.query("get_write_count", json!([])), 0);
 

@@ -4,6 +4,7 @@
 //! A `Some` whose content would read as `None` has the tag [`SOME_TAG`]. The decoder also accepts what a JSON client
 //! sends without a schema, such as an integer for a float.
 
+mod ambiguity;
 mod deserializer;
 mod digest;
 mod exact;
@@ -83,6 +84,7 @@ impl Error {
     pub fn new(message: fmt::Arguments) -> Self {
         let message = fmt::format(message);
         ERROR_DIGEST.set(ERROR_DIGEST.get().wrapping_add(digest::hash_bytes(0, message.as_bytes())));
+        ambiguity::record_error(&message);
         Self(Box::new(message))
     }
 

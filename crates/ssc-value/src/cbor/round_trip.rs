@@ -9,6 +9,7 @@ use std::mem::discriminant;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::ambiguity::{Probe, Samples};
 use super::exact::is_decoded_exactly;
 use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest};
 
@@ -16,19 +17,35 @@ use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest};
 pub struct Fingerprint {
     encoded: Vec<u8>,
     type_digest: u64,
+    samples: Option<Box<Samples>>,
 }
 
 impl Fingerprint {
     #[cold]
-    fn new<T: Serialize + ?Sized>(value: &T) -> Result<Self, Error> {
-        let mut writer = Writer::<true>::new(MAX_DEPTH);
-        writer.write_value(value)?;
-        Ok(Self { type_digest: writer.type_digest, encoded: writer.output })
+    #[inline(never)]
+    fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
+        Self::record_output(is_sampled, &|writer| writer.write_item(value))
+    }
+
+    #[inline(never)]
+    fn record_output(is_sampled: bool, write: &dyn Fn(&mut Writer<true>) -> Result<(), Error>) -> Result<Self, Error> {
+        let mut writer = Writer::new(MAX_DEPTH);
+        *writer.samples = is_sampled.then(Box::default);
+        let result = write(&mut writer);
+        let samples = writer.samples.take();
+        result.map(|()| Self { type_digest: writer.type_digest, encoded: writer.output, samples })
+    }
+
+    /// Fails if a sample is ambiguous. `decode` returns whether its input decodes as the type of the value.
+    #[inline(never)]
+    fn check_samples(self, decode: fn(&[u8]) -> bool) -> Result<Self, Error> {
+        self.samples.iter().try_for_each(|samples| Probe::new(&self.encoded, decode).check_samples(samples))?;
+        Ok(self)
     }
 
     /// Fails unless `value` has this fingerprint.
     pub fn check_value<T: Serialize + ?Sized>(&self, value: &T) -> Result<(), Error> {
-        self.check_equality(&Self::new(value)?)
+        self.check_equality(&Self::new(value, false)?)
     }
 
     #[cold]
@@ -54,24 +71,34 @@ fn describe_undecodable(cause: Error, is_buffered: bool) -> Error {
     Error::new(format_args!("it would not decode: {cause}{hint}"))
 }
 
+/// Returns the value, and whether its type has taken an item of any kind.
 #[cold]
 #[inline(never)]
-fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
+fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<(T, bool), Error> {
     let mut reader = Reader::new(encoded);
     let result = reader.read_value_again(encoded).and_then(|value| reader.check_end().map(|()| value));
-    result.map_err(|error| describe_undecodable(error, reader.observations.has_untyped_item))
+    let is_buffered = reader.observations.has_untyped_item;
+    result.map(|value| (value, is_buffered)).map_err(|error| describe_undecodable(error, is_buffered))
 }
 
 /// Fails unless `encoded` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
 #[inline]
 pub fn check_decoding<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
-    if is_decoded_exactly::<T>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded) }
+    if is_decoded_exactly::<T>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded, None).map(Some) }
 }
 
+/// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
 #[cold]
 #[inline(never)]
-fn decode_fingerprint<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
-    Fingerprint::new(&decode_again::<T>(encoded)?).map(Some)
+fn decode_fingerprint<T: Serialize + DeserializeOwned>(encoded: &[u8], original: Option<&T>) -> Result<Fingerprint, Error> {
+    let (decoded, is_buffered) = decode_again::<T>(encoded)?;
+    // A borrowed `Cow` decodes as an equal owned one.
+    if original.is_some_and(|original| discriminant(original) != discriminant(&decoded))
+        && !type_name::<T>().starts_with("alloc::borrow::Cow<")
+    {
+        return Err(describe_change());
+    }
+    Fingerprint::new(&decoded, is_buffered)?.check_samples(|input| decode_again::<T>(input).is_ok())
 }
 
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
@@ -88,10 +115,5 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, max_depth: u32
 #[cold]
 #[inline(never)]
 fn compare_decoded<T: Serialize + DeserializeOwned>(value: &T, encoded: &[u8]) -> Result<(), Error> {
-    let decoded: T = decode_again(encoded)?;
-    // Serde shows nothing of an untagged newtype variant. A borrowed `Cow` decodes as an equal owned one.
-    if discriminant(&decoded) != discriminant(value) && !type_name::<T>().starts_with("alloc::borrow::Cow<") {
-        return Err(describe_change());
-    }
-    Fingerprint::new(&decoded)?.check_value(value)
+    decode_fingerprint(encoded, Some(value))?.check_value(value)
 }

@@ -164,7 +164,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     #[inline]
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, content: &T) -> Status {
         self.record_type(name);
-        content.serialize(self)
+        self.write_item(content)
     }
 
     #[inline]
@@ -176,7 +176,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         content: &T,
     ) -> Status {
         self.start_variant(name, variant)?;
-        content.serialize(&mut *self).map(|()| self.leave_container())
+        self.write_item(content).map(|()| self.leave_container())
     }
 
     #[inline]
@@ -245,7 +245,7 @@ macro_rules! implement_container {
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
                 $(self.writer.write_string(TEXT, $field_name.as_bytes());)?
-                item.serialize(&mut *self.writer)
+                self.writer.write_item(item)
             })*
 
             #[inline]

@@ -1,7 +1,11 @@
 //! Writes the items of RFC 8949, each head in its shortest form.
 
+use std::any::type_name;
+use std::mem::ManuallyDrop;
+
 use serde::Serialize;
 
+use super::ambiguity::Samples;
 use super::digest::hash_bytes;
 use super::{ARRAY, Error, MAX_DEPTH, NULL, SOME_HEAD, describe_excess_depth};
 
@@ -13,6 +17,8 @@ pub struct Writer<const RECORDS_TYPES: bool = false> {
     pub(super) has_map: bool,
     /// The sum of the hashes of the types.
     pub(super) type_digest: u64,
+    /// Only a writer with `RECORDS_TYPES` has any, and its owner takes them.
+    pub(super) samples: ManuallyDrop<Option<Box<Samples>>>,
 }
 
 // Fuel is charged in advance, also for branches that are not taken, so each range of lengths has its own function.
@@ -70,7 +76,7 @@ impl Default for Writer {
 impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     #[inline]
     pub(super) fn new(max_depth: u32) -> Self {
-        Self { output: Vec::with_capacity(512), remaining_depth: max_depth, max_depth, has_map: false, type_digest: 0 }
+        Self { output: Vec::with_capacity(512), remaining_depth: max_depth, max_depth, has_map: false, type_digest: 0, samples: ManuallyDrop::new(None) }
     }
 
     /// Returns whether the output has a map at any depth.
@@ -90,8 +96,24 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     #[inline]
     pub fn write_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<&[u8], Error> {
         let start = self.output.len();
-        value.serialize(&mut *self)?;
+        self.write_item(value)?;
         Ok(&self.output[start..])
+    }
+
+    #[inline]
+    pub(super) fn write_item<T: Serialize + ?Sized>(&mut self, item: &T) -> Result<(), Error> {
+        if !RECORDS_TYPES {
+            return item.serialize(self);
+        }
+        let start = self.output.len();
+        item.serialize(&mut *self).map(|()| self.record_sample(type_name::<T>(), start))
+    }
+
+    #[inline(never)]
+    fn record_sample(&mut self, type_name: &'static str, start: usize) {
+        if let Some(samples) = &mut *self.samples {
+            samples.add_item(type_name, &self.output, start);
+        }
     }
 
     /// Returns all output.

@@ -1,0 +1,153 @@
+//! Finds untagged enums with two variants that read the same items, such as `Email(String)` and `Phone(String)`.
+//!
+//! Such variants make the same calls of a serializer, so no comparison of values shows that one has become the other.
+//! But an untagged enum tries each variant in turn, and each failure creates an [`Error`]. So an item is replaced by
+//! one that no variant accepts, and two equal errors mean that two variants expect the same.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use super::{Error, Head, NULL, Reader, SOME_HEAD, TEXT};
+
+/// Serde ends the errors of the variants with this message and the name of the enum.
+const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum ";
+/// The levels of `Some` around the null that no variant accepts.
+const REJECTED_ITEM_DEPTH: usize = 3;
+
+thread_local! {
+    /// The messages of the errors that a probe has created so far.
+    static MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+}
+
+pub fn record_error(message: &str) {
+    MESSAGES.with_borrow_mut(|messages| messages.iter_mut().for_each(|messages| messages.push(message.into())));
+}
+
+/// One encoded item of each Rust type and each kind of item.
+#[derive(Default)]
+pub struct Samples(Vec<(&'static str, Range<usize>)>);
+
+impl Samples {
+    /// Adds the item from `start` to the end of `output`, unless a similar one is present.
+    #[inline(never)]
+    pub fn add_item(&mut self, type_name: &'static str, output: &[u8], start: usize) {
+        let get_kind = |start: usize| output.get(start).map(|byte| (byte >> 5, byte & 0x1f == 0));
+        if !self.0.iter().any(|(name, range)| *name == type_name && get_kind(range.start) == get_kind(start)) {
+            self.0.push((type_name, start..output.len()));
+        }
+    }
+}
+
+/// Decodes edited copies of a value.
+pub struct Probe<'a> {
+    encoded: &'a [u8],
+    /// Returns whether its input decodes as the type of the value.
+    decode: fn(&[u8]) -> bool,
+    /// The errors that the decoding of `encoded` creates and discards.
+    original_messages: Vec<String>,
+}
+
+fn collect_messages(decode: fn(&[u8]) -> bool, input: &[u8]) -> (bool, Vec<String>) {
+    MESSAGES.set(Some(Vec::new()));
+    (decode(input), MESSAGES.take().unwrap_or_default())
+}
+
+fn list_duplicates(messages: &[String]) -> impl Iterator<Item = &String> {
+    messages.iter().enumerate().filter(|(index, message)| messages[..*index].contains(message)).map(|entry| entry.1)
+}
+
+/// Unlike `str::contains`, it adds little code to a module.
+#[inline(never)]
+fn contains_text(text: &str, part: &str) -> bool {
+    text.as_bytes().windows(part.len()).any(|window| window == part.as_bytes())
+}
+
+/// Returns the name of a type without its path and parameters, or `None` for a type of the standard library. It looks
+/// through references and smart pointers.
+fn extract_identifier(type_name: &str) -> Option<&[u8]> {
+    for path in type_name.as_bytes().split(|byte| *byte == b'<') {
+        let path = path.rsplit(|byte| matches!(byte, b'&' | b' ')).next()?;
+        let identifier = path.rsplit(|byte| *byte == b':').next()?;
+        if !path.starts_with(b"alloc::") && !path.starts_with(b"core::") && !path.starts_with(b"std::") {
+            return (identifier.len() < path.len()).then_some(identifier);
+        }
+        if !matches!(identifier, b"Box" | b"Rc" | b"Arc" | b"Cow" | b"Cell" | b"RefCell") {
+            break;
+        }
+    }
+    None
+}
+
+impl<'a> Probe<'a> {
+    pub fn new(encoded: &'a [u8], decode: fn(&[u8]) -> bool) -> Self {
+        Self { encoded, decode, original_messages: collect_messages(decode, encoded).1 }
+    }
+
+    /// Fails if one of `samples` is an untagged enum with two variants that expect the same.
+    pub fn check_samples(&self, samples: &Samples) -> Result<(), Error> {
+        for (type_name, range) in &samples.0 {
+            let Some(identifier) = extract_identifier(type_name) else { continue };
+            let messages = self.reject_item(range);
+            let is_end = |message: &String| message.strip_prefix(NO_VARIANT_PREFIX).map(str::as_bytes) == Some(identifier);
+            let Some(end) = messages.iter().position(is_end) else { continue };
+            if list_duplicates(&messages[..end]).any(|message| self.confirm_duplicate(message, range)) {
+                return Err(Error::new(format_args!(
+                    "it could decode as a different value, because two variants of the untagged enum in `{type_name}` \
+                     have the same encoding; tag the enum, or merge those variants"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks further into two variants that have both failed with `message`, if different types share that message.
+    fn confirm_duplicate(&self, message: &str, range: &Range<usize>) -> bool {
+        let container_expectations = ["expected a sequence", "expected a map", "expected a tuple", "expected an array"];
+        if container_expectations.iter().any(|expectation| contains_text(message, expectation)) {
+            let has_duplicate = |child: &Range<usize>| list_duplicates(&self.reject_item(child)).next().is_some();
+            let children = self.find_outer_children(range, message.ends_with("a map"));
+            return children.is_some_and(|children| children.iter().flatten().all(has_duplicate));
+        }
+        // Validated strings, and enums with different variants, refuse an empty string in different ways.
+        let is_string = message.ends_with("expected a string");
+        if is_string || message.ends_with("expected string or map") {
+            let (is_decoded, messages) = self.replace_item(range, &[TEXT]);
+            return (is_string && is_decoded) || list_duplicates(&messages).next().is_some();
+        }
+        true
+    }
+
+    /// Returns the first and the last item within the item at `range`, if it is the specified kind of container.
+    fn find_outer_children(&self, range: &Range<usize>, is_map: bool) -> Option<[Option<Range<usize>>; 2]> {
+        let mut reader = Reader::new(&self.encoded[range.clone()]);
+        let mut remaining_count = match reader.read_head().ok()? {
+            Head::Array(count) if !is_map => count,
+            Head::Map(count) if is_map => count.map(|count| 2 * count),
+            _ => return None,
+        };
+        let (mut first, mut last) = (None, None);
+        while reader.has_next(&mut remaining_count) {
+            let start = range.end - reader.input.len();
+            last = Some(start..start + reader.read_item().ok()?.len());
+            first = first.or(last.clone());
+        }
+        Some([first, last])
+    }
+
+    fn reject_item(&self, range: &Range<usize>) -> Vec<String> {
+        self.replace_item(range, &[[SOME_HEAD; REJECTED_ITEM_DEPTH].as_flattened(), NULL].concat()).1
+    }
+
+    /// Returns whether the value decodes with `item` at `range`, and the errors that this change causes.
+    #[inline(never)]
+    fn replace_item(&self, range: &Range<usize>, item: &[u8]) -> (bool, Vec<String>) {
+        let input = [&self.encoded[..range.start], item, &self.encoded[range.end..]].concat();
+        let (is_decoded, mut messages) = collect_messages(self.decode, &input);
+        let prefix_count = messages.iter().zip(&self.original_messages).take_while(|(new, old)| new == old).count();
+        let mut later_messages = self.original_messages[prefix_count..].iter();
+        while messages.len() > prefix_count && messages.last() == later_messages.next_back() {
+            messages.pop();
+        }
+        (is_decoded, messages.split_off(prefix_count))
+    }
+}
