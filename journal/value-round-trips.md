@@ -41,7 +41,17 @@ The price is code. Beryl's modules grew by 20 to 29%, and loading a module costs
 - The merge of unknown fields compared lengths to detect a harmful copy. With an aliased variant as a map key, it let the
   old entry replace the written one. It now compares digests.
 
-## Not detected
+## Variants with the same encoding
 
 Two untagged newtype variants with the same content make the same serializer calls. `mem::discriminant` tells them apart
 at the top of a value, but serde passes nested values as `?Sized`.
+
+- The decoder sees sized types, so it could register a discriminant function per type for the encoder. But it never sees the
+  content of an `Option`, a `Box` or a buffered value.
+- `PartialEq` is exact, but not every type has it.
+- Chosen: one item of each type is replaced by one that no variant accepts, and equal errors of two variants refuse the
+  write; `ambiguity.rs` describes it. Only values whose decoding calls `deserialize_any` are probed. The first variant is
+  refused too, because it cannot be told from the second.
+
+This relies on serde's messages, which a test pins. It misses an enum with `#[serde(expecting)]`, and variants with different
+validations that overlap. It refuses two differently validated integers of one width, although they may be disjoint.

@@ -9,13 +9,13 @@ use syn::{Error, Ident, ImplItem, ItemImpl, Path, Result, Type, parse_quote};
 use crate::client::generate_client;
 use crate::description::describe_interface;
 use crate::events::insert_event_checks;
-use crate::method::{Kind, Method};
+use crate::method::Method;
 
 pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<TokenStream> {
     let interfaces = parse_interfaces(arguments)?;
     let service = get_service_identifier(&item)?;
     let methods = take_methods(&mut item)?;
-    insert_event_checks(&mut item);
+    let item = insert_event_checks(quote!(#item));
     let client = interfaces.is_empty().then(|| generate_client(&parse_quote!(pub), &service, &methods)).transpose()?;
     let exports = methods.iter().map(|method| generate_export(&service, method));
     let resume_export = (methods.iter().any(|method| method.is_async))

@@ -52,7 +52,7 @@ impl<T> OtherEvent for EventProbe<'_, T> {}
 #[doc(hidden)]
 #[macro_export]
 macro_rules! check_event {
-    ($event:expr) => {
+    ($event:expr $(,)?) => {
         // Unlike a block, a match keeps the temporary values of the argument alive.
         match $event {
             event => {

@@ -88,7 +88,8 @@ impl<'a> Probe<'a> {
         for (type_name, range) in &samples.0 {
             let Some(identifier) = extract_identifier(type_name) else { continue };
             let messages = self.reject_item(range);
-            let is_end = |message: &String| message.strip_prefix(NO_VARIANT_PREFIX).map(str::as_bytes) == Some(identifier);
+            let is_end =
+                |message: &String| message.strip_prefix(NO_VARIANT_PREFIX).map(str::as_bytes) == Some(identifier);
             let Some(end) = messages.iter().position(is_end) else { continue };
             if list_duplicates(&messages[..end]).any(|message| self.confirm_duplicate(message, range)) {
                 return Err(Error::new(format_args!(

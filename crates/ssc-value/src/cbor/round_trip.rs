@@ -90,7 +90,10 @@ pub fn check_decoding<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result
 /// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
 #[cold]
 #[inline(never)]
-fn decode_fingerprint<T: Serialize + DeserializeOwned>(encoded: &[u8], original: Option<&T>) -> Result<Fingerprint, Error> {
+fn decode_fingerprint<T: Serialize + DeserializeOwned>(
+    encoded: &[u8],
+    original: Option<&T>,
+) -> Result<Fingerprint, Error> {
     let (decoded, is_buffered) = decode_again::<T>(encoded)?;
     // A borrowed `Cow` decodes as an equal owned one.
     if original.is_some_and(|original| discriminant(original) != discriminant(&decoded))

@@ -76,7 +76,14 @@ impl Default for Writer {
 impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     #[inline]
     pub(super) fn new(max_depth: u32) -> Self {
-        Self { output: Vec::with_capacity(512), remaining_depth: max_depth, max_depth, has_map: false, type_digest: 0, samples: ManuallyDrop::new(None) }
+        Self {
+            output: Vec::with_capacity(512),
+            remaining_depth: max_depth,
+            max_depth,
+            has_map: false,
+            type_digest: 0,
+            samples: ManuallyDrop::new(None),
+        }
     }
 
     /// Returns whether the output has a map at any depth.
