@@ -6,49 +6,23 @@
 #[path = "../tests/execution/harness.rs"]
 #[expect(dead_code, reason = "the tests use more of the harness")]
 mod harness;
+#[path = "support/workload.rs"]
+mod workload;
 
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use harness::{BLOCK_INTERVAL_MS, Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rustix::time::{ClockId, clock_gettime};
-use ssc_types::{AUTHORIZATION_METHOD, Action, Bytes, Limits, RequestId, SubscriptionRequest};
+use ssc_types::{AUTHORIZATION_METHOD, Action, Bytes, Limits, SubscriptionRequest};
+use workload::{CASES, FEED, MODULES, ROUND_COUNT, SERVICE_COUNT_PER_ROLE_AND_GROUP, Workload, measure_cpu_time};
 
 /// The allocator of the `ssc` binary.
 #[global_allocator]
 static ALLOCATOR: ssc_allocator::Allocator = ssc_allocator::Allocator;
 
-const PROFILE: &[u8] = include_bytes!("../../../examples/beryl/modules/profile.wasm");
-const FEED: &[u8] = include_bytes!("../../../examples/beryl/modules/feed.wasm");
-const ROOM: &[u8] = include_bytes!("../../../examples/beryl/modules/room.wasm");
-const PAYMENTS: &[u8] = include_bytes!("../../../examples/beryl/modules/payments.wasm");
-const SERVICE_COUNT_PER_ROLE_AND_GROUP: u32 = 222;
-const ROUND_COUNT: u32 = 100;
-
-/// Each case with its operations per group and block, and its weight in `peak`.
-const CASES: [(&str, u32, u32); 10] = [
-    ("set_profile", 500, 30),
-    ("chat_direct", 500, 30),
-    ("chat", 250, 22),
-    ("transfer", 50, 4),
-    ("post", 25, 14),
-    ("read_profile", 500, 60),
-    ("read_feed", 500, 140),
-    ("hot_room", 100, 0),
-    ("peak", 375, 0),
-    // It is the last, because a room emits events from its first subscription on.
-    ("chat_events", 250, 0),
-];
-
 struct Benchmark {
     cluster: Cluster,
-    random: ChaCha8Rng,
-    service_count: u32,
-    /// The pages per profile service that the operations use.
-    page_count: u32,
+    workload: Workload,
 }
 
 #[derive(Default)]
@@ -65,37 +39,31 @@ struct Totals {
     slice_bytes: usize,
 }
 
-/// Two builds that run on one core at the same time get comparable CPU times, however loaded the host is.
-fn measure_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
-}
-
 impl Benchmark {
     fn new(group_count: u32, service_factor: u32) -> Self {
         let mut cluster = Cluster::new(group_count as usize, Limits::default());
         cluster.is_recording = false;
         let service_count = SERVICE_COUNT_PER_ROLE_AND_GROUP * group_count * service_factor;
-        let list_names = |role, count| (0..count).map(|index| format!("beryl/{role}/{index}")).collect::<Vec<_>>();
+        let workload = Workload::new(USER, service_count);
         let start = Instant::now();
-        cluster.deploy_services(&list_names("profile", service_count), PROFILE, ());
-        cluster.deploy_services(&list_names("feed", service_count), FEED, (64,));
-        cluster.deploy_services(&list_names("room", service_count), ROOM, (64,));
-        cluster.deploy_services(&list_names("payments", 1), PAYMENTS, (64,));
+        for (role, wasm, arguments) in MODULES {
+            cluster.deploy_services(&workload.list_names(role), wasm, arguments);
+        }
         println!("{} services deployed in {:.2?}, compilation included", 3 * service_count + 1, start.elapsed());
-        for (index, name) in list_names("profile", service_count).into_iter().enumerate() {
+        for (index, name) in workload.list_names("profile").into_iter().enumerate() {
             let call = build_call(&name, "mint", ([Bytes::copy_from_slice(&USER.0)], 1u64 << 40));
             cluster.submit_action(cluster.route_name(&name), Some(OWNER), Action::Update(call));
             cluster.run_rounds((index % 1000 == 999).into());
         }
-        Self { cluster, random: ChaCha8Rng::seed_from_u64(1), service_count, page_count: 64 }
+        Self { cluster, workload }
     }
 
     /// Stores `page_count` pages in each profile service, and spreads the operations over them.
     fn import_pages(&mut self, page_count: u32) {
-        self.page_count = page_count;
+        self.workload.page_count = page_count;
         let (user, data) = (Bytes::copy_from_slice(&USER.0), Bytes::from(vec![b'x'; 300]));
-        for (index, first_page) in
-            (0..self.service_count).flat_map(|index| (0..page_count).step_by(640).map(move |page| (index, page)))
+        for (index, first_page) in (0..self.workload.service_count)
+            .flat_map(|index| (0..page_count).step_by(640).map(move |page| (index, page)))
         {
             let pages =
                 Vec::from_iter((first_page..page_count.min(first_page + 640)).map(|page| (&user, page, 0, &data)));
@@ -106,39 +74,10 @@ impl Benchmark {
         }
     }
 
-    fn draw_log_uniform(&mut self, minimum: f64, maximum: f64) -> usize {
-        self.random.random_range(minimum.ln()..maximum.ln()).exp() as usize
-    }
-
-    fn submit_operation(&mut self, case: &str) -> RequestId {
-        let [index, other] = [(); 2].map(|()| self.random.random_range(0..self.service_count));
-        let [profile, feed, room] = ["profile", "feed", "room"].map(|role| format!("beryl/{role}/{index}"));
-        let (id, page, user) = (
-            self.random.random::<u64>(),
-            self.random.random_range(0..self.page_count),
-            Bytes::copy_from_slice(&USER.0),
-        );
-        let max_bytes = if matches!(case, "post" | "hot_room") { 280.0 } else { 1024.0 };
-        let text = Bytes::from(vec![b'x'; self.draw_log_uniform(32.0, max_bytes)]);
-        match case {
-            "set_profile" => self.cluster.submit_update(&profile, "set_profile", (id, page, text)),
-            "chat_direct" => self.cluster.submit_update(&room, "send_message", (id, text)),
-            "chat" | "chat_events" => self.cluster.submit_update(&profile, "send_chat", (id, other, text)),
-            "hot_room" => self.cluster.submit_update(&profile, "send_chat", (id, 0, text)),
-            "transfer" => self.cluster.submit_update(&profile, "transfer", (id, 0, other, user, 1, text.slice(..32))),
-            "post" => {
-                let target_count = self.draw_log_uniform(1.0, 106.0);
-                let targets: Vec<_> =
-                    (0..target_count).map(|_| self.random.random_range(0..self.service_count)).collect();
-                self.cluster.submit_update(&feed, "post", (id, targets, text))
-            }
-            "read_profile" => self.cluster.submit_query(&profile, "get_profile", (user, page)),
-            "read_feed" => self.cluster.submit_query(&feed, "get_latest", ()),
-            _ => {
-                let (case, ..) = CASES.choose_weighted(&mut self.random, |(.., weight)| *weight).unwrap();
-                self.submit_operation(case)
-            }
-        }
+    fn submit_operation(&mut self, case: &str) {
+        let (sender, action) = self.workload.draw_operation(case);
+        let (Action::Update(call) | Action::Query(call)) = &action else { panic!("{action:?} has no method") };
+        self.cluster.submit_action(self.cluster.registry.route_service(&call.service), sender, action);
     }
 
     fn run_round(&mut self, totals: &mut Totals) {
@@ -170,7 +109,7 @@ impl Benchmark {
     }
 
     fn subscribe_to_rooms(&mut self) {
-        for room in (0..self.service_count).map(|index| format!("beryl/room/{index}")) {
+        for room in (0..self.workload.service_count).map(|index| format!("beryl/room/{index}")) {
             let authorization = build_call(&room, AUTHORIZATION_METHOD, ());
             let action = Action::Subscribe(SubscriptionRequest { authorization, start_index: None });
             let id = self.cluster.submit_action(self.cluster.route_name(&room), None, action);
@@ -187,7 +126,7 @@ impl Benchmark {
         // One service receives all of these, so their rate must not grow with the cluster.
         let scale = if matches!(case, "hot_room" | "transfer") { group_count.min(5) } else { group_count };
         for _ in 0..ROUND_COUNT {
-            (0..operation_count_per_block * scale).for_each(|_| _ = self.submit_operation(case));
+            (0..operation_count_per_block * scale).for_each(|_| self.submit_operation(case));
             self.run_round(&mut totals);
         }
         (0..12).for_each(|_| self.run_round(&mut totals));
@@ -212,7 +151,7 @@ impl Benchmark {
 
     /// Measures the blocks that take longest, and a rollback with many suspended invocations.
     fn run_extremes(&mut self) {
-        let names = Vec::from_iter((self.service_count..10_000).map(|index| format!("beryl/feed/{index}")));
+        let names = Vec::from_iter((self.workload.service_count..10_000).map(|index| format!("beryl/feed/{index}")));
         self.cluster.deploy_services(&names, FEED, (64,));
         self.cluster.outcomes.clear();
         let mut totals = Totals::default();
@@ -251,7 +190,7 @@ fn measure_growth(group_count: u32) {
     let mut benchmarks = variants.map(|(service_factor, page_count, uptime_s)| {
         let mut benchmark = Benchmark::new(group_count, service_factor);
         benchmark.import_pages(if service_factor == 1 { page_count } else { 1 });
-        benchmark.page_count = page_count;
+        benchmark.workload.page_count = page_count;
         for _ in 0..uptime_s * 1000 / (u64::from(ROUND_COUNT) * BLOCK_INTERVAL_MS) {
             benchmark.run_case("peak", 100);
         }
@@ -270,7 +209,7 @@ fn measure_growth(group_count: u32) {
         let executor = &benchmark.cluster.groups[0].replica.executor;
         println!(
             "{:8} {:9} {:9} {:13.2}",
-            3 * benchmark.service_count + 1,
+            3 * benchmark.workload.service_count + 1,
             executor.get_header().height * BLOCK_INTERVAL_MS / 1000,
             executor.get_tree().get_statistics().table_bytes / 1_000_000,
             time.as_secs_f64() * 1e6 / operation_count as f64,
