@@ -32,10 +32,14 @@ impl<T: Value> TypeProbe<T> {
         cbor::check_decoding::<T>(encoded)
     }
 
-    /// Encodes `value` if it round-trips.
+    /// Encodes a reply if it round-trips.
     #[inline]
-    pub fn encode_value(&self, value: &T) -> Result<Vec<u8>, Error> {
-        cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
+    pub fn encode_reply<const IS_QUERY: bool>(&self, value: &T) -> Result<Vec<u8>, Error> {
+        if IS_QUERY {
+            cbor::encode_query_reply(value)
+        } else {
+            cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
+        }
     }
 }
 
@@ -51,8 +55,8 @@ pub trait OneDirection<T> {
         Ok(None)
     }
 
-    /// Encodes `value`.
-    fn encode_value(&self, value: &T) -> Result<Vec<u8>, Error>
+    /// Encodes a reply.
+    fn encode_reply<const IS_QUERY: bool>(&self, value: &T) -> Result<Vec<u8>, Error>
     where
         T: Serialize,
     {

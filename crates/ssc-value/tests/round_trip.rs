@@ -8,7 +8,9 @@ use proptest::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use ssc_value::Bytes;
-use ssc_value::cbor::{MAX_DEPTH, Reader, check_decoding, decode, encode, encode_checked, try_encode};
+use ssc_value::cbor::{
+    MAX_DEPTH, Reader, check_decoding, decode, encode, encode_checked, encode_query_reply, try_encode,
+};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
@@ -39,6 +41,7 @@ struct Chain(Option<Box<Chain>>);
 
 #[track_caller]
 fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+    assert_eq!(encode_query_reply(&value), try_encode(&value));
     assert_eq!(decode(&encode_checked(&value, MAX_DEPTH).unwrap().into_bytes()), Ok(value));
 }
 
@@ -46,6 +49,7 @@ fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value:
 fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
     let message = encode_checked(&value, MAX_DEPTH).map(drop).unwrap_err().into_message();
     assert!(message.contains(expected), "{message}");
+    assert_eq!(encode_query_reply(&value).unwrap_err().into_message(), message);
 }
 
 #[test]

@@ -15,20 +15,23 @@ use super::{ARRAY, BYTES, FALSE, FLOAT32, FLOAT64, MAP, NEGATIVE, NULL, SIMPLE, 
 use crate::Bytes;
 
 /// Returns whether `T` decodes `encoded` without a choice, a default or a skipped item.
+///
+/// With `DROPS_ELEMENTS`, each element of a sequence is decoded, but the sequence appears empty. That saves nearly all
+/// allocations, and misses only a type that refuses the sequence as a whole.
 #[inline]
-pub fn is_decoded_exactly<T: DeserializeOwned>(encoded: &[u8]) -> bool {
+pub fn is_decoded_exactly<T: DeserializeOwned, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
     // These types always round-trip. The comparisons are constants.
     let name = type_name::<T>();
     name == type_name::<Bytes>()
         || name == type_name::<String>()
         || name == type_name::<u64>()
-        || try_decoding::<T>(encoded)
+        || try_decoding::<T, DROPS_ELEMENTS>(encoded)
 }
 
 /// As the only caller of `T::deserialize` with this deserializer, it inlines that function.
 #[inline(never)]
-fn try_decoding<T: DeserializeOwned>(encoded: &[u8]) -> bool {
-    let mut input = Input(encoded);
+fn try_decoding<T: DeserializeOwned, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
+    let mut input = Input::<DROPS_ELEMENTS>(encoded);
     T::deserialize(&mut input).is_ok() && input.0.is_empty()
 }
 
@@ -45,14 +48,14 @@ impl de::Error for Inexact {
 type Result<T> = std::result::Result<T, Inexact>;
 
 /// Output of the serializer, which has bounded its depth.
-struct Input<'de>(&'de [u8]);
+struct Input<'de, const DROPS_ELEMENTS: bool>(&'de [u8]);
 
-struct Container<'a, 'de> {
-    input: &'a mut Input<'de>,
+struct Container<'a, 'de, const D: bool> {
+    input: &'a mut Input<'de, D>,
     remaining_count: usize,
 }
 
-impl<'de> Input<'de> {
+impl<'de, const D: bool> Input<'de, D> {
     #[inline(always)]
     fn skip_byte(&mut self, expected: u8) -> bool {
         self.0.split_first().filter(|(first, _)| **first == expected).map(|(_, remainder)| self.0 = remainder).is_some()
@@ -82,7 +85,7 @@ impl<'de> Input<'de> {
         &mut self,
         major_type: u8,
         expected_count: Option<usize>,
-        visit: impl FnOnce(&mut Container<'_, 'de>) -> Result<T>,
+        visit: impl FnOnce(&mut Container<'_, 'de, D>) -> Result<T>,
     ) -> Result<T> {
         let remaining_count = match expected_count {
             Some(count @ 0..24) => self.skip_byte(major_type | count as u8).then_some(count),
@@ -107,7 +110,7 @@ macro_rules! define_methods {
 
 type Name = &'static str;
 
-impl<'de> Deserializer<'de> for &mut Input<'de> {
+impl<'de, const D: bool> Deserializer<'de> for &mut Input<'de, D> {
     type Error = Inexact;
 
     define_methods! { self, visitor:
@@ -139,7 +142,9 @@ impl<'de> Deserializer<'de> for &mut Input<'de> {
         deserialize_unit() deserialize_unit_struct(_: Name) =>
             if self.skip_byte(NULL[0]) { visitor.visit_unit() } else { Err(Inexact) },
         deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(self),
-        deserialize_seq() => self.visit_container(ARRAY, None, |elements| visitor.visit_seq(elements)),
+        deserialize_seq() => self.visit_container(ARRAY, None, |elements| {
+            if D { visitor.visit_seq(DroppedElements(elements)) } else { visitor.visit_seq(elements) }
+        }),
         deserialize_tuple(count: usize) deserialize_tuple_struct(_: Name, count: usize) =>
             self.visit_container(ARRAY, Some(count), |elements| visitor.visit_seq(elements)),
         deserialize_map() => self.visit_container(MAP, None, |entries| visitor.visit_map(entries)),
@@ -163,7 +168,7 @@ impl<'de> Deserializer<'de> for &mut Input<'de> {
     }
 }
 
-impl<'de> de::SeqAccess<'de> for Container<'_, 'de> {
+impl<'de, const D: bool> de::SeqAccess<'de> for Container<'_, 'de, D> {
     type Error = Inexact;
 
     #[inline(always)]
@@ -183,7 +188,23 @@ impl<'de> de::SeqAccess<'de> for Container<'_, 'de> {
     }
 }
 
-impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
+struct DroppedElements<A>(A);
+
+impl<'de, A: de::SeqAccess<'de, Error = Inexact>> de::SeqAccess<'de> for DroppedElements<A> {
+    type Error = Inexact;
+
+    #[inline(always)]
+    fn next_element<T: de::Deserialize<'de>>(&mut self) -> Result<Option<T>> {
+        while self.0.next_element::<T>()?.is_some() {}
+        Ok(None)
+    }
+
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
+        self.0.next_element_seed(seed)
+    }
+}
+
+impl<'de, const D: bool> de::MapAccess<'de> for Container<'_, 'de, D> {
     type Error = Inexact;
 
     #[inline]
@@ -197,7 +218,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
     }
 }
 
-impl<'de> de::EnumAccess<'de> for &mut Input<'de> {
+impl<'de, const D: bool> de::EnumAccess<'de> for &mut Input<'de, D> {
     type Error = Inexact;
     type Variant = Self;
 
@@ -207,7 +228,7 @@ impl<'de> de::EnumAccess<'de> for &mut Input<'de> {
     }
 }
 
-impl<'de> de::VariantAccess<'de> for &mut Input<'de> {
+impl<'de, const D: bool> de::VariantAccess<'de> for &mut Input<'de, D> {
     type Error = Inexact;
 
     define_methods! { self, visitor:

@@ -20,7 +20,7 @@ use std::fmt;
 pub use digest::compute_digest;
 use reader::Observations;
 pub use reader::{Head, Reader};
-pub use round_trip::{Fingerprint, check_decoding, encode_checked};
+pub use round_trip::{Fingerprint, check_decoding, encode_checked, encode_query_reply};
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};
 pub use strict::Reencode;

@@ -84,7 +84,7 @@ fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<(T, bool), Error>
 /// Fails unless `encoded` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
 #[inline]
 pub fn check_decoding<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
-    if is_decoded_exactly::<T>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded, None).map(Some) }
+    if is_decoded_exactly::<T, false>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded, None).map(Some) }
 }
 
 /// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
@@ -107,9 +107,24 @@ fn decode_fingerprint<T: Serialize + DeserializeOwned>(
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
 #[inline]
 pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, max_depth: u32) -> Result<Writer, Error> {
+    encode_and_compare::<T, false>(value, max_depth)
+}
+
+/// Like [`encode_checked`], for the reply of a query. It is cheaper, because it leaves it to the receiver to refuse a
+/// sequence whose elements are all valid.
+#[inline]
+pub fn encode_query_reply<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, Error> {
+    encode_and_compare::<T, true>(value, MAX_DEPTH).map(Writer::into_bytes)
+}
+
+#[inline]
+fn encode_and_compare<T: Serialize + DeserializeOwned, const DROPS_ELEMENTS: bool>(
+    value: &T,
+    max_depth: u32,
+) -> Result<Writer, Error> {
     let mut writer = Writer::new(max_depth);
     value.serialize(&mut writer)?;
-    if !is_decoded_exactly::<T>(&writer.output) {
+    if !is_decoded_exactly::<T, DROPS_ELEMENTS>(&writer.output) {
         compare_decoded(value, &writer.output)?;
     }
     Ok(writer)
