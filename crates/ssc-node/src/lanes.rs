@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -12,7 +12,8 @@ use ssc_replica::{Job, JobResult, Lane};
 use ssc_transport::Waker;
 
 use crate::NodeError;
-use crate::process::{STACK_BYTES, lower_thread_priority, set_idle_thread_priority};
+use crate::compile_thread::run_compile_job;
+use crate::process::{STACK_BYTES, lower_thread_priority};
 use crate::threads::ThreadBudget;
 
 /// The replica bounds its jobs far below this. The limit turns a leak into an error.
@@ -28,24 +29,12 @@ const MAX_INLINE_WRITE_DURATIONS: (Duration, Duration) = (Duration::from_micros(
 type LaneResult = (Result<JobResult, NodeError>, Lane, Duration);
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
-/// contended core. The compile lane only waits for [`run_in_idle_time`].
+/// contended core. The compile lane only waits for [`run_compile_job`].
 fn get_nice_value(lane: Lane) -> i32 {
     match lane {
         Lane::Log | Lane::Execution | Lane::Verification | Lane::Clients => 0,
         Lane::Flush | Lane::Background | Lane::Sync | Lane::Compile => 5,
     }
-}
-
-/// All replicas of a group compile at the same time, so a compilation that takes CPU time from them delays every block.
-///
-/// Each one gets its own thread: the sockets of a killed process close only after all its threads have run, which a
-/// thread of idle priority may not do for long.
-fn run_in_idle_time(job: Job) -> JobResult {
-    let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
-        set_idle_thread_priority();
-        job.run()
-    });
-    thread.expect("cannot start a thread for a compilation").join().unwrap_or_else(|payload| resume_unwind(payload))
 }
 
 pub(crate) struct Lanes {
@@ -73,7 +62,7 @@ impl Lanes {
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
                 let _allocation_cache = lane.is_cpu_bound().then(ssc_allocator::ThreadCache::enable);
-                let run_job = if lane == Lane::Compile { run_in_idle_time } else { Job::run };
+                let run_job = if lane == Lane::Compile { run_compile_job } else { Job::run };
                 for job in jobs {
                     let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));

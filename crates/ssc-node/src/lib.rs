@@ -7,6 +7,7 @@
 
 mod arguments;
 mod cluster_directory;
+mod compile_thread;
 mod contention;
 mod data_directory;
 mod error;

@@ -86,6 +86,28 @@ pub(crate) fn set_idle_thread_priority() {
     }
 }
 
+/// Sets the nice value of the current thread, and gives it the shortest time slice. Since Linux 6.6, a waking thread may
+/// wait for the end of that slice, whatever the nice values; since 6.12, a thread can shorten it.
+pub(crate) fn set_preemptible_thread_priority(nice_value: i32) {
+    #[cfg(target_os = "linux")]
+    {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_BATCH as u32,
+            sched_flags: 0,
+            sched_nice: rustix::process::nice(0).map_or(nice_value, |current| current.max(nice_value)),
+            sched_priority: 0,
+            sched_runtime: 100_000,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: The call only reads `attributes`, which states its own size.
+        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+            tracing::warn!("cannot shorten the time slice of a thread: {}", io::Error::last_os_error());
+        }
+    }
+}
+
 /// Makes this process end when its parent, whose ID is `parent_pid`, ends.
 pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     let has_parent = move || std::os::unix::process::parent_id() == parent_pid;
@@ -104,10 +126,9 @@ pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
 
 /// Measures this process, and the file system of its data directory.
 pub(crate) fn measure_process(data_path: &Path) -> ProcessUsage {
-    let cpu_time: Duration = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     let [rss_bytes, max_rss_bytes] = measure_rss_bytes();
     let [disk_total_bytes, disk_available_bytes] = measure_disk(data_path);
-    let cpu_time_us = cpu_time.as_micros() as u64;
+    let cpu_time_us = measure_process_cpu_time().as_micros() as u64;
     ProcessUsage { rss_bytes, max_rss_bytes, cpu_time_us, disk_total_bytes, disk_available_bytes }
 }
 
@@ -125,6 +146,10 @@ fn measure_rss_bytes() -> [u64; 2] {
         let field = status.lines().find_map(|line| line.strip_prefix(name)?.trim().strip_suffix(" kB"));
         field.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) << 10
     })
+}
+
+pub(crate) fn measure_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 pub(crate) fn measure_thread_cpu_time() -> Duration {
