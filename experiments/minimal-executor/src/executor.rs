@@ -186,7 +186,7 @@ impl Executor {
         let mut host =
             TransactionHost { service, caller, argument, writes, calls, invocation_index, results: &mut results };
         let transaction = self.runtime.run(&mut self.modules[service.module_index], entry, FUEL_LIMIT, &mut host);
-        self.writes.commit_writes(&mut service.rows);
+        self.writes.commit_writes(&mut service.table);
         match transaction.unwrap().end {
             End::Replied { value, is_error: false } => self.deliver_reply(origin, value),
             End::Suspended { continuation, handles, .. } => {
