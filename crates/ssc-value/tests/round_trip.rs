@@ -144,6 +144,25 @@ fn variants_with_the_same_encoding_are_refused_in_any_position() {
 }
 
 #[test]
+fn equal_unit_tuple_and_struct_variants_are_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Change {
+        Open,
+        Close,
+        Move(u8, u8),
+        Resize(u8, u8),
+        Credit { amount: u8, note: String },
+        Debit { amount: u8, note: String },
+        Rename(String),
+    }
+    for change in [Change::Close, Change::Resize(1, 2), Change::Debit { amount: 1, note: "a".into() }] {
+        assert_refusal([change], "two variants");
+    }
+    assert_round_trip([Change::Rename("a".into())]);
+}
+
+#[test]
 fn variants_that_differ_in_their_content_round_trip() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(try_from = "String")]

@@ -13,6 +13,7 @@ use super::{Error, Head, NULL, Reader, SOME_HEAD, TEXT};
 const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum ";
 /// The levels of `Some` around the null that no variant accepts.
 const REJECTED_ITEM_DEPTH: usize = 3;
+const MAX_PROBED_CHILD_COUNT: usize = 32;
 
 thread_local! {
     /// The messages of the errors that a probe has created so far.
@@ -20,20 +21,49 @@ thread_local! {
 }
 
 pub fn record_error(message: &str) {
-    MESSAGES.with_borrow_mut(|messages| messages.iter_mut().for_each(|messages| messages.push(message.into())));
+    MESSAGES.with_borrow_mut(|messages| {
+        let Some(messages) = messages else { return };
+        // Other than newtype variants end the message with their name.
+        let length =
+            message.bytes().rposition(|byte| byte == b' ').filter(|index| message[..*index].ends_with(" variant"));
+        messages.push(message[..length.unwrap_or(message.len())].into());
+    });
 }
 
 /// One encoded item of each Rust type and each kind of item.
 #[derive(Default)]
-pub struct Samples(Vec<(&'static str, Range<usize>)>);
+pub struct Samples {
+    items: Vec<(&'static str, Range<usize>)>,
+    /// The name and the start of the struct whose first field comes next.
+    pub new_struct: Option<(&'static str, usize)>,
+    /// The last such struct that was an internally tagged enum, which needs no probe.
+    tagged_enum: Option<(&'static str, usize)>,
+}
 
 impl Samples {
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
     /// Adds the item from `start` to the end of `output`, unless a similar one is present.
     #[inline(never)]
     pub fn add_item(&mut self, type_name: &'static str, output: &[u8], start: usize) {
+        let new_struct = self.new_struct.take();
+        // Only a tag is a field without a size.
+        if type_name == "str" {
+            self.tagged_enum = new_struct;
+            return;
+        }
+        if self.tagged_enum.is_some_and(|(name, other_start)| other_start == start && type_name.ends_with(name)) {
+            return;
+        }
+        // Primitive types have short names.
+        if type_name.len() <= "u128".len() || type_name == "alloc::string::String" {
+            return;
+        }
         let get_kind = |start: usize| output.get(start).map(|byte| (byte >> 5, byte & 0x1f == 0));
-        if !self.0.iter().any(|(name, range)| *name == type_name && get_kind(range.start) == get_kind(start)) {
-            self.0.push((type_name, start..output.len()));
+        if !self.items.iter().any(|(name, range)| *name == type_name && get_kind(range.start) == get_kind(start)) {
+            self.items.push((type_name, start..output.len()));
         }
     }
 }
@@ -85,7 +115,7 @@ impl<'a> Probe<'a> {
 
     /// Fails if one of `samples` is an untagged enum with two variants that expect the same.
     pub fn check_samples(&self, samples: &Samples) -> Result<(), Error> {
-        for (type_name, range) in &samples.0 {
+        for (type_name, range) in &samples.items {
             let Some(identifier) = extract_identifier(type_name) else { continue };
             let messages = self.reject_item(range);
             let is_end =
@@ -103,11 +133,19 @@ impl<'a> Probe<'a> {
 
     /// Looks further into two variants that have both failed with `message`, if different types share that message.
     fn confirm_duplicate(&self, message: &str, range: &Range<usize>) -> bool {
-        let container_expectations = ["expected a sequence", "expected a map", "expected a tuple", "expected an array"];
+        if message.ends_with("unit variant") {
+            return self.encoded[range.clone()] == *NULL;
+        }
+        let is_struct = message.ends_with("struct variant");
+        if is_struct && self.original_messages.iter().any(|original| contains_text(original, " field `")) {
+            return false;
+        }
+        let container_expectations =
+            ["expected a sequence", "expected a map", "expected a tuple", "expected an array", " variant"];
         if container_expectations.iter().any(|expectation| contains_text(message, expectation)) {
             let has_duplicate = |child: &Range<usize>| list_duplicates(&self.reject_item(child)).next().is_some();
-            let children = self.find_outer_children(range, message.ends_with("a map"));
-            return children.is_some_and(|children| children.iter().flatten().all(has_duplicate));
+            let children = self.list_children(range, is_struct || message.ends_with("a map"));
+            return children.is_some_and(|children| children.iter().all(has_duplicate));
         }
         // Validated strings, and enums with different variants, refuse an empty string in different ways.
         let is_string = message.ends_with("expected a string");
@@ -118,21 +156,20 @@ impl<'a> Probe<'a> {
         true
     }
 
-    /// Returns the first and the last item within the item at `range`, if it is the specified kind of container.
-    fn find_outer_children(&self, range: &Range<usize>, is_map: bool) -> Option<[Option<Range<usize>>; 2]> {
+    /// Returns the first items within the item at `range`, if it is the specified kind of container.
+    fn list_children(&self, range: &Range<usize>, is_map: bool) -> Option<Vec<Range<usize>>> {
         let mut reader = Reader::new(&self.encoded[range.clone()]);
         let mut remaining_count = match reader.read_head().ok()? {
             Head::Array(count) if !is_map => count,
             Head::Map(count) if is_map => count.map(|count| 2 * count),
             _ => return None,
         };
-        let (mut first, mut last) = (None, None);
-        while reader.has_next(&mut remaining_count) {
+        let mut children = Vec::new();
+        while children.len() < MAX_PROBED_CHILD_COUNT && reader.has_next(&mut remaining_count) {
             let start = range.end - reader.input.len();
-            last = Some(start..start + reader.read_item().ok()?.len());
-            first = first.or(last.clone());
+            children.push(start..start + reader.read_item().ok()?.len());
         }
-        Some([first, last])
+        Some(children)
     }
 
     fn reject_item(&self, range: &Range<usize>) -> Vec<String> {

@@ -39,7 +39,10 @@ impl Fingerprint {
     /// Fails if a sample is ambiguous. `decode` returns whether its input decodes as the type of the value.
     #[inline(never)]
     fn check_samples(self, decode: fn(&[u8]) -> bool) -> Result<Self, Error> {
-        self.samples.iter().try_for_each(|samples| Probe::new(&self.encoded, decode).check_samples(samples))?;
+        self.samples
+            .iter()
+            .filter(|samples| !samples.is_empty())
+            .try_for_each(|samples| Probe::new(&self.encoded, decode).check_samples(samples))?;
         Ok(self)
     }
 

@@ -215,6 +215,9 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     #[inline]
     fn serialize_struct(self, name: &'static str, count: usize) -> Result<Container<'a, R>, Error> {
         self.record_type(name);
+        if R && let Some(samples) = &mut *self.samples {
+            samples.new_struct = Some((name, self.output.len()));
+        }
         self.start_container(MAP, Some(count))
     }
 
