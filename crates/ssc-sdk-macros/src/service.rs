@@ -106,7 +106,8 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     });
     // The encoded argument is freed before the method runs, which keeps it out of a continuation.
     let read_parameters = quote! {
-        let argument = #support::get_argument();
+        let mut buffer = #support::InputBuffer::uninit();
+        let argument = #support::get_argument(&mut buffer);
         let mut reader = #support::ArgumentReader::new(&argument, &[#(#parameter_names),*]);
         #(let #values = reader.#reads;)*
         reader.finish();

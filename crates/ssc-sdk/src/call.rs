@@ -41,12 +41,15 @@ impl<T> Call<T> {
 }
 
 impl<T: DeserializeOwned> Call<T> {
+    #[inline(never)]
     fn poll_with(
         &mut self,
         other_handles: &mut dyn Iterator<Item = u32>,
         context: &Context,
     ) -> Poll<Result<T, CallError>> {
-        self.handle.poll_result(other_handles, context.waker()).map(|result| decode_call_result(&result?))
+        self.handle
+            .poll_result(other_handles, context.waker(), &mut host::InputBuffer::uninit())
+            .map(|result| decode_call_result(&result?))
     }
 }
 

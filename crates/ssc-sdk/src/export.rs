@@ -40,11 +40,6 @@ fn report_panic(info: &PanicHookInfo) {
     }
 }
 
-/// Returns the CBOR argument of the invocation.
-pub fn get_argument() -> Vec<u8> {
-    host::get_argument()
-}
-
 /// Ends the invocation with `value`.
 pub fn send_reply<T: Serialize>(value: T, is_error: bool) {
     send_encoded_reply(cbor::try_encode(&value), value, is_error);

@@ -1,5 +1,6 @@
 //! Ownership of a host handle: an open call, sleep or wait for credit.
 
+use std::borrow::Cow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 
@@ -63,15 +64,16 @@ impl Handle {
     }
 
     /// Returns the encoded result. If it is pending, waits for it together with `other_handles`.
-    pub fn poll_result(
+    pub fn poll_result<'a>(
         &mut self,
         other_handles: &mut dyn Iterator<Item = u32>,
         waker: &Waker,
-    ) -> Poll<Result<Vec<u8>, Refusal>> {
+        buffer: &'a mut host::InputBuffer,
+    ) -> Poll<Result<Cow<'a, [u8]>, Refusal>> {
         match *self {
             Self::Open { id, transaction_index } => {
                 if transaction_index != get_transaction_index()
-                    && let Some(result) = host::take_result(id)
+                    && let Some(result) = host::take_result(id, buffer)
                 {
                     // The host has closed the handle.
                     std::mem::forget(std::mem::replace(self, Self::Closed));

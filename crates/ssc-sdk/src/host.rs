@@ -1,5 +1,13 @@
 //! The imports of the guest ABI, behind safe functions.
 
+use std::borrow::Cow;
+use std::mem::MaybeUninit;
+
+/// Stack space for a value that is decoded at once. It needs no allocation, and no zeroing for a continuation.
+///
+/// A function that has one must not be inlined, or it would enlarge each frame of a recursive caller.
+pub type InputBuffer = MaybeUninit<[u8; 1280]>;
+
 /// The first allocation for a value of unknown length. A longer value costs a second host call.
 const INITIAL_CAPACITY: usize = 128;
 
@@ -88,13 +96,47 @@ unsafe fn read_value(capacity: usize, fetch: impl FnOnce(Destination, usize) -> 
     let length = usize::try_from(fetch(value.as_mut_ptr(), capacity)).ok()?;
     if length > capacity {
         drop(value);
-        value = Vec::with_capacity(length);
-        // SAFETY: the pending value has `length` bytes, and so has the allocation.
-        unsafe { import::copy_result(value.as_mut_ptr()) };
+        // SAFETY: the value has not fit, so it is pending.
+        return Some(unsafe { copy_pending_value(length) });
     }
-    // SAFETY: `fetch` or `copy_result` has initialized `length` bytes.
+    // SAFETY: `fetch` has initialized `length` bytes.
     unsafe { value.set_len(length) };
     Some(value)
+}
+
+/// Like [`read_value`], but borrows a value that fits into `buffer`.
+///
+/// # Safety
+///
+/// As for [`read_value`].
+#[inline(always)]
+unsafe fn borrow_value(
+    buffer: &mut InputBuffer,
+    fetch: impl FnOnce(Destination, usize) -> i32,
+) -> Option<Cow<'_, [u8]>> {
+    let length = usize::try_from(fetch(buffer.as_mut_ptr().cast(), size_of::<InputBuffer>())).ok()?;
+    // SAFETY: `fetch` has initialized `length` bytes of `buffer`, or the value is pending.
+    Some(unsafe {
+        if length <= size_of::<InputBuffer>() {
+            Cow::Borrowed(std::slice::from_raw_parts(buffer.as_ptr().cast(), length))
+        } else {
+            Cow::Owned(copy_pending_value(length))
+        }
+    })
+}
+
+/// # Safety
+///
+/// The host has a pending value of `length` bytes.
+#[inline(never)]
+unsafe fn copy_pending_value(length: usize) -> Vec<u8> {
+    let mut value = Vec::with_capacity(length);
+    // SAFETY: the allocation has `length` bytes, which the import initializes.
+    unsafe {
+        import::copy_result(value.as_mut_ptr());
+        value.set_len(length);
+    }
+    value
 }
 
 /// The ABI passes times as `i64`.
@@ -102,10 +144,11 @@ fn saturate_ms(time_ms: u64) -> i64 {
     i64::try_from(time_ms).unwrap_or(i64::MAX)
 }
 
-pub fn get_argument() -> Vec<u8> {
+/// Returns the CBOR argument of the invocation.
+#[inline]
+pub fn get_argument(buffer: &mut InputBuffer) -> Cow<'_, [u8]> {
     // SAFETY: the import follows the protocol of `read_value`.
-    unsafe { read_value(INITIAL_CAPACITY, |buffer, capacity| import::get_argument(buffer, capacity)) }
-        .unwrap_or_default()
+    unsafe { borrow_value(buffer, |buffer, capacity| import::get_argument(buffer, capacity)) }.unwrap_or_default()
 }
 
 pub fn get_caller() -> Vec<u8> {
@@ -143,11 +186,10 @@ pub fn get_time_ms() -> u64 {
     unsafe { import::get_time_ms() as u64 }
 }
 
-pub fn get_value(key: &[u8]) -> Option<Vec<u8>> {
+#[inline]
+pub fn get_value<'a>(key: &[u8], buffer: &'a mut InputBuffer) -> Option<Cow<'a, [u8]>> {
     // SAFETY: the import reads `key` and follows the protocol of `read_value`.
-    unsafe {
-        read_value(INITIAL_CAPACITY, |buffer, capacity| import::storage_get(key.as_ptr(), key.len(), buffer, capacity))
-    }
+    unsafe { borrow_value(buffer, |buffer, capacity| import::storage_get(key.as_ptr(), key.len(), buffer, capacity)) }
 }
 
 pub fn has_value(key: &[u8]) -> bool {
@@ -248,9 +290,9 @@ pub fn discard_refusal() {
 }
 
 /// Returns the encoded result of `handle` and closes it, or `None` if it is not ready.
-pub fn take_result(handle: u32) -> Option<Vec<u8>> {
+pub fn take_result(handle: u32, buffer: &mut InputBuffer) -> Option<Cow<'_, [u8]>> {
     // SAFETY: the import follows the protocol of `read_value`.
-    unsafe { read_value(32, |buffer, capacity| import::take_result(handle, buffer, capacity)) }
+    unsafe { borrow_value(buffer, |buffer, capacity| import::take_result(handle, buffer, capacity)) }
 }
 
 pub fn drop_handle(handle: u32) {

@@ -81,6 +81,7 @@ pub mod macro_support {
     pub use crate::event::{EventProbe, OtherEvent};
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
+    pub use crate::host::{InputBuffer, get_argument};
     pub use crate::storage::value_check::check_values;
     pub use crate::type_probe::{OneDirection, TypeProbe};
 }

@@ -23,10 +23,13 @@ impl Wait {
 impl Future for Wait {
     type Output = Result<(), Refusal>;
 
+    #[inline(never)]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
-        self.0.poll_result(&mut iter::empty(), context.waker()).map(|result| match result?.as_slice() {
-            [3, code] => Err(Refusal::from_code(*code)),
-            _ => Ok(()),
+        self.0.poll_result(&mut iter::empty(), context.waker(), &mut host::InputBuffer::uninit()).map(|result| {
+            match &*result? {
+                [3, code] => Err(Refusal::from_code(*code)),
+                _ => Ok(()),
+            }
         })
     }
 }

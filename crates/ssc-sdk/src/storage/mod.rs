@@ -71,26 +71,33 @@ fn overwrite_value<T: Value>(key: &[u8], value: &T) {
     host::put_value(key, &encode_value(key, value).into_bytes());
 }
 
+#[inline(never)]
 fn read_value<T: DeserializeOwned>(key: &[u8]) -> Option<T> {
-    host::get_value(key).map(|encoded| decode_value(key, &encoded))
+    host::get_value(key, &mut host::InputBuffer::uninit()).map(|encoded| decode_value(key, &encoded))
 }
 
 /// Writes `value`, and keeps the fields of the stored value that `T` does not know.
+#[inline(never)]
 fn write_value<T: Value>(key: &[u8], value: &T) {
     let encoded = encode_value(key, value);
     // A value without a map has no position for an unknown field.
-    let stored = if encoded.has_map() { host::get_value(key) } else { None };
+    let mut buffer = host::InputBuffer::uninit();
+    let stored = if encoded.has_map() { host::get_value(key, &mut buffer) } else { None };
     write_merged(key, stored.as_deref(), &encoded.into_bytes(), merge::reencode::<T>);
 }
 
+#[inline(never)]
 fn update_value<T: Value + Default, R>(key: &[u8], change: impl FnOnce(&mut T) -> R) -> R {
-    let stored = host::get_value(key);
+    let mut buffer = host::InputBuffer::uninit();
+    let stored = host::get_value(key, &mut buffer);
     let value = stored.as_ref().map_or_else(T::default, |stored| decode_value(key, stored));
     write_changed(key, stored.as_deref(), value, change)
 }
 
+#[inline(never)]
 fn update_existing_value<T: Value, R>(key: &[u8], change: impl FnOnce(&mut T) -> R) -> Option<R> {
-    let stored = host::get_value(key)?;
+    let mut buffer = host::InputBuffer::uninit();
+    let stored = host::get_value(key, &mut buffer)?;
     Some(write_changed(key, Some(&stored), decode_value(key, &stored), change))
 }
 

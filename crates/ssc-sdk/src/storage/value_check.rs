@@ -27,7 +27,8 @@ fn register_field(prefix: &str, reencode: Reencode) -> bool {
 
 /// Answers the query for the service whose fields `describe_fields` visits.
 pub fn check_values(describe_fields: fn(&mut Schema)) {
-    let argument = get_argument();
+    let mut buffer = host::InputBuffer::uninit();
+    let argument = get_argument(&mut buffer);
     let mut reader = ArgumentReader::new(&argument, &["prefix", "values"]);
     let (prefix, values): (String, Vec<Bytes>) = (reader.read_parameter(|_| None), reader.read_parameter(|_| None));
     FIELDS.set(Some(Vec::new()));

@@ -86,18 +86,20 @@ pub(super) fn split_argument(additional_information: u8, input: &[u8]) -> Option
         return None;
     }
     let (bytes, remainder) = input.split_at_checked(1 << (additional_information & 3))?;
-    Some((if let [byte] = bytes { u64::from(*byte) } else { convert_big_endian(bytes) }, remainder))
+    let argument = match *bytes {
+        [byte] => byte.into(),
+        [high, low] => u64::from(high) << 8 | u64::from(low),
+        _ => convert_wide_big_endian(bytes),
+    };
+    Some((argument, remainder))
 }
 
-/// The wider cases are not inlined, because fuel is also charged for branches that are not taken.
-#[inline(never)]
-fn convert_big_endian(bytes: &[u8]) -> u64 {
-    bytes.try_into().map_or_else(|_| convert_wide_big_endian(bytes), |bytes| u16::from_be_bytes(bytes).into())
-}
-
+/// Converts 4 or 8 bytes. It is not inlined, because fuel is also charged for branches that are not taken.
 #[inline(never)]
 fn convert_wide_big_endian(bytes: &[u8]) -> u64 {
-    bytes.as_chunks().0.iter().fold(0, |value, word| value << 32 | u64::from(u32::from_be_bytes(*word)))
+    let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) else { return 0 };
+    let high = if bytes.len() == 8 { u32::from_be_bytes(*first) } else { 0 };
+    u64::from(high) << 32 | u64::from(u32::from_be_bytes(*last))
 }
 
 fn convert_half_float(bits: u16) -> f64 {

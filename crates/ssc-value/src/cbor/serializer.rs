@@ -25,6 +25,7 @@ impl<const R: bool> Writer<R> {
         self.enter_container()?;
         self.has_map |= major_type == MAP;
         match count {
+            Some(count @ ..24) => self.write_byte(major_type | count as u8),
             Some(count) => self.write_head(major_type, count as u64),
             None => self.write_byte(major_type | INDEFINITE_LENGTH),
         }
@@ -34,7 +35,7 @@ impl<const R: bool> Writer<R> {
     fn start_variant(&mut self, name: &str, variant: &str) -> Status {
         self.record_type(name);
         self.has_map = true;
-        self.write_head(MAP, 1);
+        self.write_byte(MAP | 1);
         self.write_string(TEXT, variant.as_bytes());
         self.enter_container()
     }

@@ -21,7 +21,66 @@ pub struct Writer<const RECORDS_TYPES: bool = false> {
     pub(super) samples: ManuallyDrop<Option<Box<Samples>>>,
 }
 
-// Fuel is charged in advance, also for branches that are not taken, so each range of lengths has its own function.
+// Each function writes an item with one capacity check and no further call. Fuel is charged in advance, also for
+// branches that are not taken, so arguments of more than two bytes have their own function.
+
+const MAX_HEAD_BYTES: usize = 9;
+
+#[cold]
+#[inline(never)]
+fn grow_output(output: &mut Vec<u8>, byte_count: usize) {
+    output.reserve(byte_count);
+}
+
+/// Appends a head and `content`.
+#[inline(always)]
+fn append_item(output: &mut Vec<u8>, major_type: u8, argument: u64, content: &[u8]) {
+    // A slice has at most `isize::MAX` bytes, so no sum overflows.
+    let (length, required_bytes) = (output.len(), content.len().wrapping_add(MAX_HEAD_BYTES));
+    if output.capacity().wrapping_sub(length) < required_bytes {
+        grow_output(output, required_bytes);
+    }
+    // SAFETY: `required_bytes` are allocated after `length`, and the new length covers only written bytes.
+    unsafe {
+        let start = output.as_mut_ptr().add(length);
+        let head_bytes = store_head(start, major_type, argument);
+        start.add(head_bytes).copy_from_nonoverlapping(content.as_ptr(), content.len());
+        output.set_len(length.wrapping_add(head_bytes).wrapping_add(content.len()));
+    }
+}
+
+/// Returns the size of the head.
+///
+/// # Safety
+///
+/// [`MAX_HEAD_BYTES`] must be writable at `start`.
+#[inline(always)]
+unsafe fn store_head(start: *mut u8, major_type: u8, argument: u64) -> usize {
+    // SAFETY: The caller provides the bytes.
+    let Ok(short) = u16::try_from(argument) else { return unsafe { store_wide_head(start, major_type, argument) } };
+    let (word, head_bytes) = match u32::from(short) {
+        value @ ..24 => (value, 1),
+        value @ 24..0x100 => (value << 8 | 24, 2),
+        value => (value << 16 | value & 0xff00 | 25, 3),
+    };
+    // SAFETY: The caller provides the bytes.
+    unsafe { start.cast::<[u8; 4]>().write((word | u32::from(major_type)).to_le_bytes()) };
+    head_bytes
+}
+
+/// # Safety
+///
+/// As for [`store_head`].
+#[inline(never)]
+unsafe fn store_wide_head(start: *mut u8, major_type: u8, argument: u64) -> usize {
+    let (information, word, head_bytes) = if argument >> 32 == 0 { (26, argument << 32, 5) } else { (27, argument, 9) };
+    // SAFETY: The caller provides the bytes.
+    unsafe {
+        start.write(major_type | information);
+        start.add(1).cast::<[u8; 8]>().write(word.to_be_bytes());
+    }
+    head_bytes
+}
 
 #[inline(never)]
 fn append_byte(output: &mut Vec<u8>, byte: u8) {
@@ -29,41 +88,13 @@ fn append_byte(output: &mut Vec<u8>, byte: u8) {
 }
 
 #[inline(never)]
-fn append_long_head(output: &mut Vec<u8>, major_type: u8, argument: u64) {
-    match argument {
-        ..=0xff => append_sized_head::<2, _>(output, major_type | 24, move || [argument as u8]),
-        0x100..=0xffff => append_sized_head::<3, _>(output, major_type | 25, move || (argument as u16).to_be_bytes()),
-        0x1_0000..=0xffff_ffff => {
-            append_sized_head::<5, _>(output, major_type | 26, move || (argument as u32).to_be_bytes())
-        }
-        _ => append_sized_head::<9, _>(output, major_type | 27, move || argument.to_be_bytes()),
-    }
-}
-
-#[inline(never)]
-fn append_sized_head<const N: usize, A: AsRef<[u8]>>(
-    output: &mut Vec<u8>,
-    initial_byte: u8,
-    encode_argument: impl FnOnce() -> A,
-) {
-    let mut head = [initial_byte; N];
-    head[1..].copy_from_slice(encode_argument().as_ref());
-    output.extend_from_slice(&head);
-}
-
-#[inline(always)]
 fn append_head(output: &mut Vec<u8>, major_type: u8, argument: u64) {
-    if argument < 24 {
-        append_byte(output, major_type | argument as u8);
-    } else {
-        append_long_head(output, major_type, argument);
-    }
+    append_item(output, major_type, argument, &[]);
 }
 
 #[inline(never)]
 fn append_string(output: &mut Vec<u8>, major_type: u8, content: &[u8]) {
-    append_head(output, major_type, content.len() as u64);
-    output.extend_from_slice(content);
+    append_item(output, major_type, content.len() as u64, content);
 }
 
 impl Default for Writer {
