@@ -23,7 +23,7 @@ Fastest of 30 runs on one core of an AMD EPYC (Zen 5), distinct keys, µs per si
   signatures are verified alone.
 - `ed25519-simd` does not compile without AVX-512, so one binary could not run everywhere. Not measured.
 - Verifying each batch on only some replicas is sound if every quorum holds one honest verifier. That needs 2f + 1
-  verifiers, so it saves 2/7 at n = 7: 1.3 µs per update with the faster library. Not built.
+  verifiers, so it saves 2/7 at n = 7: 1.3 µs per update with the faster library. That guess was wrong; see [ingress](ingress.md).
 
 ## Choice
 
