@@ -54,6 +54,8 @@ pub enum RequestedEnd {
 /// The newest value that did not fit into the guest's buffer.
 pub enum PendingResult {
     Argument,
+    /// It is in [`InstanceState::pending_buffer`].
+    Buffer,
     Value(Bytes),
 }
 
@@ -76,6 +78,7 @@ pub struct InstanceState {
     pub can_resume: bool,
     /// Reused for results and continuations.
     pub buffer: Vec<u8>,
+    pub pending_buffer: Vec<u8>,
 }
 
 /// The data of a store. Both parts are present while guest code runs.
@@ -145,12 +148,14 @@ impl Guest<'_> {
 
     /// Returns the length of [`InstanceState::buffer`], and copies it to `destination` or keeps it for `copy_result`.
     pub fn return_buffer(&mut self, destination: Span) -> Result<i32, Interruption> {
-        let InstanceState { memory, buffer, .. } = self.instance;
-        self.fuel.charge_cost(fuel::compute_copy_cost(buffer.len()))?;
+        let InstanceState { memory, buffer, pending_buffer, .. } = self.instance;
+        let length = buffer.len();
+        self.fuel.charge_cost(fuel::compute_copy_cost(length))?;
         if !destination.write_to(memory, buffer)? {
-            *self.pending_result = Some(PendingResult::Value(Bytes::copy_from_slice(buffer)));
+            std::mem::swap(buffer, pending_buffer);
+            *self.pending_result = Some(PendingResult::Buffer);
         }
-        Ok(buffer.len() as i32)
+        Ok(length as i32)
     }
 }
 

@@ -129,6 +129,7 @@ fn copy_result(guest: &mut Guest, destination: u32) -> ImportResult<()> {
     let pending = guest.pending_result.take();
     let value = match &pending {
         Some(PendingResult::Argument) => guest.host.get_argument(),
+        Some(PendingResult::Buffer) => &guest.instance.pending_buffer,
         Some(PendingResult::Value(value)) => value,
         None => return Err(create_trap("copy_result was called without a pending result")),
     };
@@ -193,8 +194,8 @@ fn storage_scan(
             buffer.extend_from_slice(value);
             entry_count += 1;
             charge_result = guest.fuel.charge_cost(fuel::SCANNED_ENTRY);
-            let has_room = entry_count < max_count && buffer.len() < MAX_SCAN_BYTES && charge_result.is_ok();
-            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let is_within_limits = entry_count < max_count && buffer.len() < MAX_SCAN_BYTES && charge_result.is_ok();
+            if is_within_limits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         charge_result?;
     }

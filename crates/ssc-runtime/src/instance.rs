@@ -102,6 +102,7 @@ impl Instance {
             declared_max_pages: template.declared_max_pages,
             can_resume: template.can_resume,
             buffer: Vec::new(),
+            pending_buffer: Vec::new(),
         });
         let (global_differences, shadow_stack_bytes) = (vec![0; globals.len()], template.shadow_stack_bytes);
         Ok(Self { store, entries, globals, global_differences, shadow_stack_bytes })
@@ -228,8 +229,10 @@ impl Instance {
     fn reset_state(&mut self) -> Result<(), RuntimeError> {
         let state = self.get_state();
         state.memory.reset_to_image()?;
-        state.buffer.clear();
-        state.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        for buffer in [&mut state.buffer, &mut state.pending_buffer] {
+            buffer.clear();
+            buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        }
         self.write_changed_globals(|initial_bits, _| initial_bits)
     }
 

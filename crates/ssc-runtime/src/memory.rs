@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
-use crate::{MAX_MEMORY_BYTES, RuntimeError};
+use crate::{MAX_MEMORY_BYTES, RuntimeError, fuel};
 
 /// The memory that one byte of the dirty map stands for.
 pub const LINE_BYTES: usize = 256;
@@ -37,6 +37,8 @@ pub enum Counter {
     Stack,
     /// The size of the guest's memory.
     MemoryBytes,
+    /// The fuel that a load costs at that size, beyond its first unit.
+    LoadSurcharge,
 }
 
 impl Counter {
@@ -169,6 +171,7 @@ impl GuestMemory {
             .map_err(|error| RuntimeError::Engine(format!("cannot resize a memory to {size_bytes} bytes: {error}")))?;
         self.size_bytes = size_bytes;
         self.set_counter(Counter::MemoryBytes, size_bytes as i64);
+        self.set_counter(Counter::LoadSurcharge, size_bytes as i64 >> fuel::LOADED_MEMORY_SHIFT);
         Ok(())
     }
 

@@ -4,7 +4,6 @@ use wasm_encoder::{BlockType, InstructionSink, MemArg};
 
 use super::CONTROL_MEMORY;
 use super::metering::Charge;
-use crate::fuel;
 use crate::memory::{Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
 
 pub trait ControlSink {
@@ -45,8 +44,7 @@ impl ControlSink for InstructionSink<'_> {
         // The cost is summed first, so that only one subtraction depends on the previous charge.
         self.i64_const(charge.cost as i64);
         if charge.load_count > 0 {
-            self.load_counter(Counter::MemoryBytes).i64_const(fuel::LOADED_MEMORY_SHIFT.into()).i64_shr_u();
-            self.i64_const(charge.load_count as i64).i64_mul().i64_add();
+            self.load_counter(Counter::LoadSurcharge).i64_const(charge.load_count as i64).i64_mul().i64_add();
         }
         self.i64_sub()
     }

@@ -15,6 +15,8 @@ use crate::{ModuleError, PAGE_BYTES, fuel};
 
 const CANONICAL_F32_NAN: u32 = 0x7fc0_0000;
 const CANONICAL_F64_NAN: u64 = 0x7ff8_0000_0000_0000;
+/// A function up to this size that calls no other one does not count against the stack, since it ends any recursion.
+const MAX_UNCOUNTED_INSTRUCTION_COUNT: usize = 1024;
 
 /// The locals that the rewrite appends to a function, on first use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +67,15 @@ pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Fun
         barriers: BarrierTracker::new(function.complexity.local_count),
         code: Vec::new(),
     };
-    rewriter.emit_prologue(compute_frame_bytes(&function.complexity), get_next_charge());
+    let calls_guest = |(operator, _): &(Operator, _)| match *operator {
+        Operator::Call { function_index } => !layout.is_import(function_index),
+        _ => matches!(operator, Operator::CallIndirect { .. }),
+    };
+    if instructions.len() > MAX_UNCOUNTED_INSTRUCTION_COUNT || instructions.iter().any(calls_guest) {
+        rewriter.emit_prologue(compute_frame_bytes(&function.complexity), get_next_charge());
+    } else {
+        rewriter.emit_charge(get_next_charge());
+    }
     let mut reachability = ReachabilityTracker::default();
     for (operator, encoding) in &instructions {
         let charge = if metering::starts_region(operator) { get_next_charge() } else { Charge::default() };
