@@ -29,7 +29,6 @@ impl BlockContext<'_> {
         {
             Some(Some(result)) => {
                 output.speculation_counts.adopted_count += 1;
-                module.add_fork_fuel(result.fuel_used);
                 result
             }
             adoption => {

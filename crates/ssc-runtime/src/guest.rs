@@ -6,6 +6,7 @@ use ssc_types::{Bytes, FailureReason};
 use wasmtime::Caller;
 
 use crate::memory::{Counter, GuestMemory};
+use crate::optimized::Baseline;
 use crate::{Handle, Host, HostError, RuntimeError, WaitMode, fuel};
 
 /// Why an import ends the transaction.
@@ -81,11 +82,13 @@ pub struct InstanceState {
     pub pending_buffer: Vec<u8>,
 }
 
-/// The data of a store. Both parts are present while guest code runs.
+/// The data of a store. The first two parts are present while guest code runs.
 #[derive(Default)]
 pub struct StoreState {
     pub instance: Option<InstanceState>,
     pub transaction: Option<TransactionState>,
+    /// Present in the store of optimized code.
+    pub baseline: Option<Box<Baseline>>,
 }
 
 /// The remaining fuel.
@@ -165,7 +168,7 @@ pub fn run_import<R>(
     caller: &mut Caller<'_, StoreState>,
     body: impl FnOnce(&mut Guest) -> Result<R, Interruption>,
 ) -> wasmtime::Result<R> {
-    let StoreState { instance: Some(instance), transaction: Some(transaction) } = caller.data_mut() else {
+    let StoreState { instance: Some(instance), transaction: Some(transaction), .. } = caller.data_mut() else {
         unreachable!("guest code runs only within a transaction");
     };
     let TransactionState { is_query, requested_end, pending_result, host } = transaction;

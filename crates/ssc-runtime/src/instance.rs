@@ -1,20 +1,22 @@
 //! The one instance of a module, which runs a transaction and returns to its initial state.
 
 use std::cell::RefCell;
+use std::mem::take;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
 use corosensei::stack::DefaultStack;
 use ssc_types::{Bytes, FailureReason};
-use wasmparser::ValType;
-use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc, Val};
+use wasmtime::{InstancePre, Store, Trap, TypedFunc};
 
 use crate::continuation::{encode_continuation, restore_continuation};
 use crate::guest::{
     Fuel, InstanceState, Interruption, RequestedEnd, StoreState, TransactionState, check_limit, create_trap,
 };
 use crate::memory::{Counter, GuestMemory, MemoryImage};
-use crate::validate::{EntryPoint, ParsedGlobal, ParsedModule};
+use crate::optimized::{Baseline, LentMemory, instantiate_optimized};
+use crate::profile::Profile;
+use crate::validate::{EntryPoint, ParsedModule};
 use crate::{
     End, Host, MAX_CONTINUATION_BYTES, MAX_MEMORY_BYTES, MAX_STACK_BYTES, PAGE_BYTES, RuntimeError, Transaction, fuel,
     rewrite,
@@ -31,6 +33,7 @@ const HOST_STACK_BYTES: usize = 8 << 20;
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 /// Larger fuel limits are reduced to this, so that the signed counter cannot overflow.
 const MAX_FUEL: u64 = 1 << 62;
+const REPORT_INTERVAL_FUEL: u64 = 4_000_000;
 
 thread_local! {
     /// Guests run on this stack, so that the stack size of the calling thread does not matter.
@@ -40,8 +43,8 @@ thread_local! {
 /// What all instances of a module share, whichever compiler produced them.
 pub struct InstanceTemplate {
     image: Arc<MemoryImage>,
-    /// Each mutable global with its index.
-    globals: Vec<(usize, ParsedGlobal)>,
+    /// The bits of each mutable global.
+    initial_globals: Vec<u64>,
     shadow_stack_bytes: usize,
     declared_max_pages: u32,
     entry_count: usize,
@@ -52,7 +55,12 @@ impl InstanceTemplate {
     pub fn new(module: &ParsedModule) -> Self {
         Self {
             image: Arc::new(MemoryImage::new(module.initial_pages as usize * PAGE_BYTES, &module.data)),
-            globals: module.globals.iter().copied().enumerate().filter(|(_, global)| global.is_mutable).collect(),
+            initial_globals: module
+                .globals
+                .iter()
+                .filter(|global| global.is_mutable)
+                .map(|global| global.initial_bits)
+                .collect(),
             shadow_stack_bytes: module.get_shadow_stack_bytes(),
             declared_max_pages: module.declared_max_pages,
             entry_count: module.entry_points.len(),
@@ -69,31 +77,44 @@ pub struct Invocation<'a> {
     pub fuel_limit: u64,
 }
 
+/// The machine code of a module.
+#[derive(Clone)]
+pub struct Code {
+    pub baseline: InstancePre<StoreState>,
+    pub optimized: Option<InstancePre<StoreState>>,
+}
+
 pub struct Instance {
     store: Store<StoreState>,
     entries: Vec<TypedFunc<(), ()>>,
-    globals: Vec<(Global, ParsedGlobal)>,
-    /// For each of `globals`, its bits XOR its initial bits.
+    initial_globals: Vec<u64>,
+    /// For each mutable global, its bits XOR its initial bits.
     global_differences: Vec<u64>,
     shadow_stack_bytes: usize,
+    /// The fuel of baseline code since the last report.
+    unreported_fuel: u64,
 }
 
 impl Instance {
-    pub fn new(compiled: &InstancePre<StoreState>, template: &InstanceTemplate) -> Result<Self, RuntimeError> {
-        let mut store = Store::new(compiled.module().engine(), StoreState::default());
-        let instance = compiled.instantiate(&mut store)?;
-        let entries = (0..template.entry_count)
-            .map(|index| instance.get_typed_func(&mut store, &rewrite::format_entry_export(index)))
-            .collect::<Result<_, _>>()?;
-        let mut globals = Vec::new();
-        for &(index, parsed) in &template.globals {
-            let global = instance.get_global(&mut store, &rewrite::format_global_export(index));
-            globals.push((global.expect("the rewrite exports the global"), parsed));
-        }
+    pub fn new(code: &Code, template: &InstanceTemplate) -> Result<Self, RuntimeError> {
+        let mut store = Store::new(code.baseline.module().engine(), StoreState::default());
+        let mut instance = code.baseline.instantiate(&mut store)?;
         let memories = [rewrite::MEMORY_EXPORT, rewrite::CONTROL_EXPORT]
             .map(|name| instance.get_memory(&mut store, name).expect("the rewrite exports the memory"));
         memories[0].grow(&mut store, ((MAX_MEMORY_BYTES - template.image.size_bytes) / PAGE_BYTES) as u64)?;
         let [base, control] = memories.map(|memory| NonNull::new(memory.data_ptr(&store)).expect("a memory is mapped"));
+        if let Some(optimized) = &code.optimized {
+            let memories = memories.map(|memory| LentMemory {
+                address: memory.data_ptr(&store).expose_provenance(),
+                size_bytes: memory.data_size(&store),
+            });
+            let dispatcher = instance.get_typed_func(&mut store, rewrite::DISPATCH_EXPORT)?;
+            (store, instance) =
+                instantiate_optimized(optimized, Baseline { store, dispatcher, used_fuel: 0 }, memories)?;
+        }
+        let entries = (0..template.entry_count)
+            .map(|index| instance.get_typed_func(&mut store, &rewrite::format_entry_export(index)))
+            .collect::<Result<_, _>>()?;
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
         // Guest code does not run while the state of the store is borrowed.
         let memory = unsafe { GuestMemory::new(base, control, Arc::clone(&template.image)) }?;
@@ -104,8 +125,19 @@ impl Instance {
             buffer: Vec::new(),
             pending_buffer: Vec::new(),
         });
-        let (global_differences, shadow_stack_bytes) = (vec![0; globals.len()], template.shadow_stack_bytes);
-        Ok(Self { store, entries, globals, global_differences, shadow_stack_bytes })
+        let (initial_globals, shadow_stack_bytes) = (template.initial_globals.clone(), template.shadow_stack_bytes);
+        let global_differences = vec![0; initial_globals.len()];
+        Ok(Self { store, entries, initial_globals, global_differences, shadow_stack_bytes, unreported_fuel: 0 })
+    }
+
+    /// Counts a transaction that has used `fuel`, and reports to `profile` from time to time.
+    pub fn update_profile(&mut self, fuel: u64, profile: &Profile) {
+        self.unreported_fuel +=
+            self.store.data_mut().baseline.as_mut().map_or(fuel, |baseline| take(&mut baseline.used_fuel));
+        if self.unreported_fuel >= REPORT_INTERVAL_FUEL {
+            let fuel = take(&mut self.unreported_fuel);
+            profile.add_report(self.get_state().memory.get_coverage(), fuel);
+        }
     }
 
     /// Runs one transaction and resets the instance. After an error or a panic, the instance must be dropped.
@@ -118,7 +150,6 @@ impl Instance {
             fuel.0 -= fuel::TRAP as i64;
         }
         let line_count = self.get_state().memory.collect_dirty_ranges();
-        self.read_globals();
         let line_charge = fuel.charge_cost(line_count as u64 * fuel::DIRTY_LINE);
         let end = match requested_end.and_then(|end| line_charge.and_then(|()| self.build_end(end, &mut fuel))) {
             Ok(end) => end,
@@ -143,7 +174,8 @@ impl Instance {
         fuel: &mut Fuel,
         host: &mut dyn Host,
     ) -> Result<RequestedEnd, Interruption> {
-        let item_count = self.get_state().memory.get_bytes().len() / PAGE_BYTES + self.globals.len();
+        self.write_globals(|initial_bits, _| initial_bits);
+        let item_count = self.get_state().memory.get_bytes().len() / PAGE_BYTES + self.initial_globals.len();
         fuel.charge_cost(fuel::TRANSACTION + item_count as u64 * fuel::RESET_ITEM)?;
         if let Some(continuation) = invocation.continuation {
             fuel.charge_cost(fuel::compute_copy_cost(continuation.len()))?;
@@ -200,7 +232,7 @@ impl Instance {
 
     /// Returns whether the stack pointer of a module with the stack-first layout has passed address 0.
     fn has_shadow_stack_overflowed(&mut self) -> bool {
-        self.shadow_stack_bytes > 0 && self.globals[0].0.get(&mut self.store).i32().is_some_and(i32::is_negative)
+        self.shadow_stack_bytes > 0 && (u64::from_le_bytes(self.get_state().memory.get_globals()[0]) as i32) < 0
     }
 
     fn build_end(&mut self, requested_end: RequestedEnd, fuel: &mut Fuel) -> Result<End, Interruption> {
@@ -208,6 +240,7 @@ impl Instance {
             RequestedEnd::Reply { value, is_error } => return Ok(End::Replied { value, is_error }),
             RequestedEnd::Suspend { handles, mode } => (handles, mode),
         };
+        self.read_globals();
         let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
         state.buffer.clear();
         let differences = self.global_differences.iter().copied();
@@ -222,7 +255,7 @@ impl Instance {
         let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
         restore_continuation(continuation, &mut state.memory, &mut self.global_differences)?;
         let grown_bytes = state.memory.get_bytes().len() - state.memory.get_image().size_bytes;
-        self.write_changed_globals(|initial_bits, difference| initial_bits ^ difference)?;
+        self.write_globals(|initial_bits, difference| initial_bits ^ difference);
         Ok(grown_bytes / PAGE_BYTES)
     }
 
@@ -233,37 +266,28 @@ impl Instance {
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
         }
-        self.write_changed_globals(|initial_bits, _| initial_bits)
+        Ok(())
     }
 
     fn read_globals(&mut self) {
-        for ((global, parsed), difference) in self.globals.iter().zip(&mut self.global_differences) {
-            let bits = match global.get(&mut self.store) {
-                Val::I32(value) => u64::from(value as u32),
-                Val::I64(value) => value as u64,
-                Val::F32(bits) => u64::from(bits),
-                Val::F64(bits) => bits,
-                other => unreachable!("a validated global has the value {other:?}"),
-            };
-            *difference = bits ^ parsed.initial_bits;
+        let globals =
+            self.store.data_mut().instance.as_mut().expect("the instance is initialized").memory.get_globals();
+        for ((difference, initial_bits), global) in
+            self.global_differences.iter_mut().zip(&self.initial_globals).zip(globals)
+        {
+            *difference = u64::from_le_bytes(*global) ^ initial_bits;
         }
     }
 
-    /// Sets each global with a difference to `compute_bits(initial_bits, difference)`.
-    fn write_changed_globals(&mut self, compute_bits: impl Fn(u64, u64) -> u64) -> Result<(), RuntimeError> {
-        for ((global, parsed), &difference) in self.globals.iter().zip(&self.global_differences) {
-            if difference != 0 {
-                let bits = compute_bits(parsed.initial_bits, difference);
-                let value = match parsed.value_type {
-                    ValType::I32 => Val::I32(bits as i32),
-                    ValType::F32 => Val::F32(bits as u32),
-                    ValType::F64 => Val::F64(bits),
-                    _ => Val::I64(bits as i64),
-                };
-                global.set(&mut self.store, value)?;
-            }
+    /// Sets each mutable global to `compute_bits(initial_bits, difference)`.
+    fn write_globals(&mut self, compute_bits: impl Fn(u64, u64) -> u64) {
+        let globals =
+            self.store.data_mut().instance.as_mut().expect("the instance is initialized").memory.get_globals();
+        for ((difference, initial_bits), global) in
+            self.global_differences.iter().zip(&self.initial_globals).zip(globals)
+        {
+            *global = compute_bits(*initial_bits, *difference).to_le_bytes();
         }
-        Ok(())
     }
 }
 

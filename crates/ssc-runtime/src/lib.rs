@@ -2,7 +2,8 @@
 //!
 //! [`validate_module`] applies the static limits. [`Runtime::load_module`] rewrites a module so that it counts its
 //! own fuel and stack and records its writes, compiles it, and creates its one instance. [`Runtime::run`] runs one
-//! transaction on that instance against a [`Host`], and then resets the instance.
+//! transaction on that instance against a [`Host`], and then resets the instance. Once a module is hot, a
+//! [`CompileJob`] optimizes the functions that have run; the others keep their baseline code.
 //!
 //! # Invariants
 //!
@@ -25,6 +26,8 @@ mod limits;
 mod load_cost;
 mod memory;
 mod module;
+mod optimized;
+mod profile;
 mod rewrite;
 mod runtime;
 mod transaction;

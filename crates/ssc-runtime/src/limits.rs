@@ -29,7 +29,7 @@ pub const MAX_MESSAGE_BYTES: usize = 1024;
 #[derive(Clone, Copy)]
 pub(crate) struct Limit {
     subject: &'static str,
-    maximum: usize,
+    pub maximum: usize,
 }
 
 impl Limit {

@@ -1,11 +1,12 @@
 //! What loading a module costs. It is a function of the module alone, so replicated decisions may depend on it.
 
-use crate::memory::{CONTROL_BYTES, RETAINED_GROWN_BYTES};
+use crate::memory::{DIRTY_MAP_BYTES, RETAINED_GROWN_BYTES};
 use crate::validate::ParsedModule;
 use crate::{PAGE_BYTES, fuel};
 
-/// The machine code and the rewritten module, per unit of compile cost.
+/// The machine code and the module, per unit of compile cost.
 const CODE_BYTES_PER_COMPILE_COST: u64 = 32;
+const COUNTER_BYTES: usize = 64;
 
 /// The time and the memory that a loaded module takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +21,8 @@ impl LoadCost {
     pub(crate) fn new(module: &ParsedModule, wasm_bytes: usize) -> Self {
         let element_count: usize = module.elements.iter().map(|(_, items)| items.len()).sum();
         let image_bytes = module.data.iter().map(|(address, data)| address + data.len()).max().unwrap_or(0);
-        let instance_bytes = module.initial_pages as usize * PAGE_BYTES + RETAINED_GROWN_BYTES + CONTROL_BYTES;
+        let instance_bytes =
+            module.initial_pages as usize * PAGE_BYTES + RETAINED_GROWN_BYTES + COUNTER_BYTES + DIRTY_MAP_BYTES;
         Self {
             fuel: fuel::MODULE_LOAD
                 + module.compile_cost * fuel::COMPILE_COST_UNIT

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
+use crate::limits::Limit;
 use crate::{MAX_MEMORY_BYTES, RuntimeError, fuel};
 
 /// The memory that one byte of the dirty map stands for.
@@ -20,9 +21,15 @@ pub const LINE_BYTES: usize = 256;
 pub const WINDOW_BYTES: usize = 64;
 /// How far a store may reach beyond the line that its barrier marks: a window, and the width of a store.
 const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
-/// The control memory holds the counters, and from this offset the dirty map.
-pub const DIRTY_MAP_OFFSET: usize = 64;
-pub const CONTROL_BYTES: usize = DIRTY_MAP_OFFSET + MAX_MEMORY_BYTES / LINE_BYTES;
+/// The control memory holds the counters, and from this offset 8 bytes for each mutable global.
+pub const GLOBALS_OFFSET: usize = 32;
+/// 8 bytes for each parameter or result of a call from optimized code to baseline code.
+pub const BRIDGE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
+pub const DIRTY_MAP_OFFSET: usize = (BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum).next_multiple_of(64);
+pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
+/// One byte per function, which its baseline code sets.
+pub const COVERAGE_OFFSET: usize = DIRTY_MAP_OFFSET + DIRTY_MAP_BYTES;
+pub const CONTROL_BYTES: usize = COVERAGE_OFFSET + Limit::FUNCTIONS.maximum;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 /// How much grown memory stays resident after a reset.
@@ -109,6 +116,18 @@ impl GuestMemory {
     pub fn set_counter(&mut self, counter: Counter, value: i64) {
         // SAFETY: As in `get_counter`.
         unsafe { self.control.add(counter.get_offset()).cast().write(value.to_le()) }
+    }
+
+    /// Returns the bits of the mutable globals, in little-endian order and zero-extended.
+    pub fn get_globals(&mut self) -> &mut [[u8; 8]; Limit::GLOBALS.maximum] {
+        // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
+        unsafe { self.control.add(GLOBALS_OFFSET).cast().as_mut() }
+    }
+
+    /// Returns for each function whether its baseline code has run on this memory.
+    pub fn get_coverage(&self) -> &[u8; Limit::FUNCTIONS.maximum] {
+        // SAFETY: The range is within the control memory.
+        unsafe { self.control.add(COVERAGE_OFFSET).cast().as_ref() }
     }
 
     pub fn get_image(&self) -> &MemoryImage {

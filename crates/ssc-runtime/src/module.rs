@@ -7,20 +7,19 @@ use ssc_types::Bytes;
 use wasmtime::InstancePre;
 
 use crate::guest::StoreState;
-use crate::instance::{Instance, InstanceTemplate, Invocation};
+use crate::instance::{Code, Instance, InstanceTemplate, Invocation};
+use crate::profile::Profile;
+use crate::rewrite::{Tier, rewrite_module};
 use crate::validate::{EntryPoint, ParsedModule};
-use crate::{Compiler, End, Entry, Host, LoadCost, Method, MethodKind, Runtime, RuntimeError, Transaction, rewrite};
+use crate::{Compiler, End, Entry, Host, LoadCost, Method, MethodKind, Runtime, RuntimeError, Transaction};
 
 const CBOR_NULL: &[u8] = &[0xf6];
-/// A module is hot once it has used this much fuel per unit of [`estimate_optimization_cost`]. By then, running
-/// Winch's code has lost about a quarter of the time that Cranelift needs, which is otherwise mostly idle time.
-const HOT_FUEL_PER_COST: u64 = 4_000;
 /// Modules above this [`estimate_optimization_cost`] stay on Winch. See `journal/compilers.md`.
 const MAX_OPTIMIZATION_COST: u64 = 600_000;
 
 /// A compiled module with its instance. All services that share the module run on that instance, one at a time.
 pub struct Module {
-    compiled: InstancePre<StoreState>,
+    code: Code,
     compiler: Compiler,
     template: Arc<InstanceTemplate>,
     /// Absent until the first transaction, and after one that ended in an error or a panic.
@@ -30,30 +29,39 @@ pub struct Module {
     post_upgrade_index: Option<usize>,
     resume_index: Option<usize>,
     interface: Option<Arc<str>>,
-    /// Present until it is taken, if the module is within the limits for Cranelift.
-    compile_job: Option<CompileJob>,
-    fuel_until_hot: u64,
+    /// Present if the module is within the limits for Cranelift, unless a job has it or has failed.
+    source: Option<Source>,
+    profile: Arc<Profile>,
     load_cost: LoadCost,
 }
 
-/// The compilation of a hot module with Cranelift, for a background thread.
-pub struct CompileJob {
+struct Source {
     runtime: Runtime,
-    rewritten: Box<[u8]>,
+    wasm: Box<[u8]>,
+}
+
+/// The compilation of the functions of a hot module that have run, with Cranelift, for a background thread.
+pub struct CompileJob {
+    source: Source,
+    coverage: Vec<bool>,
 }
 
 /// The result of a [`CompileJob`], for [`Module::install`] of the same module.
-pub struct CompileResult(Result<InstancePre<StoreState>, RuntimeError>);
+pub struct CompileResult(Result<(InstancePre<StoreState>, Source), RuntimeError>);
 
 impl CompileJob {
-    /// Compiles the module.
+    /// Compiles the functions.
     pub fn run(self) -> CompileResult {
-        CompileResult(self.runtime.compile_module(&self.rewritten, Compiler::Cranelift))
+        let compile = || {
+            let rewritten = rewrite_module(&ParsedModule::parse(&self.source.wasm)?, Tier::Optimized(&self.coverage))?;
+            self.source.runtime.compile_optimized(&rewritten)
+        };
+        CompileResult(compile().map(|compiled| (compiled, self.source)))
     }
 }
 
 impl CompileResult {
-    /// Returns why the compilation failed. The module then stays on Winch.
+    /// Returns why the compilation failed. The module then keeps its code.
     pub fn get_error(&self) -> Option<&RuntimeError> {
         self.0.as_ref().err()
     }
@@ -62,7 +70,8 @@ impl CompileResult {
 impl Module {
     pub(crate) fn load(runtime: &Runtime, wasm: &[u8], compiler: Compiler) -> Result<Self, RuntimeError> {
         let parsed = ParsedModule::parse(wasm)?;
-        let rewritten = rewrite::rewrite_module(&parsed)?;
+        let can_optimize = compiler == Compiler::Winch && estimate_optimization_cost(&parsed) <= MAX_OPTIMIZATION_COST;
+        let rewritten = rewrite_module(&parsed, if can_optimize { Tier::Baseline } else { Tier::Only })?;
         let (compiled, compiler) = match runtime.compile_module(&rewritten, compiler) {
             // The module is deployed, so a defect of Winch would otherwise stop every replica at every start.
             Err(error) if compiler == Compiler::Winch => {
@@ -70,15 +79,13 @@ impl Module {
             }
             result => (result?, compiler),
         };
-        let optimization_cost = estimate_optimization_cost(&parsed);
-        let can_optimize = compiler == Compiler::Winch && optimization_cost <= MAX_OPTIMIZATION_COST;
         let find_entry = |expected| parsed.entry_points.iter().position(|(entry_point, _)| *entry_point == expected);
         let methods = (0..).zip(&parsed.entry_points).filter_map(|(index, (entry_point, _))| match entry_point {
             EntryPoint::Method(kind, name) => Some((name.as_str().into(), Method { kind: *kind, index })),
             _ => None,
         });
         Ok(Self {
-            compiled,
+            code: Code { baseline: compiled, optimized: None },
             compiler,
             template: Arc::new(InstanceTemplate::new(&parsed)),
             instance: None,
@@ -87,8 +94,9 @@ impl Module {
             post_upgrade_index: find_entry(EntryPoint::PostUpgrade),
             resume_index: find_entry(EntryPoint::Resume),
             interface: parsed.interface.map(Arc::from),
-            compile_job: can_optimize.then(|| CompileJob { runtime: runtime.clone(), rewritten: rewritten.into() }),
-            fuel_until_hot: optimization_cost.saturating_mul(HOT_FUEL_PER_COST),
+            source: (can_optimize && compiler == Compiler::Winch)
+                .then(|| Source { runtime: runtime.clone(), wasm: wasm.into() }),
+            profile: Arc::new(Profile::new(&parsed)),
             load_cost: LoadCost::new(&parsed, wasm.len()),
         })
     }
@@ -96,19 +104,15 @@ impl Module {
     /// Returns a module for another thread, which shares the present code and gets its own instance.
     pub fn fork_module(&self) -> Self {
         Self {
-            compiled: self.compiled.clone(),
+            code: self.code.clone(),
             template: self.template.clone(),
             instance: None,
             methods: self.methods.clone(),
             interface: self.interface.clone(),
-            compile_job: None,
+            source: None,
+            profile: self.profile.clone(),
             ..*self
         }
-    }
-
-    /// Counts `fuel`, which a fork has used, towards the optimization of this module.
-    pub fn add_fork_fuel(&mut self, fuel: u64) {
-        self.fuel_until_hot = self.fuel_until_hot.saturating_sub(fuel);
     }
 
     /// Returns the update or query with this name.
@@ -141,21 +145,32 @@ impl Module {
         self.load_cost
     }
 
-    /// Returns the compiler of the code that runs now.
+    /// Returns the compiler of the functions that run most.
     pub fn get_compiler(&self) -> Compiler {
         self.compiler
     }
 
-    /// Returns the job that optimizes the module, at most once, when the module is hot and within the limits.
+    /// Returns a job if the module is hot and within the limits, and no other job is pending. A module becomes hot again
+    /// if it often runs functions that the last job has left out.
     pub fn take_compile_job(&mut self) -> Option<CompileJob> {
-        if self.fuel_until_hot == 0 { self.compile_job.take() } else { None }
+        let source = self.source.take_if(|_| self.profile.is_hot())?;
+        Some(CompileJob { source, coverage: self.profile.list_coverage() })
+    }
+
+    /// Like [`Self::take_compile_job`], for tests: `is_selected` chooses the functions by their index.
+    pub fn take_partial_compile_job(&mut self, is_selected: impl FnMut(usize) -> bool) -> Option<CompileJob> {
+        Some(CompileJob {
+            source: self.source.take()?,
+            coverage: (0..self.profile.list_coverage().len()).map(is_selected).collect(),
+        })
     }
 
     /// Switches to the optimized code, unless its compilation failed.
     pub fn install(&mut self, result: CompileResult) {
-        if let Ok(compiled) = result.0 {
-            (self.compiled, self.compiler, self.instance, self.compile_job) =
-                (compiled, Compiler::Cranelift, None, None);
+        if let Ok((compiled, source)) = result.0 {
+            (self.code.optimized, self.compiler, self.instance, self.source) =
+                (Some(compiled), Compiler::Cranelift, None, Some(source));
+            self.profile.reset_fuel();
         }
     }
 
@@ -183,11 +198,11 @@ impl Module {
         let is_query = matches!(entry, Entry::Method(Method { kind: MethodKind::Query, .. }));
         let mut instance = match self.instance.take() {
             Some(instance) => instance,
-            None => Box::new(Instance::new(&self.compiled, &self.template)?),
+            None => Box::new(Instance::new(&self.code, &self.template)?),
         };
         let transaction = instance.run(&Invocation { entry_index, is_query, continuation, fuel_limit }, host)?;
+        instance.update_profile(transaction.fuel_used, &self.profile);
         self.instance = Some(instance);
-        self.fuel_until_hot = self.fuel_until_hot.saturating_sub(transaction.fuel_used);
         Ok(transaction)
     }
 }

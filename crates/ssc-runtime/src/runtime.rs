@@ -7,6 +7,7 @@ use wasmtime::{Config, Engine, InstancePre, Linker, Strategy, WasmFeatures};
 
 use crate::guest::StoreState;
 use crate::instance::GUEST_STACK_BYTES;
+use crate::optimized::MemoryLender;
 use crate::rewrite::REWRITTEN_FEATURES;
 use crate::{Entry, Host, Module, RuntimeError, Transaction, imports};
 
@@ -19,18 +20,20 @@ pub enum Compiler {
     Cranelift,
 }
 
+type LazyLinker = OnceLock<Result<Linker<StoreState>, RuntimeError>>;
+
 /// Loads and runs modules. Clones share their engines.
 #[derive(Clone)]
 pub struct Runtime {
     winch: Arc<Linker<StoreState>>,
-    /// Created by the first compile job.
-    cranelift: Arc<OnceLock<Result<Linker<StoreState>, RuntimeError>>>,
+    /// Created on first use: the engine with its own memories, and the one that borrows them.
+    cranelift: Arc<[LazyLinker; 2]>,
 }
 
 impl Runtime {
     /// Creates a runtime.
     pub fn new() -> Result<Self, RuntimeError> {
-        Ok(Self { winch: Arc::new(create_linker(Strategy::Winch)?), cranelift: Arc::default() })
+        Ok(Self { winch: Arc::new(create_linker(Strategy::Winch, false)?), cranelift: Arc::default() })
     }
 
     /// Validates, rewrites and compiles `wasm` with Winch, or with Cranelift if Winch fails.
@@ -62,22 +65,35 @@ impl Runtime {
         rewritten: &[u8],
         compiler: Compiler,
     ) -> Result<InstancePre<StoreState>, RuntimeError> {
-        let linker = match compiler {
-            Compiler::Winch => &self.winch,
-            Compiler::Cranelift => {
-                self.cranelift.get_or_init(|| create_linker(Strategy::Cranelift)).as_ref().map_err(Clone::clone)?
-            }
-        };
-        let compile = AssertUnwindSafe(|| wasmtime::Module::from_binary(linker.engine(), rewritten));
-        let module =
-            panic::catch_unwind(compile).map_err(|_| RuntimeError::Engine(format!("{compiler:?} panicked")))?;
-        Ok(linker.instantiate_pre(&module?)?)
+        match compiler {
+            Compiler::Winch => compile_with(&self.winch, rewritten),
+            Compiler::Cranelift => compile_with(self.get_cranelift(false)?, rewritten),
+        }
+    }
+
+    /// Compiles a module that runs on the memories of its baseline instance.
+    pub(crate) fn compile_optimized(&self, rewritten: &[u8]) -> Result<InstancePre<StoreState>, RuntimeError> {
+        compile_with(self.get_cranelift(true)?, rewritten)
+    }
+
+    fn get_cranelift(&self, borrows_memories: bool) -> Result<&Linker<StoreState>, RuntimeError> {
+        let linker = &self.cranelift[usize::from(borrows_memories)];
+        linker.get_or_init(|| create_linker(Strategy::Cranelift, borrows_memories)).as_ref().map_err(Clone::clone)
     }
 }
 
-fn create_linker(strategy: Strategy) -> Result<Linker<StoreState>, RuntimeError> {
+fn compile_with(linker: &Linker<StoreState>, rewritten: &[u8]) -> Result<InstancePre<StoreState>, RuntimeError> {
+    let compile = AssertUnwindSafe(|| wasmtime::Module::from_binary(linker.engine(), rewritten));
+    let module = panic::catch_unwind(compile).map_err(|_| RuntimeError::Engine("the compiler panicked".into()))?;
+    Ok(linker.instantiate_pre(&module?)?)
+}
+
+fn create_linker(strategy: Strategy, borrows_memories: bool) -> Result<Linker<StoreState>, RuntimeError> {
     let mut config = Config::new();
     config.strategy(strategy);
+    if borrows_memories {
+        config.with_host_memory(Arc::new(MemoryLender));
+    }
     config.wasm_features(WasmFeatures::all(), false);
     config.wasm_features(REWRITTEN_FEATURES, true);
     config.max_wasm_stack(GUEST_STACK_BYTES).async_stack_size(GUEST_STACK_BYTES);

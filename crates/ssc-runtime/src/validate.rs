@@ -14,7 +14,7 @@ use wasmparser::{
 
 use crate::complexity::FunctionComplexity;
 use crate::limits::Limit;
-use crate::rewrite::{REWRITTEN_FEATURES, rewrite_module};
+use crate::rewrite::{REWRITTEN_FEATURES, Tier, rewrite_module};
 use crate::{MethodKind, ModuleError, PAGE_BYTES, abi};
 
 /// What `memory.grow` may reach in a memory that declares no maximum.
@@ -24,7 +24,7 @@ const MAX_WASM_PAGES: u32 = 1 << 16;
 ///
 /// The rewritten module is validated too, because a deployed module that does not load stops every replica.
 pub fn validate_module(wasm: &[u8]) -> Result<(), ModuleError> {
-    let rewritten = rewrite_module(&ParsedModule::parse(wasm)?)?;
+    let rewritten = rewrite_module(&ParsedModule::parse(wasm)?, Tier::Baseline)?;
     let result = Validator::new_with_features(REWRITTEN_FEATURES).validate_all(&rewritten);
     result.map(drop).map_err(|_| ModuleError::Unsupported("code that the runtime cannot meter"))
 }

@@ -69,9 +69,6 @@ impl BlockContext<'_> {
         let SpeculativeQuery { result, is_cached, is_cacheable } = speculation;
         self.output.statistics.transaction_count += 1;
         self.speculator.counts.adopted_count += 1;
-        if !is_cached {
-            self.modules.load_module(self.tree, service.module_id)?.1.add_fork_fuel(result.fuel);
-        }
         if is_cacheable {
             self.state.service_states.queries.insert_result(call, service, &result);
         }

@@ -1,12 +1,21 @@
 //! The instruction sequences that access the control memory: the counters and the dirty map.
 
-use wasm_encoder::{BlockType, InstructionSink, MemArg};
+use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 
 use super::CONTROL_MEMORY;
 use super::metering::Charge;
-use crate::memory::{Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+use crate::memory::{COVERAGE_OFFSET, Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
 
 pub trait ControlSink {
+    /// Pushes the number at `offset`.
+    fn load_number(&mut self, value_type: ValType, offset: usize) -> &mut Self;
+
+    /// Stores the local `source` at `offset`.
+    fn store_number(&mut self, value_type: ValType, offset: usize, source: u32) -> &mut Self;
+
+    /// Records that the function at `index` has run.
+    fn mark_function(&mut self, index: usize) -> &mut Self;
+
     /// Pushes the value of `counter`.
     fn load_counter(&mut self, counter: Counter) -> &mut Self;
 
@@ -31,12 +40,36 @@ fn create_memarg(offset: usize) -> MemArg {
 }
 
 impl ControlSink for InstructionSink<'_> {
+    fn load_number(&mut self, value_type: ValType, offset: usize) -> &mut Self {
+        let load = match value_type {
+            ValType::I32 => Self::i32_load,
+            ValType::F32 => Self::f32_load,
+            ValType::F64 => Self::f64_load,
+            _ => Self::i64_load,
+        };
+        load(self.i32_const(0), create_memarg(offset))
+    }
+
+    fn store_number(&mut self, value_type: ValType, offset: usize, source: u32) -> &mut Self {
+        let store = match value_type {
+            ValType::I32 => Self::i32_store,
+            ValType::F32 => Self::f32_store,
+            ValType::F64 => Self::f64_store,
+            _ => Self::i64_store,
+        };
+        store(self.i32_const(0).local_get(source), create_memarg(offset))
+    }
+
+    fn mark_function(&mut self, index: usize) -> &mut Self {
+        self.i32_const(0).i32_const(1).i32_store8(create_memarg(COVERAGE_OFFSET + index))
+    }
+
     fn load_counter(&mut self, counter: Counter) -> &mut Self {
-        self.i32_const(0).i64_load(create_memarg(counter.get_offset()))
+        self.load_number(ValType::I64, counter.get_offset())
     }
 
     fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self {
-        self.i32_const(0).local_get(source).i64_store(create_memarg(counter.get_offset()))
+        self.store_number(ValType::I64, counter.get_offset(), source)
     }
 
     fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self {

@@ -31,8 +31,8 @@ enum InjectedLocal {
     Value(ValType),
 }
 
-struct FunctionRewriter {
-    layout: Layout,
+struct FunctionRewriter<'a> {
+    layout: Layout<'a>,
     guest_local_count: u32,
     injected_locals: Vec<InjectedLocal>,
     barriers: BarrierTracker,
@@ -46,7 +46,12 @@ fn compute_frame_bytes(function: &FunctionComplexity) -> i64 {
     i64::from(64 + 8 * (function.local_count + function.max_operand_count) + function.instruction_count / 4)
 }
 
-pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Function, ModuleError> {
+/// With a `coverage_index`, the function records that it has run.
+pub fn rewrite_function(
+    function: &ParsedFunction,
+    layout: Layout,
+    coverage_index: Option<usize>,
+) -> Result<Function, ModuleError> {
     let mut reader = function.body.get_operators_reader()?;
     let mut instructions = Vec::with_capacity(function.complexity.instruction_count as usize);
     while !reader.eof() {
@@ -67,6 +72,9 @@ pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Fun
         barriers: BarrierTracker::new(function.complexity.local_count),
         code: Vec::new(),
     };
+    if let Some(index) = coverage_index {
+        rewriter.get_sink().mark_function(index);
+    }
     let calls_guest = |(operator, _): &(Operator, _)| match *operator {
         Operator::Call { function_index } => !layout.is_import(function_index),
         _ => matches!(operator, Operator::CallIndirect { .. }),
@@ -100,7 +108,7 @@ pub fn rewrite_function(function: &ParsedFunction, layout: Layout) -> Result<Fun
     Ok(rewritten)
 }
 
-impl FunctionRewriter {
+impl FunctionRewriter<'_> {
     fn get_sink(&mut self) -> InstructionSink<'_> {
         InstructionSink::new(&mut self.code)
     }
@@ -146,6 +154,17 @@ impl FunctionRewriter {
             Operator::CallIndirect { type_index, table_index } => {
                 self.emit_stack_handover();
                 self.get_sink().call_indirect(table_index, type_index);
+            }
+            Operator::GlobalGet { global_index }
+                if let Some((value_type, offset)) = layout.globals[global_index as usize] =>
+            {
+                self.get_sink().load_number(value_type, offset);
+            }
+            Operator::GlobalSet { global_index }
+                if let Some((value_type, offset)) = layout.globals[global_index as usize] =>
+            {
+                let value = self.get_local(InjectedLocal::Value(value_type));
+                self.get_sink().local_set(value).store_number(value_type, offset, value);
             }
             Operator::MemoryGrow { .. } => _ = self.get_sink().call(layout.grow_function),
             Operator::MemoryCopy { .. } => _ = self.get_sink().call(layout.copy_function),

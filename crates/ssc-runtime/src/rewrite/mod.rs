@@ -2,13 +2,16 @@
 //!
 //! The rewritten module has the guest's types, imports, functions and globals, and in addition:
 //!
-//! - a second memory, the control memory, with the counters of fuel, stack and memory size, and with the dirty map;
-//! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`.
+//! - a second memory, the control memory, with the counters of fuel, stack and memory size, the values of the
+//!   mutable globals, and the dirty map;
+//! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`;
+//! - an import and a function for calls from optimized code to baseline code.
 //!
 //! Validation precedes the rewrite, so guest code cannot name any of these. Data segments are dropped, because the
 //! runtime writes the initial memory itself.
 
 mod barrier;
+mod bridge;
 mod bulk;
 mod control;
 mod function;
@@ -24,12 +27,15 @@ use wasm_encoder::{
 use wasmparser::WasmFeatures;
 
 pub use self::function::get_nondeterministic_nan_type;
-use crate::memory::CONTROL_BYTES;
+use crate::memory::{CONTROL_BYTES, GLOBALS_OFFSET};
 use crate::validate::ParsedModule;
 use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
 
 /// The import that replaces `memory.grow`. Guests cannot import it, since it is not in [`abi::IMPORTS`].
 pub const GROW_IMPORT: &str = "grow_memory";
+/// The import that runs the baseline code of a function. Guests cannot import it either.
+pub const BASELINE_IMPORT: &str = "run_baseline";
+pub const DISPATCH_EXPORT: &str = "dispatch";
 pub const MEMORY_EXPORT: &str = "memory";
 pub const CONTROL_EXPORT: &str = "control";
 
@@ -40,30 +46,50 @@ pub const REWRITTEN_FEATURES: WasmFeatures = WasmFeatures::LIME1
     .difference(WasmFeatures::GC_TYPES);
 
 const CONTROL_MEMORY: u32 = 1;
+const INJECTED_IMPORT_COUNT: u32 = 2;
 
 /// Returns the export name of the entry point at `index` of [`ParsedModule::entry_points`].
 pub fn format_entry_export(index: usize) -> String {
     format!("entry_{index}")
 }
 
-/// Returns the export name of the guest's mutable global at `index`.
-pub fn format_global_export(index: usize) -> String {
-    format!("global_{index}")
+/// Which functions a rewritten module contains.
+#[derive(Clone, Copy)]
+pub enum Tier<'a> {
+    /// All, and the module is never optimized.
+    Only,
+    /// All. Each records that it has run, and the dispatcher can call it.
+    Baseline,
+    /// Those that are `true`. The others call their baseline code.
+    Optimized(&'a [bool]),
 }
 
-/// The indices of the injected functions.
+/// The indices of the injected functions, and the positions of the globals.
 #[derive(Clone, Copy)]
-struct Layout {
+struct Layout<'a> {
     /// Follows the guest's imports.
     grow_function: u32,
+    baseline_function: u32,
     copy_function: u32,
     fill_function: u32,
+    dispatch_function: u32,
+    /// For each mutable global, its type and its offset in the control memory.
+    globals: &'a [Option<(ValType, usize)>],
 }
 
-impl Layout {
-    fn new(module: &ParsedModule) -> Self {
-        let copy_function = (module.imports.len() + 1 + module.functions.len()) as u32;
-        Self { grow_function: module.imports.len() as u32, copy_function, fill_function: copy_function + 1 }
+fn locate_globals(module: &ParsedModule) -> Vec<Option<(ValType, usize)>> {
+    let mut offsets = (GLOBALS_OFFSET..).step_by(8);
+    let types = module.globals.iter().map(|global| global.is_mutable.then(|| convert_type(global.value_type)));
+    types.map(|value_type| Some((value_type?, offsets.next()?))).collect()
+}
+
+impl<'a> Layout<'a> {
+    fn new(module: &ParsedModule, globals: &'a [Option<(ValType, usize)>]) -> Self {
+        let grow_function = module.imports.len() as u32;
+        let copy_function = grow_function + INJECTED_IMPORT_COUNT + module.functions.len() as u32;
+        let (baseline_function, fill_function, dispatch_function) =
+            (grow_function + 1, copy_function + 1, copy_function + 2);
+        Self { grow_function, baseline_function, copy_function, fill_function, dispatch_function, globals }
     }
 
     fn is_import(self, guest_index: u32) -> bool {
@@ -71,28 +97,38 @@ impl Layout {
     }
 
     fn map_function(self, guest_index: u32) -> u32 {
-        if self.is_import(guest_index) { guest_index } else { guest_index + 1 }
+        if self.is_import(guest_index) { guest_index } else { guest_index + INJECTED_IMPORT_COUNT }
     }
 }
 
 /// Returns the rewritten binary of `module`.
-pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
-    let layout = Layout::new(module);
-    let (grow_type, bulk_type) = (module.types.len() as u32, module.types.len() as u32 + 1);
+pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, ModuleError> {
+    let globals = locate_globals(module);
+    let layout = Layout::new(module, &globals);
+    let [grow_type, bulk_type, bridge_type] = [0, 1, 2].map(|index| module.types.len() as u32 + index);
 
     let mut imports = ImportSection::new();
-    for &(name, type_index) in module.imports.iter().chain([&(GROW_IMPORT, grow_type)]) {
+    for &(name, type_index) in module.imports.iter().chain(&[(GROW_IMPORT, grow_type), (BASELINE_IMPORT, bridge_type)])
+    {
         imports.import(abi::IMPORT_MODULE, name, EntityType::Function(type_index));
     }
     let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
-    for parsed in &module.functions {
+    for (index, parsed) in module.functions.iter().enumerate() {
         functions.function(parsed.type_index);
-        code.function(&function::rewrite_function(parsed, layout)?);
+        code.function(&match tier {
+            Tier::Optimized(is_hot) if !is_hot[index] => {
+                bridge::build_stub(index, &module.types[parsed.type_index as usize], layout)
+            }
+            _ => function::rewrite_function(parsed, layout, matches!(tier, Tier::Baseline).then_some(index))?,
+        });
     }
     for body in [bulk::Operation::Copy, bulk::Operation::Fill].map(bulk::build_function) {
         functions.function(bulk_type);
         code.function(&body);
     }
+    let dispatched_count = if matches!(tier, Tier::Baseline) { module.functions.len() } else { 0 };
+    functions.function(bridge_type);
+    code.function(&bridge::build_dispatcher(module, dispatched_count, layout));
     let mut tables = TableSection::new();
     if let Some(size) = module.table_size.map(u64::from) {
         let element_type = RefType::FUNCREF;
@@ -124,6 +160,7 @@ fn build_types(module: &ParsedModule) -> TypeSection {
     }
     types.ty().function([ValType::I32], [ValType::I32]);
     types.ty().function([ValType::I32; 3], []);
+    types.ty().function([ValType::I32], []);
     types
 }
 
@@ -158,9 +195,7 @@ fn build_exports(module: &ParsedModule, layout: Layout) -> ExportSection {
     let mut exports = ExportSection::new();
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
     exports.export(CONTROL_EXPORT, ExportKind::Memory, CONTROL_MEMORY);
-    for (index, _) in module.globals.iter().enumerate().filter(|(_, global)| global.is_mutable) {
-        exports.export(&format_global_export(index), ExportKind::Global, index as u32);
-    }
+    exports.export(DISPATCH_EXPORT, ExportKind::Func, layout.dispatch_function);
     for (index, (_, function)) in module.entry_points.iter().enumerate() {
         exports.export(&format_entry_export(index), ExportKind::Func, layout.map_function(*function));
     }

@@ -156,3 +156,47 @@ fn a_hot_module_moves_to_cranelift_with_the_same_results() {
     assert_eq!(guest.modules[0].get_compiler(), Compiler::Cranelift);
     assert_eq!(guest.run_method("run"), expected);
 }
+
+#[test]
+fn a_function_that_becomes_hot_later_gets_another_job() {
+    let mut guest = TestGuest::load_fields(
+        r#"(func (export "ssc_update_first") (loop (br 0))) (func (export "ssc_update_second") (loop (br 0)))"#,
+    );
+    guest.fuel_limit = 5_000_000;
+    for (method, expected) in [("first", true), ("first", false), ("second", true), ("second", false), ("first", false)]
+    {
+        guest.run_method(method);
+        let job = guest.modules[0].take_compile_job();
+        assert_eq!(job.is_some(), expected, "{method}");
+        job.into_iter().for_each(|job| guest.modules[0].install(job.run()));
+    }
+}
+
+#[test]
+fn values_globals_and_traps_cross_from_baseline_code_to_optimized_code() {
+    for end in [
+        "",
+        "(unreachable)",
+        "(i32.store (i32.const -4) (i32.const 1))",
+        "(call $run)",
+        "(drop (memory.grow (i32.const 1)))",
+    ] {
+        let mut guest = TestGuest::load_fields(&format!(
+            r#"(global $sum (mut i64) (i64.const 1))
+               (func $swap (param i32 f64 i64 f32) (result f32 i64 f64 i32)
+                 (global.set $sum (i64.add (global.get $sum) (local.get 2))) {end}
+                 (local.get 3) (global.get $sum) (local.get 1) (local.get 0))
+               (func $run (export "ssc_update_run")
+                 (call $swap (i32.const 2) (f64.const 30) (i64.const 400) (f32.const 5))
+                 f64.convert_i32_u f64.add i64.trunc_f64_u i64.add (global.get $sum) i64.add (call $reply_i64) drop)"#
+        ));
+        for parity in 0..2 {
+            let job = guest.modules[2].take_partial_compile_job(|index| index % 2 == parity).unwrap();
+            guest.modules[2].install(job.run());
+            let transaction = guest.run_method("run");
+            if end.is_empty() {
+                assert_eq!(get_reply(transaction), 834u64.to_le_bytes());
+            }
+        }
+    }
+}

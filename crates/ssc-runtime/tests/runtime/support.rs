@@ -189,7 +189,7 @@ pub fn build_wasm(page_count: u32, fields: &str) -> Vec<u8> {
 /// A module under both compilers. Every run asserts that they agree on the result, the fuel and the effects.
 pub struct TestGuest {
     pub runtime: Runtime,
-    pub modules: [Module; 2],
+    pub modules: [Module; 3],
     pub host: TestHost,
     pub fuel_limit: u64,
 }
@@ -197,9 +197,17 @@ pub struct TestGuest {
 impl TestGuest {
     pub fn load_wasm(wasm: &[u8]) -> Self {
         let runtime = Runtime::new().unwrap();
-        let modules =
-            [Compiler::Winch, Compiler::Cranelift].map(|compiler| runtime.load_module_with(wasm, compiler).unwrap());
+        let mut modules = [Compiler::Winch, Compiler::Cranelift, Compiler::Winch]
+            .map(|compiler| runtime.load_module_with(wasm, compiler).unwrap());
         assert_eq!(modules[0].get_compiler(), Compiler::Winch, "Winch failed on a valid module");
+        // In the third module, each compiler has every second function.
+        let checksum: usize = wasm.iter().map(|byte| usize::from(*byte)).sum();
+        if let Some(result) =
+            modules[2].take_partial_compile_job(|index| (index + checksum).is_multiple_of(2)).map(|job| job.run())
+        {
+            assert_eq!(result.get_error(), None);
+            modules[2].install(result);
+        }
         Self { runtime, modules, host: TestHost::default(), fuel_limit: FUEL_LIMIT }
     }
 
@@ -208,11 +216,17 @@ impl TestGuest {
     }
 
     pub fn run_entry(&mut self, entry: Entry) -> Transaction {
-        let mut second_host = self.host.clone();
+        let initial_host = self.host.clone();
         let first = self.runtime.run(&mut self.modules[0], entry, self.fuel_limit, &mut self.host).unwrap();
-        let second = self.runtime.run(&mut self.modules[1], entry, self.fuel_limit, &mut second_host).unwrap();
-        assert_eq!(first, second, "Winch and Cranelift disagree");
-        assert_eq!(self.host, second_host);
+        for (module, name) in self.modules[1..].iter_mut().zip(["Cranelift", "mixed code"]) {
+            let mut host = initial_host.clone();
+            assert_eq!(
+                first,
+                self.runtime.run(module, entry, self.fuel_limit, &mut host).unwrap(),
+                "Winch and {name} disagree"
+            );
+            assert_eq!(self.host, host);
+        }
         assert!(first.fuel_used <= self.fuel_limit);
         first
     }

@@ -1,0 +1,54 @@
+//! Which functions of a module have run, and how much baseline code has. All instances of the module report to it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crate::validate::ParsedModule;
+
+/// A module is hot once its baseline code has used this much fuel per unit of the optimization cost of the functions
+/// that have run. By then, that code has lost about a fifth of the time that Cranelift needs.
+const HOT_FUEL_PER_COST: u64 = 4_000;
+/// The optimization cost of the stub of a function.
+const STUB_COST: u64 = 20;
+
+pub struct Profile {
+    /// The optimization cost of each function, and whether it has run.
+    functions: Box<[(u64, AtomicBool)]>,
+    executed_cost: AtomicU64,
+    /// Since the last optimization.
+    baseline_fuel: AtomicU64,
+}
+
+impl Profile {
+    pub fn new(module: &ParsedModule) -> Self {
+        let costs = module.functions.iter().map(|function| function.complexity.estimate_optimization_cost());
+        Self {
+            functions: costs.map(|cost| (cost, false.into())).collect(),
+            executed_cost: 0.into(),
+            baseline_fuel: 0.into(),
+        }
+    }
+
+    pub fn add_report(&self, coverage: &[u8], baseline_fuel: u64) {
+        for ((cost, has_run), _) in self.functions.iter().zip(coverage).filter(|(_, mark)| **mark != 0) {
+            if !has_run.load(Relaxed) && !has_run.swap(true, Relaxed) {
+                self.executed_cost.fetch_add(*cost, Relaxed);
+            }
+        }
+        self.baseline_fuel.fetch_add(baseline_fuel, Relaxed);
+    }
+
+    pub fn is_hot(&self) -> bool {
+        let cost = self.executed_cost.load(Relaxed) + STUB_COST * self.functions.len() as u64;
+        self.baseline_fuel.load(Relaxed) > cost.saturating_mul(HOT_FUEL_PER_COST)
+    }
+
+    /// Returns for each function whether it has run.
+    pub fn list_coverage(&self) -> Vec<bool> {
+        self.functions.iter().map(|(_, has_run)| has_run.load(Relaxed)).collect()
+    }
+
+    pub fn reset_fuel(&self) {
+        self.baseline_fuel.store(0, Relaxed);
+    }
+}
