@@ -8,14 +8,14 @@ use wasmtime::InstancePre;
 
 use crate::guest::StoreState;
 use crate::instance::{Code, Instance, InstanceTemplate, Invocation};
-use crate::profile::Profile;
+use crate::profile::{MAX_OPTIMIZATION_COST, Profile};
 use crate::rewrite::{Tier, rewrite_module};
 use crate::validate::{EntryPoint, ParsedModule};
 use crate::{Compiler, End, Entry, Host, LoadCost, Method, MethodKind, Runtime, RuntimeError, Transaction};
 
 const CBOR_NULL: &[u8] = &[0xf6];
-/// Modules above this [`estimate_optimization_cost`] stay on Winch. See `journal/compilers.md`.
-const MAX_OPTIMIZATION_COST: u64 = 600_000;
+/// A module with more functions stays on Winch, because its dispatcher would lengthen the load.
+const MAX_DISPATCHED_FUNCTION_COUNT: usize = 6000;
 
 /// A compiled module with its instance. All services that share the module run on that instance, one at a time.
 pub struct Module {
@@ -70,7 +70,7 @@ impl CompileResult {
 impl Module {
     pub(crate) fn load(runtime: &Runtime, wasm: &[u8], compiler: Compiler) -> Result<Self, RuntimeError> {
         let parsed = ParsedModule::parse(wasm)?;
-        let can_optimize = compiler == Compiler::Winch && estimate_optimization_cost(&parsed) <= MAX_OPTIMIZATION_COST;
+        let can_optimize = compiler == Compiler::Winch && parsed.functions.len() <= MAX_DISPATCHED_FUNCTION_COUNT;
         let rewritten = rewrite_module(&parsed, if can_optimize { Tier::Baseline } else { Tier::Only })?;
         let (compiled, compiler) = match runtime.compile_module(&rewritten, compiler) {
             // The module is deployed, so a defect of Winch would otherwise stop every replica at every start.
@@ -207,7 +207,7 @@ impl Module {
     }
 }
 
-/// Returns whether `wasm` is valid and within the limits for Cranelift, which it then gets once it is hot.
+/// Returns whether `wasm` is valid, and within the limits for Cranelift even if all its functions run.
 pub fn is_optimizable(wasm: &[u8]) -> bool {
     ParsedModule::parse(wasm).is_ok_and(|module| estimate_optimization_cost(&module) <= MAX_OPTIMIZATION_COST)
 }

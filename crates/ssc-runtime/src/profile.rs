@@ -8,6 +8,8 @@ use crate::validate::ParsedModule;
 /// A module is hot once its baseline code has used this much fuel per unit of the optimization cost of the functions
 /// that have run. By then, that code has lost about a fifth of the time that Cranelift needs.
 const HOT_FUEL_PER_COST: u64 = 4_000;
+/// No job exceeds this optimization cost. See `journal/compilers.md`.
+pub const MAX_OPTIMIZATION_COST: u64 = 600_000;
 /// The optimization cost of the stub of a function.
 const STUB_COST: u64 = 20;
 
@@ -40,7 +42,7 @@ impl Profile {
 
     pub fn is_hot(&self) -> bool {
         let cost = self.executed_cost.load(Relaxed) + STUB_COST * self.functions.len() as u64;
-        self.baseline_fuel.load(Relaxed) > cost.saturating_mul(HOT_FUEL_PER_COST)
+        cost <= MAX_OPTIMIZATION_COST && self.baseline_fuel.load(Relaxed) > cost * HOT_FUEL_PER_COST
     }
 
     /// Returns for each function whether it has run.
@@ -50,5 +52,24 @@ impl Profile {
 
     pub fn reset_fuel(&self) {
         self.baseline_fuel.store(0, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn function_beyond_the_limit_prevents_a_job_only_once_it_has_run() {
+        let text = format!(
+            r#"(module (memory (export "memory") 1) (func) (func {}{}))"#,
+            "(loop ".repeat(1000),
+            ")".repeat(1000)
+        );
+        let profile = Profile::new(&ParsedModule::parse(&wat::parse_str(text).unwrap()).unwrap());
+        for (coverage, fuel, expected) in [([1, 0], 1000, false), ([1, 0], 1 << 50, true), ([0, 1], 0, false)] {
+            profile.add_report(&coverage, fuel);
+            assert_eq!(profile.is_hot(), expected);
+        }
     }
 }
