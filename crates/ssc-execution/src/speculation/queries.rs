@@ -18,8 +18,6 @@ use crate::write_log::WriteLog;
 /// The reply of a query that has depended only on the block and the storage, and has not logged.
 pub struct SpeculativeQuery {
     pub result: QueryResult,
-    /// Whether it is from the query cache.
-    pub is_cached: bool,
     pub is_cacheable: bool,
 }
 
@@ -66,7 +64,7 @@ impl BlockContext<'_> {
         service: &Service,
         speculation: SpeculativeQuery,
     ) -> Result<QueryResult, ExecutionError> {
-        let SpeculativeQuery { result, is_cached, is_cacheable } = speculation;
+        let SpeculativeQuery { result, is_cacheable } = speculation;
         self.output.statistics.transaction_count += 1;
         self.speculator.counts.adopted_count += 1;
         if is_cacheable {
@@ -89,7 +87,7 @@ impl Worker<'_> {
         let (caller, mut slots) = (build_caller(read.request), Slots::default());
         let is_public = caller == Caller::Anonymous;
         if is_public && let Some(result) = cache.find_result(call, service, fuel_limit) {
-            return Some(SpeculativeQuery { result, is_cached: true, is_cacheable: false });
+            return Some(SpeculativeQuery { result, is_cacheable: false });
         }
         let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
         let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
@@ -101,7 +99,6 @@ impl Worker<'_> {
         let (End::Replied { value, .. }, true) = (result.end, is_independent) else { return None };
         Some(SpeculativeQuery {
             result: QueryResult::new(CallOutcome::Replied(value), result.fuel_used),
-            is_cached: false,
             is_cacheable: is_public && !effects.depends_on_block.get(),
         })
     }
