@@ -42,6 +42,32 @@ impl ResidentModules {
     }
 }
 
+/// Sorts `items` stably by their `keys`, each of which is a module ID and an index. Modules are ordered by their first
+/// item, so none is favoured.
+pub fn sort_by_module<T>(items: &mut [T], keys: impl IntoIterator<Item = (Option<u64>, usize)>) {
+    let mut module_ids = Vec::new();
+    let mut order = Vec::from_iter(keys.into_iter().enumerate().map(|(position, (module_id, index))| {
+        let rank = module_ids.iter().position(|id| *id == module_id).unwrap_or_else(|| {
+            module_ids.push(module_id);
+            module_ids.len() - 1
+        });
+        (rank, index, position)
+    }));
+    order.sort_unstable();
+    for start in 0..items.len() {
+        // Each cycle of the permutation is applied once, and leaves its positions fixed.
+        let mut position = start;
+        loop {
+            let source = std::mem::replace(&mut order[position].2, position);
+            if source == start {
+                break;
+            }
+            items.swap(position, source);
+            position = source;
+        }
+    }
+}
+
 impl BlockContext<'_> {
     /// Makes module `id` resident, and returns the fuel of its load, or 0 if it was resident.
     pub fn make_module_resident(&mut self, id: u64) -> Result<u64, ExecutionError> {
@@ -236,5 +262,18 @@ impl ModuleCache {
         });
         self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
         Ok(self.modules.len() - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn modules_are_ordered_by_their_first_item() {
+        let mut items = *b"abcdefg";
+        let keys = [(9, 0), (2, 1), (9, 2), (5, 3), (9, 0), (2, 1), (5, 3)];
+        sort_by_module(&mut items, keys.map(|(module_id, index)| (Some(module_id), index)));
+        assert_eq!(&items, b"aecbfdg");
     }
 }

@@ -58,6 +58,7 @@ pub fn find_query_method(module: &Module, call: &MethodCall) -> Option<Method> {
 
 impl BlockContext<'_> {
     pub fn answer_reads(&mut self, mut plan: ReadPlan) -> Result<(), ExecutionError> {
+        plan.group_by_service();
         plan.link_identical_queries();
         let short_query_fuel = self.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
         if !self.speculate_queries(&mut plan, short_query_fuel, self.limits.max_block_fuel) {

@@ -7,11 +7,15 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::TASK_FUEL;
 use crate::group_state::{GroupState, is_group_blocked};
+use crate::modules::sort_by_module;
 use crate::scheduler::QueueIndex;
 use crate::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::task::Task;
 
 const MAX_PREFETCHED_ARGUMENT_BYTES: usize = 256;
+
+/// A longer wave is a fan-out or a backlog, which keeps its order.
+const MAX_GROUPED_TURN_COUNT: usize = 1024;
 
 /// The usage from which a block starts no further task.
 #[derive(Clone, Copy)]
@@ -35,6 +39,7 @@ impl BlockContext<'_> {
             if has_budget {
                 self.state.scheduler.begin_wave(max_block_fuel, &mut wave);
                 if !wave.is_empty() {
+                    self.group_by_module(&mut wave)?;
                     self.run_wave(&wave, budget)?;
                     continue;
                 }
@@ -44,6 +49,28 @@ impl BlockContext<'_> {
                 return Ok(());
             }
         }
+    }
+
+    /// Makes the turns of a module consecutive among those with equal fuel, so that its code stays in the CPU cache.
+    fn group_by_module(&mut self, wave: &mut [QueueIndex]) -> Result<(), ExecutionError> {
+        if wave.len() > MAX_GROUPED_TURN_COUNT {
+            return Ok(());
+        }
+        let GroupState { scheduler, services, .. } = &mut *self.state;
+        for queues in wave
+            .chunk_by_mut(|left, right| scheduler.get_turn_fuel(*left) == scheduler.get_turn_fuel(*right))
+            .filter(|queues| queues.len() > 2)
+        {
+            let keys = queues.iter().map(|queue| {
+                Ok((
+                    services.find_service(self.tree, scheduler.get_service(*queue))?.map(|service| service.module_id),
+                    0,
+                ))
+            });
+            let keys = keys.collect::<Result<Vec<_>, ExecutionError>>()?;
+            sort_by_module(queues, keys);
+        }
+        Ok(())
     }
 
     pub fn has_budget(&self, budget: TaskBudget) -> bool {

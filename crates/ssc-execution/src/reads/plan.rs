@@ -7,9 +7,13 @@ use ssc_types::{Action, CallOutcome, Digest, Request, StateError};
 
 use super::QueryUsage;
 use crate::context::BlockContext;
+use crate::modules::sort_by_module;
 use crate::services::Service;
 use crate::speculation::SpeculativeQuery;
 use crate::task::RequestOrigin;
+
+/// Reads change their order only within groups of this size, so a full budget still refuses about the last ones.
+const GROUPED_READ_COUNT: usize = 512;
 
 pub struct Read<'a> {
     pub origin: RequestOrigin,
@@ -39,6 +43,15 @@ pub struct ReadPlan<'a> {
 }
 
 impl ReadPlan<'_> {
+    /// Makes the queries of a module and of a service consecutive, so that its code and rows stay in the CPU cache.
+    pub(super) fn group_by_service(&mut self) {
+        for reads in self.reads.chunks_mut(GROUPED_READ_COUNT) {
+            let get_key = |index: usize| (self.services[index].record.map(|service| service.module_id), index);
+            let keys = Vec::from_iter(reads.iter().map(|read| read.service_index.map(get_key).unwrap_or_default()));
+            sort_by_module(reads, keys);
+        }
+    }
+
     pub(super) fn link_identical_queries(&mut self) {
         let mut first_indices = HashMap::with_capacity(self.reads.len());
         for index in 0..self.reads.len() {

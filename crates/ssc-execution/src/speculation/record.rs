@@ -164,6 +164,7 @@ impl Worker<'_> {
             End::Suspended { .. } => SUSPENSION_FUEL,
             End::Failed { .. } => 0,
         };
+        self.fuel.charge_fuel(fuel - result.fuel_used);
         let mut effects = transaction.effects;
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
         let is_committed = match result.end {

@@ -153,7 +153,8 @@ impl Speculator {
         let jobs = &spare_jobs[..queues.len()];
         let keyed_jobs = service_ids.into_iter().zip(jobs).filter_map(|(id, job)| Some((id?, job)));
         let needs_tree = self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
-        let (max_fuel, mut result) = (context.limits.max_block_fuel - self.task_fuel, Ok(true));
+        let remaining_fuel = budget.max_fuel - context.output.statistics.fuel_used;
+        let (max_fuel, mut result) = (remaining_fuel.min(context.limits.max_block_fuel - self.task_fuel), Ok(true));
         self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
             if needs_tree {
                 pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, || ());
