@@ -4,6 +4,9 @@
 //! leader that it is *ready*, and the leader proposes once the members are. Batches thus leave as late as possible and
 //! never delay a certificate, and blocks grow as load slows the cycle. After an idle period, both are sent at once.
 //!
+//! A lightly loaded group on a fast network is *eager*: a member is ready once its share has left, so the next proposal
+//! follows the certificate at once, and it verifies each batch on arrival. That makes about half as many blocks more.
+//!
 //! Replicas that share cores would fill them with blocks, and then wait for a core at every message. Their leader
 //! therefore adds a *pause* between the certificate and the batches, of up to the time that a certificate takes.
 
@@ -16,6 +19,8 @@ use ssc_types::{GROUP_SIZES, Height, MemberIndex, MonotonicTime, MovingAverage};
 const MAX_WAIT: Duration = Duration::from_millis(40);
 /// That wait grows by this many pauses, because overlapping blocks gain nothing on contended cores.
 const WAIT_PAUSE_COUNT: u32 = 4;
+/// Above this commit latency, load or a slow network makes further blocks cost more than they gain.
+const MAX_EAGER_COMMIT_LATENCY: Duration = Duration::from_millis(6);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
 const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
@@ -34,7 +39,9 @@ struct NewestBlock {
 pub(crate) struct Pacer {
     newest: NewestBlock,
     next_batch_time: MonotonicTime,
-    /// The certified height that this replica has yet to report as ready, and when that is due.
+    /// The newest block after which the own batch was due before the certificate.
+    early_height: Height,
+    /// The height that this replica has yet to report as ready, and when that is due.
     pending_ready: Option<(Height, MonotonicTime)>,
     /// The smoothed times from a proposal to its prepare certificate, and to its certificate.
     prepare_latency: MovingAverage,
@@ -58,6 +65,7 @@ impl Pacer {
                 add_sample(&mut self.commit_latency, now - self.newest.arrival_time);
             }
             self.newest = NewestBlock { height, arrival_time: now, ..NewestBlock::default() };
+            self.early_height = self.early_height.min(height.saturating_sub(1));
             if now > self.next_batch_time {
                 self.defer_batch(now);
             }
@@ -76,6 +84,27 @@ impl Pacer {
         if height >= self.newest.height && !std::mem::replace(&mut self.newest.is_certified, true) {
             add_sample(&mut self.commit_latency, now - self.newest.arrival_time);
         }
+        if height > self.early_height {
+            self.release_batch(now, height);
+        }
+    }
+
+    /// Makes the next batch due if the newest block is locked. The caller has sent its share, if it is a signer.
+    pub fn release_batch_early(&mut self, now: MonotonicTime) {
+        let NewestBlock { height, is_prepared, is_certified, .. } = self.newest;
+        if is_prepared && !is_certified && std::mem::replace(&mut self.early_height, height) < height {
+            // A member that does not sign would otherwise close its batch a whole phase before the proposal.
+            let delay = (self.prepare_latency.get_mean() + self.commit_latency.get_mean()) / 2;
+            self.release_batch(now.max(self.newest.arrival_time + delay.min(MAX_EAGER_COMMIT_LATENCY)), height);
+        }
+    }
+
+    /// Returns whether the replica spends CPU time on latency, which is while blocks are short and no core is shared.
+    pub fn is_eager(&self) -> bool {
+        self.cpu_contention == 0.0 && self.commit_latency.get_mean() < MAX_EAGER_COMMIT_LATENCY
+    }
+
+    fn release_batch(&mut self, now: MonotonicTime, height: Height) {
         self.next_batch_time = self.get_ready_time().unwrap_or(now + self.pause);
         self.pending_ready = Some((height, self.next_batch_time));
     }
@@ -174,6 +203,34 @@ mod tests {
         pacer.observe_commit(START + 2 * MILLISECOND, 1);
         assert_eq!(pacer.get_next_batch_time(), START + 7 * MILLISECOND);
         assert_eq!((pacer.get_ready_time(), pacer.take_ready_height()), (Some(START + 7 * MILLISECOND), Some(1)));
+    }
+
+    #[test]
+    fn early_batch_replaces_the_one_on_the_certificate_even_after_the_next_proposal() {
+        let mut pacer = Pacer::default();
+        pacer.observe_block(START, 1);
+        pacer.release_batch_early(START);
+        assert_eq!(pacer.get_ready_time(), None);
+        pacer.observe_lock(START + MILLISECOND, 1);
+        pacer.release_batch_early(START + 2 * MILLISECOND);
+        assert_eq!((pacer.get_next_batch_time(), pacer.take_ready_height()), (START + 2 * MILLISECOND, Some(1)));
+        pacer.release_batch_early(START + 2 * MILLISECOND);
+        pacer.observe_block(START + 3 * MILLISECOND, 2);
+        pacer.observe_commit(START + 3 * MILLISECOND, 1);
+        assert_eq!((pacer.get_next_batch_time(), pacer.get_ready_time()), (START + 3 * MILLISECOND + MAX_WAIT, None));
+    }
+
+    #[test]
+    fn only_short_blocks_on_uncontended_cores_are_eager() {
+        for (contention, latency_ms, is_eager) in [(0.0, 3, true), (0.2, 3, false), (0.0, 10, false)] {
+            let mut pacer = Pacer::default();
+            pacer.set_cpu_contention(contention);
+            for height in 1..50 {
+                pacer.observe_block(height * START, height.into());
+                pacer.observe_commit(height * START + latency_ms * MILLISECOND, height.into());
+            }
+            assert_eq!(pacer.is_eager(), is_eager);
+        }
     }
 
     #[test]

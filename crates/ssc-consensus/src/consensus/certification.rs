@@ -25,6 +25,11 @@ impl Consensus {
         self.handle_timeout(now);
     }
 
+    /// Returns whether the leader has asked this replica for a share that it has not computed yet.
+    pub fn has_pending_sign_request(&self) -> bool {
+        !self.signer.pending_requests.is_empty()
+    }
+
     /// Checks that the group signed `certificate` in the current epoch.
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), MessageError> {
         self.verifier.verify_certificate(certificate)

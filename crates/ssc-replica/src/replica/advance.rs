@@ -44,6 +44,7 @@ impl Replica {
         self.run_share_recovery(now)?;
         self.monitor_disk(now);
 
+        self.release_eager_batch(now);
         self.send_own_batch(now);
         self.send_ready(now);
         self.propose_block(now);

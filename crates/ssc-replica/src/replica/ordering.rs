@@ -29,6 +29,8 @@ const LARGE_BATCH_COST_US: u64 = 5000;
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
     pub(super) fn run_consensus(&mut self, now: Now) -> Result<(), ReplicaError> {
+        // A share waits for all earlier records, so it precedes the batches of the next block.
+        self.report_locked_headers(now);
         loop {
             while let Some(action) = self.consensus.poll_action() {
                 self.perform_action(now, action)?;

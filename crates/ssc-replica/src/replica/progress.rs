@@ -98,6 +98,10 @@ impl Replica {
 
     /// Gives consensus the headers of the executed blocks that are locked. It signs no other ones (C3).
     pub(super) fn report_locked_headers(&mut self, now: Now) {
+        // The computation of a share must delay neither the prepare certificate nor the write of the lock.
+        if self.log_writer.get_next_deadline(&self.log.log).is_some_and(|deadline| deadline <= now.monotonic) {
+            return self.wake_at(now.monotonic);
+        }
         let Some(pipeline) = self.state.get_pipeline_mut() else { return };
         let get_digest = |height| self.window.find_target_digest(&self.log, height);
         while let Some(header) = pipeline.poll_locked_header(get_digest) {
