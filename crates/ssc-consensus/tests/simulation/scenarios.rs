@@ -202,6 +202,19 @@ fn slow_networks_and_disks_cause_no_view_change() {
 }
 
 #[test]
+fn round_trips_of_20_to_80_ms_cause_no_view_change_under_load_or_after_idle_periods() {
+    for one_way_ms in [13, 27, 53] {
+        let delays = Delays { network: Duration::from_millis(one_way_ms), disk: SECOND / 100, execution: SECOND / 50 };
+        let mut cluster = Cluster::start(&[Behaviour::Honest; 4], ConsensusSettings::default(), delays, 1);
+        for _ in 0..3 {
+            commit_blocks(&mut cluster, 50, 10 * SECOND);
+            cluster.run_for(25 * SECOND);
+        }
+        assert_eq!(get_view(&cluster, 1), 0, "{one_way_ms}");
+    }
+}
+
+#[test]
 fn a_long_execution_between_short_ones_causes_no_view_change() {
     let mut cluster = start_honest_cluster(4);
     for duration_ms in [400, 1050, 0, 1400, 0, 0, 6000] {
