@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use ssc_replica::{Job, JobResult, Lane};
 use ssc_transport::Waker;
+use ssc_types::MovingAverage;
 
 use crate::NodeError;
 use crate::compile_thread::run_compile_job;
@@ -47,7 +48,7 @@ pub(crate) struct Lanes {
     /// The jobs that the event loop runs, one per round.
     inline_jobs: VecDeque<Job>,
     has_just_written: bool,
-    mean_write_duration: Duration,
+    mean_write_duration: MovingAverage,
     max_inline_write_duration: Duration,
 }
 
@@ -94,7 +95,7 @@ impl Lanes {
             thread_budget,
             inline_jobs: VecDeque::new(),
             has_just_written: false,
-            mean_write_duration: Duration::ZERO,
+            mean_write_duration: MovingAverage::default(),
             max_inline_write_duration: MAX_INLINE_WRITE_DURATIONS.0,
         })
     }
@@ -126,12 +127,12 @@ impl Lanes {
     }
 
     fn record_write_duration(&mut self, duration: Duration) {
-        self.mean_write_duration = (7 * self.mean_write_duration + duration) / 8;
+        self.mean_write_duration.add_sample(duration);
     }
 
     pub(crate) fn submit_job(&mut self, job: Job) {
         let lane = job.get_lane();
-        if lane == Lane::Log && self.mean_write_duration < self.max_inline_write_duration {
+        if lane == Lane::Log && self.mean_write_duration.get_mean() < self.max_inline_write_duration {
             // Peers wait for the messages behind a write, so it goes first, but not twice before the same job.
             let index = usize::from(self.has_just_written).min(self.inline_jobs.len());
             return self.inline_jobs.insert(index, job);

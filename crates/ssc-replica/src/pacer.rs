@@ -5,7 +5,7 @@
 //! never delay a certificate, and blocks grow as load slows the cycle. After an idle period, both are sent at once.
 //!
 //! A lightly loaded group on a fast network is *eager*: a member is ready once its share has left, so the next proposal
-//! follows the certificate at once, and it verifies each batch on arrival. That makes about half as many blocks more.
+//! follows the certificate at once, and it verifies each batch on arrival. That costs about a fifth more CPU time.
 //!
 //! Replicas that share cores would fill them with blocks, and then wait for a core at every message. Their leader
 //! therefore adds a *pause* between the certificate and the batches, of up to the time that a certificate takes.
@@ -21,6 +21,9 @@ const MAX_WAIT: Duration = Duration::from_millis(40);
 const WAIT_PAUSE_COUNT: u32 = 4;
 /// Above this commit latency, load or a slow network makes further blocks cost more than they gain.
 const MAX_EAGER_COMMIT_LATENCY: Duration = Duration::from_millis(6);
+/// The leader waits for the last f members for the prepare latency and the pause, each divided by its constant.
+const GRACE_LATENCY_DIVISOR: u32 = 2;
+const GRACE_PAUSE_DIVISOR: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
 const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
@@ -153,7 +156,7 @@ impl Pacer {
         let mut times: Vec<_> = senders.map(get_ready_time).collect();
         times.sort_unstable();
         let Some(&last_time) = times.last() else { return MonotonicTime::ZERO };
-        let grace_period = self.get_prepare_latency() / 2 + self.pause / 8;
+        let grace_period = self.get_prepare_latency() / GRACE_LATENCY_DIVISOR + self.pause / GRACE_PAUSE_DIVISOR;
         last_time.min(times[times.len().saturating_sub(fault_tolerance + 1)] + grace_period)
     }
 
