@@ -6,7 +6,8 @@ Unless stated otherwise, figures are from three alternating runs of 3 to 8 s on 
 
 Only the view timeout found such a leader, after 1.0 to 1.3 s. A shorter view timeout would also expire while the leader
 waits for disks or signers, so followers now ping it. Commits resumed after 252 ms for a pause and 225 ms for a partition,
-in one run at Beryl's peak on a busy host. The separate deadline for the first message of a new leader became redundant.
+in one run at Beryl's peak on a busy host. With two groups that was 256 and 243 ms. At 15,000 updates/s, where longer gaps
+lengthen the intervals, it was 276 and 330 ms. The separate deadline for the first message of a new leader became redundant.
 
 | Healthy case | View changes |
 |---|---|
