@@ -13,6 +13,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [pacing](pacing.md) | A group clocks its blocks on its certificates |
 | [admission](admission.md) | An admission window that follows measured delays |
 | [node-event-loop](node-event-loop.md) | One event loop owns the sockets and the replica |
+| [pipeline](pipeline.md) | Execution is a job that starts after the vote, on its own thread if there is a core |
 | [time](time.md) | Separate times for blocks, timers and retention |
 
 | Execution and streams | Decision |
