@@ -30,9 +30,9 @@ view gets no further speculation.
 |---|---|---|
 | `peer_mix`, 15,000/s, 7 replicas on 7 cores | 27.8, 28.6 | 14.7, 23.7 |
 | `beryl_peak`, 27,000/s, 4 replicas on 8 cores, tmpfs | 52.5, 55.7 | 35.4, 45.9 |
-| `beryl_peak`, 15,000/s, 4 replicas on 4 cores, tmpfs | 12.9 | 19.5 |
+| `beryl_peak`, 15,000/s, 4 replicas on 4 cores, tmpfs | 12.9, 18.0, 17.6 | 19.5, 17.7, 23.8 |
 
-The last row is worse. Without a disk or a network there is no wait to hide, but the cause of the loss is not known.
+The last row is worse in two of three pairs. Without a disk or a network there is no wait to hide, but the cause of the loss is not known.
 
 A rollback keeps the cached rows of all services that the discarded blocks neither wrote nor created. The first version dropped
 only the written ones, which was wrong: a discarded service ID is allocated again, and an import writes past the cache. A model
