@@ -15,9 +15,8 @@ Each of the first three has a test that failed before its fix.
 | One leader could hold block time back after an outage. In the test it stayed two hours behind, so timers wait and expired delegations stay valid | Voters did not check the mark of a clock step. A leader whose own clock is corrected just after its start sets that mark too | A member votes for a marked block only if it has seen a step |
 | The recovery of a key share was a masking protocol of our own, against rule K4 | It saved one round | The repairable threshold scheme of `frost-ed25519`, in signed messages |
 
-The first two had passed randomized tests that compare replicas. The values of the test with threads had at most 4,096 bytes
-of text, and it scanned only in queries. A cache that outlives a rollback or runs ahead of the tree needs inputs on both
-sides of each of its size thresholds.
+The first two had passed randomized tests that compare replicas. The test with threads scanned only in queries, and the one
+with rollbacks needed an import to follow a discarded creation without writes.
 
 ## Edited fault tests
 
@@ -42,6 +41,11 @@ sides of each of its size thresholds.
 - A decrease of block time makes queued requests look young, so `is_service_backlogged` admits more until they have run. The
   byte limit still holds.
 - An honest member sends only valid batches, so f + 1 attestations prove one. A speculative block gets no share before its lock.
+- The log of storage sizes and the scheduler's waves are rebuilt from the state tree, and optimized and baseline code share one
+  fuel counter.
+
+After the fixes, 30 seeds of a workload with large values, scans in updates and pauses gave the same headers on one thread and
+on several. The simulator passed the seeds 1000..1600, 4000..5000 and 5000..6200, each range at another commit.
 
 ## Open
 
