@@ -57,8 +57,8 @@ the threshold to f, and seed 9 then ran a keyed update twice. Without it, seeds 
 | 15,000/s: replica cores | 4.97 | 4.28 |
 | 15,000/s | 22 / 44 | 22 / 40 |
 | 25,000/s | 66 / 206 | 36 / 140 |
-| 30,000/s, two runs | 87 / 259, 94 / 222 | 39 / 74, 61 / 156 |
-| The same, CPU µs per update on all replicas | 216, 225 | 203, 211 |
+| 30,000/s, three runs | 87 / 259, 94 / 222, 59 / 130 | 39 / 74, 61 / 156, 46 / 156 |
+| The same, CPU µs per update on all replicas | 216, 225, 216 | 203, 211, 208 |
 | 35,000/s offered: goodput | 29,950 | 32,750 |
 | 20,000/s with the leader and another member paused, two runs | 39 / 485, 36 / 517 | 33 / 460, 34 / 472 |
 
@@ -122,8 +122,8 @@ client. Groups of one replica served the load, because groups of 7 did not fit t
 | Case | Before: cores, p99 send lag | After |
 |---|---|---|
 | `peer_mix`, 2,000/s | 0.42, 0.41 ms | 0.35, 0.24 ms |
-| `peer_mix`, 80,000/s on 3 cores | 2.65, 19 ms; 2.80, 15 ms | 2.49, 2.9 ms; 2.49, 8.9 ms |
-| `beryl_peak`, 150,000/s on 4 cores | 3.7 to 3.8, 230 to 317 ms | 3.3 to 3.7; 12, 23, 25, 27, 86 and 126 ms |
+| `peer_mix`, 80,000/s on 3 cores | 2.65, 19 ms; 2.80, 15 ms | 2.49, 2.9 ms; 2.49, 8.9 ms; 2.60, 1.4 ms |
+| `beryl_peak`, 150,000/s on 4 cores | 3.7 to 3.8, 230 to 317 ms | 3.3 to 3.7; 12, 23, 25, 27, 27, 86 and 126 ms |
 
 The last case still misses the 10 ms. Its replicas served only 88 to 97% of the load, so the generator also resent requests.
 Signing is a sixth of its profile, and the rest is flat. With one I/O thread instead of two the lag was 7 ms, but goodput fell, so the
