@@ -26,6 +26,10 @@ about 20 MB/s. Sleeping costs about 25% more CPU time per job, which is 0.5% of 
 The guess that freeing the memtable mattered was wrong: no such job took more than a few milliseconds. The 365 ms are in a second
 without a checkpoint job, about when all replicas compile a hot module with Cranelift. That happens once per module.
 
+Three later alternating pairs at 20,000 updates/s gave 134 / 65, 375 / 119 and 173 / 64 without pacing, and 110 / 59, 301 / 105 and
+156 / 63 with it. So the worst second is still not reliably within twice the median one. In the first two pairs it was the end of a
+compilation. An attempt to stagger the compilations by member gained nothing, but its log shows no compilation, so it proves little.
+
 ## Gets and puts
 
 The functions of the state tree take 5.6% of an event loop on this workload, and BLAKE3 0.8% for all its users. The write digest and

@@ -63,6 +63,10 @@ The first three rows are arithmetic. The last option works because merge steps a
 hash, so the replica needs no trust in its own inputs. Tables are fetched in key order, so that all runs are local below one
 key. In the store's test, at r = 1.3 w, 2.1 w and 21 w, the sync fetched 2.2, 1.4 and 1.03 times the state.
 
+With real processes, 700 MB of live data, w = 7 MB/s and r = 16 MB/s, the first version did not finish in 200 s. It stopped fetching
+old tables whenever it lagged, and now does so only while its disk is busy. The next run finished within 120 s, but on a less
+loaded host, so the effect of that change is not established.
+
 A replica that cannot keep up with the flushes would spend its whole link on tables that soon disappear. It therefore
 alternates with fetching the oldest runs.
 
