@@ -54,9 +54,21 @@ impl Fingerprint {
     #[cold]
     fn check_equality(&self, other: &Self) -> Result<(), Error> {
         let is_equal = self.type_digest == other.type_digest
-            && (self.encoded == other.encoded || compute_digest(&self.encoded)? == compute_digest(&other.encoded)?);
+            && (are_bytes_equal(&self.encoded, &other.encoded)
+                || compute_digest(&self.encoded)? == compute_digest(&other.encoded)?);
         if is_equal { Ok(()) } else { Err(describe_change()) }
     }
+}
+
+/// The `memcmp` of a guest compares single bytes, which would take the fuel of a whole query for 1 MB.
+fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
+    let ((left_words, left_tail), (right_words, right_tail)) = (left.as_chunks(), right.as_chunks());
+    left.len() == right.len()
+        && left_words
+            .iter()
+            .zip(right_words)
+            .all(|(left, right)| u128::from_ne_bytes(*left) == u128::from_ne_bytes(*right))
+        && left_tail == right_tail
 }
 
 #[cold]
