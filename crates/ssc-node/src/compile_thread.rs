@@ -1,6 +1,6 @@
 //! Runs an optimizing compilation at a priority that depends on what the replica gains from it.
 //!
-//! A replica that keeps a core busy has no idle time, and regains the time of the compilation within seconds, so the
+//! A replica that keeps a core busy has no idle time, and would otherwise stay on baseline code, so the
 //! compilation gets a share of the core. Any other replica has idle time, or shares its core with replicas that all
 //! compile at once and gain little each, so it compiles in idle time only.
 
@@ -13,9 +13,9 @@ use crate::process::{
     STACK_BYTES, measure_process_cpu_time, set_idle_thread_priority, set_preemptible_thread_priority,
 };
 
-const LOAD_SAMPLE_DURATION: Duration = Duration::from_millis(100);
-/// The share of a core from which on a replica is busy.
-const MIN_BUSY_CORE_SHARE: f64 = 0.5;
+const LOAD_SAMPLE_DURATION: Duration = Duration::from_millis(500);
+/// The share of a core from which on a replica is busy. At 0.7, a compilation outside idle time triples the p99.
+const MIN_BUSY_CORE_SHARE: f64 = 0.93;
 /// It gets a seventh of a core beside the event loop.
 const BUSY_NICE_VALUE: i32 = 8;
 
