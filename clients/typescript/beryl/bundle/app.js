@@ -1353,7 +1353,7 @@ function defineResult(value, error) {
 var BalanceSumCodec = codec_exports.defer(() => codec_exports.defineStruct({ balance: codec_exports.u64, unsettled_amount: codec_exports.u64, next_user: codec_exports.defineOption(codec_exports.publicKey) }));
 var ChatReceiptCodec = codec_exports.defer(() => codec_exports.defineStruct({ sequence: codec_exports.u64, room: DeliveryCodec }));
 var DeliveryCodec = codec_exports.defer(() => codec_exports.defineEnum({ Applied: codec_exports.u64, Refused: null, Rejected: null, Failed: null, Denied: null, NotSent: null, Unknown: null }));
-var ErrorCodec = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+var ErrorCodec = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null, NoSuchUser: null }));
 var HeadCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, checksum: codec_exports.u64 }));
 var PageCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, id: codec_exports.u64, data: codec_exports.bytes }));
 var TransferCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ id: codec_exports.u64, sequence: codec_exports.u64, sender: codec_exports.publicKey, recipient_profile: codec_exports.u32, recipient: codec_exports.publicKey, amount: codec_exports.u64 }));
@@ -1423,7 +1423,7 @@ var ProfileCalls = class {
       reply: codec_exports.defineResult(codec_exports.defineOption(codec_exports.u64), ErrorCodec)
     };
   }
-  /** Creates `amount` for each of `users`. Only the administrator may call it. */
+  /** Creates `amount` for each of `users`, and their accounts. Only the administrator may call it. */
   mint(users, amount) {
     return {
       kind: "update",
@@ -1462,6 +1462,16 @@ var ProfileCalls = class {
       reply: codec_exports.u64
     };
   }
+  /** Returns whether `user` can receive transfers. */
+  hasAccount(user) {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "has_account",
+      argument: [codec_exports.publicKey.encode(user)],
+      reply: codec_exports.bool
+    };
+  }
   /** Sums a bounded number of balances, from `first_user` on. */
   sumBalances(firstUser) {
     return {
@@ -1485,7 +1495,7 @@ var ProfileCalls = class {
 
 // beryl/bindings/room.ts
 var EntryCodec = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, id: codec_exports.u64, author: codec_exports.publicKey, origin: codec_exports.defineOption(codec_exports.defineTuple(codec_exports.u32, codec_exports.u64)), text_bytes: codec_exports.u32, text: codec_exports.bytes }));
-var ErrorCodec2 = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null }));
+var ErrorCodec2 = codec_exports.defer(() => codec_exports.defineEnum({ NotAuthorized: null, InvalidArgument: null, InsufficientFunds: null, Cancelled: null, Busy: null, NoSuchUser: null }));
 var HeadCodec2 = codec_exports.defer(() => codec_exports.defineTupleStruct({ sequence: codec_exports.u64, checksum: codec_exports.u64 }));
 var RoomCalls = class {
   #service;
@@ -1562,9 +1572,13 @@ var RoomCalls = class {
 // beryl/beryl.ts
 var NAME_PAGE = 0;
 var PUBLIC_READ = { isAnonymous: true };
-var MAX_TRANSFER_AGE_MS = 23 * 36e5;
+var MAX_PENDING_AGE_MS = 23 * 36e5;
+var RETRY_DELAY_MS2 = 1e3;
 var MAX_MESSAGE_COUNT = 100;
 var textDecoder2 = new TextDecoder();
+function waitForRetry() {
+  return new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS2));
+}
 function generateId() {
   return crypto.getRandomValues(new BigUint64Array(1))[0];
 }
@@ -1634,18 +1648,60 @@ var Beryl = class {
     const entries = Array.from({ length }, (_, index) => this.readEntry(sequence - BigInt(length - 1 - index)));
     return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
   }
-  async sendMessage(text2) {
-    const call = this.findProfile(this.user).sendChat(generateId(), this.configuration.room, encodeText(text2));
-    const { room } = unwrapResult(await this.client.update(call));
-    if (typeof room === "string") throw new Error(`The room did not confirm the message: ${room}.`);
+  /** Stores a message for `sendMessages`, and returns all that are pending. */
+  queueMessage(text2) {
+    const message = { id: generateId(), text: text2, timeMs: this.client.getTimeMs() };
+    return this.storage.changeMessages((messages) => [...messages, message]);
   }
-  /** Stores the transfer before it is sent. Its ID is the idempotency key, so a reload does not repeat the payment. */
+  /** Sends the pending messages in order. `reportProgress` gets those that remain, and the error of a failed one. */
+  async sendMessages(reportProgress) {
+    await navigator.locks.request("beryl-chat", async () => {
+      let messages = await this.storage.readValue("pendingMessages") ?? [];
+      reportProgress(messages);
+      while (messages[0]) {
+        const message = messages[0];
+        const error = await this.sendMessage(message).catch(
+          (cause) => new Error(`\u201C${message.text}\u201D is not confirmed. ${cause.message}`)
+        );
+        messages = await this.storage.changeMessages((messages2) => messages2.filter(({ id }) => id !== message.id));
+        reportProgress(messages, error);
+      }
+    });
+  }
+  async sendMessage(message) {
+    const call = this.findProfile(this.user).sendChat(
+      message.id,
+      this.configuration.room,
+      encodeText(message.text)
+    );
+    const send = () => this.client.update(call, { idempotencyKey: `chat ${message.id}` });
+    const { room } = unwrapResult(await this.retryUpdate(message, send, "Check the chat."));
+    if (typeof room === "string") throw new Error(`The room answered: ${room}.`);
+  }
+  /** Repeats `send` until its outcome is certified. `advice` ends the error for an update that is too old for that. */
+  async retryUpdate({ timeMs }, send, advice, reportDelay) {
+    while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
+      try {
+        return await send();
+      } catch (error) {
+        if (!(error instanceof UnknownOutcomeError || error instanceof ExpiredError)) throw error;
+      }
+      reportDelay?.();
+      await waitForRetry();
+    }
+    throw new Error(`The outcome is unknown. ${advice}`);
+  }
+  /** Stores the transfer before it is sent, so that a reload finishes it. */
   sendTransfer(recipient, amount, reportDelay) {
     const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
     return this.lockTransfers(async () => {
       if (await this.storage.readValue("pendingTransfer")) {
         throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
       }
+      const hasAccount = await this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ).catch((cause) => {
+        throw new Error("The cluster does not answer. Nothing was sent.", { cause });
+      });
+      if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
       await this.storage.addValue("pendingTransfer", transfer);
       return this.finishTransfer(transfer, reportDelay);
     });
@@ -1662,19 +1718,18 @@ var Beryl = class {
     return await navigator.locks.request("beryl-transfer", run);
   }
   async finishTransfer(transfer, reportDelay) {
-    const { id, recipient, amount, timeMs } = transfer;
+    const { id, recipient, amount } = transfer;
     const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
     const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
     try {
-      while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_TRANSFER_AGE_MS) {
-        const result = await this.client.update(call, { idempotencyKey: `transfer ${id}` }).catch((error) => {
-          if (!(error instanceof UnknownOutcomeError || error instanceof ExpiredError)) throw error;
-        });
-        if (result) return describeTransfer(amount, unwrapResult(result).recipient);
-        reportDelay();
-        await new Promise((resolve) => setTimeout(resolve, 1e3));
-      }
-      throw new Error(`The outcome of the transfer of ${amount} is unknown. Check your balance.`);
+      const send = () => this.client.update(call, { idempotencyKey: `transfer ${id}` });
+      const result = await this.retryUpdate(
+        transfer,
+        send,
+        `Check whether ${amount} has left your balance.`,
+        reportDelay
+      );
+      return describeTransfer(amount, unwrapResult(result).recipient);
     } finally {
       await this.storage.deleteValue("pendingTransfer");
     }
@@ -1709,6 +1764,16 @@ var Storage = class _Storage {
   async addValue(name, value) {
     await this.runTransaction("readwrite", (store) => store.add(value, name));
   }
+  /** Changes the pending messages in one transaction, and returns them. */
+  async changeMessages(change) {
+    let messages = [];
+    await this.runTransaction("readwrite", (store) => {
+      const request = store.get("pendingMessages");
+      request.onsuccess = () => store.put(messages = change(request.result ?? []), "pendingMessages");
+      return request;
+    });
+    return messages;
+  }
   async deleteValue(name) {
     await this.runTransaction("readwrite", (store) => store.delete(name));
   }
@@ -1725,6 +1790,7 @@ var Storage = class _Storage {
 // beryl/main.ts
 var POLL_INTERVAL_MS = 1e3;
 var NAME_POLL_PERIOD = 10;
+var FETCH_TIMEOUT_MS = 2e4;
 function findElement(selector) {
   return document.querySelector(selector);
 }
@@ -1732,6 +1798,9 @@ var findInput = (name) => findElement(`input[name="${name}"]`);
 function describeError(error) {
   if (error instanceof UnknownOutcomeError) return "No certified answer arrived. It may still take effect.";
   return error instanceof Error ? error.message : String(error);
+}
+function describeReadError(error) {
+  return describeError(error instanceof UnknownOutcomeError ? error.cause : error);
 }
 function showConnection(isCurrent, text2) {
   const element = findElement("#connection");
@@ -1747,17 +1816,39 @@ function handleAttemptError(error) {
     showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
 }
+function showPendingMessages(messages, error) {
+  const createItem = ({ text: text2 }) => Object.assign(document.createElement("li"), { dir: "auto", textContent: text2 });
+  findElement("#pending-messages").replaceChildren(...messages.map(createItem));
+  if (error) showFormError("#chat-form", error);
+}
+function showFormError(form, error) {
+  Object.assign(findElement(`${form} output`), { className: "is-error", textContent: describeError(error) });
+}
+async function retryAction(action) {
+  for (; ; await waitForRetry()) {
+    try {
+      return await action();
+    } catch (error) {
+      showConnection(false, `Retrying: ${describeReadError(error)}`);
+    }
+  }
+}
+async function fetchResource(path, method = "GET") {
+  const response = await fetch(path, { method, signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
 async function runFormAction(form, action) {
-  const [fieldset, output] = [findElement(`${form} fieldset`), findElement(`${form} output`)];
+  const [button, output] = [findElement(`${form} button`), findElement(`${form} output`)];
   const focusedElement = document.activeElement;
-  fieldset.disabled = true;
+  button.disabled = true;
   Object.assign(output, { className: "", textContent: "Waiting for the certificate\u2026" });
   try {
     output.textContent = await action();
   } catch (error) {
-    Object.assign(output, { className: "is-error", textContent: describeError(error) });
+    showFormError(form, error);
   }
-  fieldset.disabled = false;
+  button.disabled = false;
   if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
 }
 var View = class {
@@ -1788,10 +1879,7 @@ var View = class {
         await this.refreshPage();
         showConnection(true, "Every reply and event is verified in this browser");
       } catch (error) {
-        showConnection(
-          false,
-          `Not up to date: ${error instanceof UnknownOutcomeError ? error.cause.message : describeError(error)}`
-        );
+        showConnection(false, `Not up to date: ${describeReadError(error)}`);
       }
       await new Promise((resolve) => {
         this.endPollDelay = resolve;
@@ -1853,6 +1941,24 @@ var View = class {
     return item;
   }
 };
+function bindChatForm(beryl) {
+  const input = findInput("text");
+  const submitMessage = async (text2) => {
+    input.value = findElement("#chat-form output").textContent = "";
+    try {
+      showPendingMessages(await beryl.queueMessage(text2));
+    } catch (error) {
+      input.value = text2 + input.value;
+      throw error;
+    }
+    await beryl.sendMessages(showPendingMessages);
+  };
+  findElement("#chat-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    submitMessage(input.value).catch((error) => showFormError("#chat-form", error));
+  });
+  findElement("#chat-form fieldset").disabled = false;
+}
 function loadKey(storage) {
   const loadOrGenerateKey = async () => {
     const keyPair = await storage.readValue("keyPair");
@@ -1864,7 +1970,9 @@ function loadKey(storage) {
   return navigator.locks.request("beryl-key", loadOrGenerateKey).then((key) => key);
 }
 async function startApp() {
-  const configuration = await (await fetch("configuration.json")).json();
+  const configuration = await retryAction(
+    async () => await (await fetchResource("configuration.json")).json()
+  );
   const { cluster_keys: clusterKeys, gateway } = configuration;
   const storage = await Storage.openStorage(clusterKeys.cluster);
   const signer = await loadKey(storage);
@@ -1872,24 +1980,27 @@ async function startApp() {
   const beryl = new Beryl(configuration, client, storage, signer.publicKey);
   const publicKey2 = encodeHex(signer.publicKey);
   findElement("#public-key").textContent = publicKey2;
-  const grant = await fetch(`grants/${publicKey2}`, { method: "PUT" });
-  if (!grant.ok) showWarning(`No initial balance was granted: ${await grant.text()}`);
-  findInput("display-name").value = await beryl.readName(signer.publicKey);
+  void retryAction(() => fetchResource(`grants/${publicKey2}`, "PUT"));
+  const loadName = async () => {
+    const name = await retryAction(() => beryl.readName(signer.publicKey));
+    findInput("display-name").value ||= name;
+  };
   const view = new View(beryl);
   const reportDelay = () => {
     findElement("#transfer-form output").textContent = "Not confirmed yet. It is being sent again, and will run at most once\u2026";
   };
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
-  view.bindForm("#chat-form", async () => {
-    await beryl.sendMessage(findInput("text").value);
-    return findInput("text").value = "";
-  });
+  bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
     const [recipient, amount] = [decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
     findInput("amount").value = "";
     return beryl.sendTransfer(recipient, amount, reportDelay);
   });
   void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
-  await Promise.all([view.pollForever(), view.showMessagesForever()]);
+  await Promise.all([
+    loadName().then(() => view.pollForever()),
+    beryl.sendMessages(showPendingMessages),
+    view.showMessagesForever()
+  ]);
 }
 startApp().catch((error) => showWarning(`Beryl cannot start: ${describeError(error)}`));

@@ -78,6 +78,37 @@ export class ValueServiceCalls {
     };
   }
 
+  buildValue(source: ssc.CborValue): ssc.Call<"query", Value> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "build_value",
+      argument: [ssc.codec.any.encode(source)],
+      reply: ValueCodec,
+    };
+  }
+
+  /** Sends a `Contact::Phone` to `destination`, which is a call, an event, or else the reply. */
+  sendPhone(destination: ssc.CborValue): ssc.Call<"update", Array<ssc.CborValue>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_phone",
+      argument: [ssc.codec.any.encode(destination)],
+      reply: ssc.codec.defineArray(ssc.codec.any),
+    };
+  }
+
+  isPhone(contact: ssc.CborValue): ssc.Call<"query", boolean> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "is_phone",
+      argument: [ssc.codec.any.encode(contact)],
+      reply: ssc.codec.bool,
+    };
+  }
+
   getWriteCount(): ssc.Call<"query", bigint> {
     return {
       kind: "query",
