@@ -56,7 +56,7 @@ impl WorkerPool {
     }
 
     /// Calls `run_job` for each of `jobs` with the worker of some thread, and returns once all have finished. The
-    /// calling thread first performs `run_own_work`.
+    /// calling thread first performs `run_own_work`, whose argument runs one job, or returns `false` if none waits.
     ///
     /// Jobs with equal keys prefer the same thread of the pool, whose CPU cache has their data. A thread runs its own
     /// jobs in order, and then those of the others.
@@ -65,7 +65,7 @@ impl WorkerPool {
         mut workers: Vec<Worker>,
         jobs: impl Iterator<Item = (u64, Job)>,
         run_job: impl Fn(&mut Worker, Job) + Sync,
-        run_own_work: impl FnOnce(),
+        run_own_work: impl FnOnce(&mut dyn FnMut() -> bool),
     ) {
         let count = self.thread_count;
         assert!(count > 1 && workers.len() == count, "{} workers for {count} threads", workers.len());
@@ -75,7 +75,7 @@ impl WorkerPool {
             let late_jobs = jobs.split_off(jobs.partition_point(|(number, _)| *number < u64::MAX / 8 * 7));
             let mut run_drawn_job = |(number, job)| run_job(&mut workers[number as usize % count], job);
             jobs.into_iter().for_each(&mut run_drawn_job);
-            run_own_work();
+            run_own_work(&mut || false);
             return late_jobs.into_iter().for_each(run_drawn_job);
         }
         let count = count - 1;
@@ -90,7 +90,7 @@ impl WorkerPool {
             }
         };
         let Some(threads) = self.start_threads() else {
-            run_own_work();
+            run_own_work(&mut || false);
             return drain_queues(count);
         };
         // Any thread may run any closure, so the scope does not wait for a thread that has not got a core yet.
@@ -98,7 +98,11 @@ impl WorkerPool {
             for _ in 0..count {
                 scope.spawn(|_| drain_queues(threads.current_thread_index().expect("the pool runs the closure")));
             }
-            run_own_work();
+            let mut next_queues = queues.iter().cycle();
+            run_own_work(&mut || {
+                let job = next_queues.by_ref().take(count).find_map(|queue| queue.lock_value().next());
+                job.map(|job| run_job(&mut workers[count].lock_value(), job)).is_some()
+            });
             drain_queues(count);
         });
     }

@@ -49,7 +49,7 @@ impl BlockContext<'_> {
                             read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
                         }
                     },
-                    || (),
+                    |_| (),
                 );
             })
         });

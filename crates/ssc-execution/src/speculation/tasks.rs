@@ -109,6 +109,7 @@ impl BlockContext<'_> {
         queues: &[QueueIndex],
         jobs: &[TurnJob],
         budget: TaskBudget,
+        run_later_job: &mut dyn FnMut() -> bool,
     ) -> Result<bool, ExecutionError> {
         let (mut speculated_count, mut missed_count) = (0, 0);
         for (index, job) in jobs.iter().enumerate() {
@@ -116,6 +117,8 @@ impl BlockContext<'_> {
             if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
                 next_turn.state.prefetch_results();
             }
+            // If the workers are the slower side, waiting for each turn would leave all guests to them.
+            while job.0.try_lock().is_err() && run_later_job() {}
             let mut turn = job.lock_turn();
             turn.service = None;
             turn.inputs.clear();
@@ -157,11 +160,12 @@ impl Speculator {
         let (max_fuel, mut result) = (remaining_fuel.min(context.limits.max_block_fuel - self.task_fuel), Ok(true));
         self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
             if needs_tree {
-                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, || ());
-                result = context.merge_turns(queues, jobs, budget);
+                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, |_| ());
+                result = context.merge_turns(queues, jobs, budget, &mut || false);
             } else {
-                let merge_turns = || result = context.merge_turns(queues, jobs, budget);
-                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, merge_turns);
+                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, |run_later_job| {
+                    result = context.merge_turns(queues, jobs, budget, run_later_job);
+                });
             }
         });
         // After an error, the jobs still hold the states of services, so they are not reused.
