@@ -57,6 +57,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 |---|---|
 | [baseline](baseline.md) | The first measured commit |
 | [execution-speed](execution-speed.md) | Caches, and two passes over a flat profile |
+| [parallel-execution](parallel-execution.md) | Workers that run guests ahead of the serial execution |
 | [fleet](fleet.md) | What limits a cluster on separate machines |
 | [pipeline-skeleton](pipeline-skeleton.md) | CPU time per item instead of a new consensus pattern |
 

@@ -1,0 +1,65 @@
+# Running guests on several threads
+
+Figures are µs per operation of `cargo run --release -p ssc-execution --example beryl -- GROUPS peak THREADS FACTOR`, without
+LTO, on a shared 32-core AMD EPYC virtual machine. Builds with one thread ran at the same time on one core, three times. Only
+the figures of one row are comparable.
+
+## Problem
+
+Four cores gave a replica 1.1 times the goodput of one. Guests took credits and sequence numbers through the mutable state of
+the whole group, each task depended on the fuel of the previous one, and each module had one instance.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Assessment |
+|---|---|
+| Parallel semantics: each service gets a part of the credits and limits per wave | Limits become inexact, and one core pays for the separate merge |
+| Always run optimistically, and repeat a conflicting task | On one core, an overloaded callee would make its callers run twice |
+| Serial semantics, with workers that speculate ahead | Exact, and one thread does no further work. The bookkeeping stays serial |
+
+So an exact run still acquires its credits at once, and only workers have no access to the ledgers. Speculation needs a
+predictable order, which the waves of the scheduler give. Beryl's mix then had no conflict in 365,000 adopted results.
+
+A worker that overlaps with the serial execution cannot read the state tree, which that execution writes. It has only the row
+cache. Workloads that miss it alternate between all threads speculating and the serial execution. That mode is tested for its
+results, but its speed was not measured.
+
+## One core
+
+| Change, by itself | Before and after | Gain |
+|---|---|---|
+| A log of writes per service instead of a `BTreeMap` of `Bytes`, and gets that borrow; before turns existed | 28.6, 25.0, 22.1 → 28.2, 24.7, 21.6 | 1.6% |
+| Queries grouped by module and service, as a prototype | 20.1, 25.7, 21.2 → 19.8, 25.2, 20.8 | 1.8% |
+| Turns grouped by module, as a prototype | 20.1, 25.7, 21.2 → 19.6, 25.2, 20.5 | 2.5% |
+| Both groupings, with their bounds on the reordering | 26.0, 25.8, 29.5 → 24.8, 24.7, 28.1 | 4.6% |
+| Prefetching a row and its successor before a write (not kept) | 24.8, 24.7, 28.1 → 24.8, 24.8, 28.2 | None |
+
+Writing a key once per turn, writing to the memtable without `Bytes`, and resolving each queried service once were not
+measured by themselves.
+
+## Several cores
+
+Wall time for one group and 1,125 operations per block, in three alternating runs on four cores that ran nothing else of ours:
+
+| Build | 1 thread | 2 threads | 4 threads |
+|---|---|---|---|
+| The serial execution waits for a running worker | 15.3, 12.6, 14.1 | 17.0, 15.8, 14.6 | 8.7, 9.0, 8.0 |
+| It runs a later turn in the meantime | 14.9, 18.2, 14.0 | 14.1, 13.4, 11.3 | 12.9, 7.8, 8.1 |
+
+The guess was that the serial execution would balance the load by running the turns that no worker has started. With one
+worker it never found one: it waited for each turn, and by then the worker had started the next.
+
+A saturated group of one replica completed 57,600 operations/s of `beryl_peak.toml` on four cores and 30,800 on one, in one
+run each.
+
+**Not kept.** Prefetching the workers' allocations and the job buffers for writing, together with encoding the slots of a
+resumption instead of sharing their reference counts: 9.8 before and after, as means of six runs with four threads that ranged
+from 7.8 to 13.9.
+
+## What remains
+
+With four threads, the serial execution is the limit. It spends about 65% on outcomes, queues, credits and the memtable, 11%
+on predicting turns and handing them over, 10% on the answers of queries, 5% on running queries, and 3% waiting for workers. In
+the replica, guest code was 4% of that thread. A further gain needs the workers to prepare memtable records and replies too.
