@@ -108,7 +108,7 @@ events, logs and snapshots, which cost about 4% in the example.
 | `peer_mix.toml` | 45,300, 41,500, 41,300, 42,700 | 40,200, 41,500, 40,400, 44,000 |
 
 So Beryl gained about 5% and `peer_mix.toml` nothing, both within the noise. Signatures, guests and the kernel are still 40%
-(`docs/roofline.md`). No function of ours has more than 1.6%, and `memmove`'s 6 to 8% have over 25 callers.
+([profile](measurements-version-1.md#unit-costs)). No function of ours has more than 1.6%, and `memmove`'s 6 to 8% have over 25 callers.
 
 **Cold keys.** With misses served by the page cache, a tenth of the cache already gave 0.7 to 0.9 of the cached rate. With the
 state files evicted it gave 0.25, because reads waited for the disk one at a time. Probing a block's transactions first
