@@ -26,7 +26,8 @@ with rollbacks needed an import to follow a discarded creation without writes.
 | Seed 22157 of the simulator | A seed selects another run after each change of the workload. A replica test now plants the stale message, and fails if any pooled message of the sender counts as pending |
 | The simulator's `BlockTime` check | As strict outside the clock phase. A decrease stayed allowed after that phase, and no longer is |
 | The simulator's full disk | Writing 64 rows after deleting 64 was too much, because outcomes count too. 16 was fewer than needed; it writes 32 |
-| The retry of `ExpiryTooLate`, and `RetentionPassed` as a final outcome | Right: signing such an update again would run it twice |
+| The retry of `ExpiryTooLate`, and `RetentionPassed` as a final outcome | Right: signing such an update again could run it twice. The Rust and TypeScript clients sign again only after a certified `Expired`, or under an idempotency key |
+| `a_paused_leader_is_replaced_once...` | As strict: the old leader has 100 ms after its pause, however early it was replaced |
 | Forced deletions in the simulator, `beryl.rs` and `restart.rs` | As strict: they keep the behaviour of the old deletion. The simulator sends no unforced one |
 | `full_disk_halts...`, `delayed_acknowledgement...`, `nonces_end_...` | As strict |
 | `WrongAccumulator` from an honest peer in the messaging tests | Tolerated only after a group is restored, which no earlier test does |
@@ -45,7 +46,7 @@ with rollbacks needed an import to follow a discarded creation without writes.
   fuel counter.
 
 After the fixes, 30 seeds of a workload with large values, scans in updates and pauses gave the same headers on one thread and
-on several. The simulator passed the seeds 1000..1600, 4000..5000 and 5000..6200, each range at another commit.
+on several. The simulator passed the seeds 1000..1600, 4000..5000, 5000..6200 and 7000..8000, each range at another commit.
 
 ## Open
 
@@ -60,4 +61,4 @@ on several. The simulator passed the seeds 1000..1600, 4000..5000 and 5000..6200
 - Seed 3264 at `afbe57a` missed the deadline of 120 s with 108 operations unanswered. It drew one service, a `max_block_fuel`
   of 34,245, a delay of 27 ms and crowded cores. The group kept certifying 2.7 blocks/s, with a pause of 100 ms after each,
   because the pacer sizes a block by its batches and not by its fuel.
-- The value codec, the SDK, the gateway, the clients, the conversions of the migration and the new state sync were not read.
+- The value codec, the SDK, the gateway, the rest of the clients, the conversions of the migration and the new state sync were not read.
