@@ -10,7 +10,7 @@ use serde_json::json;
 use ssc_bench::beryl::get_module;
 use ssc_bench::population::ServiceType;
 use ssc_client::{CertifiedOutcome, Client, ClientSettings, SigningKey, build_call, encode_cbor};
-use ssc_node::{ClusterDirectory, LocalCluster};
+use ssc_cluster::{ClusterDirectory, LocalCluster};
 use ssc_sdk::{Bytes, PublicKey, cbor};
 use ssc_types::{GroupId, Limits, ReplicaId, ServiceName};
 use tokio::task::JoinSet;

@@ -16,8 +16,8 @@ use serde_json::json;
 use ssc_bench::beryl::get_module;
 use ssc_bench::population::ServiceType;
 use ssc_client::{Client, ClientSettings, SigningKey, build_call, encode_cbor};
+use ssc_cluster::ClusterDirectory;
 use ssc_gateway::ClusterKeys;
-use ssc_node::ClusterDirectory;
 use ssc_types::{GroupId, PublicKey};
 use tokio::net::TcpListener;
 

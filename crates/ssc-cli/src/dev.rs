@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Value, json};
-use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
+use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_types::{Limits, Registry};
 
 use crate::gateway::bind_local_gateway;

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::Client;
-use ssc_node::{HostDirectory, parse_replica_id};
+use ssc_cluster::HostDirectory;
+use ssc_node::parse_replica_id;
 use ssc_types::{AdminCommand, AdminReply, GroupId, ReplicaId, ReplicaPhase};
 
 use crate::group_status::fetch_group_statuses;

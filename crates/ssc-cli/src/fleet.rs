@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::{Value, json};
-use ssc_node::{
+use ssc_cluster::{
     ClusterError, ClusterPlan, HostDirectory, Initialization, Inventory, UnitSettings, compute_fingerprint,
     coordinate_initialization, create_host_key, deal_host_directories, take_part_in_initialization,
     write_systemd_units,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::Value;
 use ssc_bench::history::{Detail, History};
 use ssc_client::{Client, ClientSettings};
-use ssc_node::{ClusterDirectory, LocalCluster, LocalClusterOptions};
+use ssc_cluster::{ClusterDirectory, LocalCluster, LocalClusterOptions};
 use ssc_types::{GroupId, Limits, ReplicaId};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};

@@ -13,7 +13,7 @@ use ssc_bench::beryl::{Deployment, OPENING_BALANCE, get_module};
 use ssc_bench::population::{ServiceIndex, ServiceType};
 use ssc_bench::workload::Population;
 use ssc_client::{Client, ClientSettings, SigningKey};
-use ssc_node::{ClusterDirectory, LocalCluster, LocalClusterOptions};
+use ssc_cluster::{ClusterDirectory, LocalCluster, LocalClusterOptions};
 use ssc_types::{GroupId, Limits, ReplicaId, ServiceName};
 use tempfile::TempDir;
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ssc_client::load_secret_file;
+use ssc_cluster::HostDirectory;
 use ssc_crypto::{RegistryHistory, SigningKey};
-use ssc_node::{HostDirectory, load_replica_history};
+use ssc_node::load_replica_history;
 use ssc_replica::MemberKeys;
 use ssc_types::{PublicKey, Registry, ReplicaId};
 

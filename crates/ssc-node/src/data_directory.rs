@@ -81,7 +81,7 @@ pub fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
 }
 
 /// Creates the data directory at `path` if needed, locks it and checks its version.
-pub(crate) fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
+pub fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
     let file_system = OsFileSystem::open(path)?;
     if check_directory_version(path)? == DirectoryVersion::Empty {
         write_version_marker(&file_system)?;

@@ -7,7 +7,7 @@ mod server;
 mod token;
 
 pub(crate) use divergence::{has_diverged, record_divergence, serve_diverged};
-pub(crate) use logging::initialize_logging;
+pub use logging::initialize_logging;
 pub use logging::is_log_format_json;
 pub(crate) use server::{DetailsRequests, start_monitoring_server};
 pub use token::BearerToken;

@@ -14,22 +14,18 @@ use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaSettings};
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
 
-use crate::cluster_directory::{build_data_path, build_key_path};
 use crate::data_directory::open_data_directory;
 use crate::error::is_out_of_space;
 use crate::event_loop::{Clock, EventLoop};
 use crate::full_disk::{SpaceWaiter, build_unopened_status};
 use crate::halt::HaltedNode;
-use crate::host_directory::ensure_initialized;
+use crate::host_layout::{build_data_path, build_key_path};
 use crate::lanes::Lanes;
 use crate::memory::size_caches;
-use crate::monitoring::{
-    BearerToken, DetailsRequests, initialize_logging, is_log_format_json, start_monitoring_server,
-};
+use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
-use crate::process::{STACK_BYTES, exit_with_parent};
+use crate::process::STACK_BYTES;
 use crate::registry::{RegistryFollower, load_replica_history};
-use crate::supervisor::supervise_replicas;
 use crate::threads::ThreadBudget;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
@@ -37,28 +33,8 @@ use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Runs one replica, or a process for each replica of the host, until SIGINT or SIGTERM, and blocks meanwhile. The
-/// process should exit when this returns.
-///
-/// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
-/// installed a subscriber. With `SSC_LOG_FORMAT=json`, the returned error is also logged.
-pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
-    initialize_logging(arguments.replica)?;
-    let result = run_replicas(arguments);
-    if let Err(error) = &result
-        && is_log_format_json()
-    {
-        tracing::error!("{error}");
-    }
-    result
-}
-
-fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
-    if let Some(parent_pid) = arguments.parent_pid {
-        exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
-    }
-    ensure_initialized(&arguments.cluster)?;
-    let Some(id) = arguments.replica else { return supervise_replicas(&arguments) };
+/// Runs replica `id` in this process until SIGINT or SIGTERM.
+pub fn run_replica_process(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeError> {
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
     // A write beyond the file size limit then fails with an error, like one to a full disk.
@@ -103,7 +79,7 @@ fn get_cluster_directory(arguments: &NodeArguments) -> &Path {
 }
 
 /// Reads the keys at `key_path`, which must be those of replica `id` in `registry`, the content of `cluster_path`.
-pub(crate) fn load_replica_keys(
+pub fn load_replica_keys(
     registry: &Registry,
     cluster_path: &Path,
     id: ReplicaId,

@@ -14,11 +14,11 @@ use ssc_transport::{Partition, PartitionSwitch};
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The parent's end of the channel.
-pub(crate) struct PartitionControl(UnixStream);
+pub struct PartitionControl(UnixStream);
 
 impl PartitionControl {
     /// Gives the other end to the replica that `command` starts.
-    pub(crate) fn attach_command(command: &mut Command) -> io::Result<Self> {
+    pub fn attach_command(command: &mut Command) -> io::Result<Self> {
         let (socket, child_socket) = UnixStream::pair()?;
         socket.set_read_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
         command.arg("--enable-partitions").stdin(OwnedFd::from(child_socket.try_clone()?));
@@ -27,7 +27,7 @@ impl PartitionControl {
     }
 
     /// Returns when the replica has set `partition`.
-    pub(crate) fn set_partition(&mut self, partition: Partition) -> io::Result<()> {
+    pub fn set_partition(&mut self, partition: Partition) -> io::Result<()> {
         self.0.write_all(&[partition as u8])?;
         self.0.read_exact(&mut [0])
     }

@@ -4,43 +4,42 @@
 //! while replicas are down, needs no file, and ends with the process. The range lies below the ephemeral ports, which
 //! start at 16,384 on some hosts, so no outgoing connection takes the port of a replica that is down.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use socket2::{Domain, Socket, Type};
-
-use crate::ClusterError;
 
 const PORT_RANGE: Range<u16> = 10_240..16_384;
 const BLOCK_SIZE: u16 = 32;
 
 /// Keeps other clusters from choosing a set of ports.
 #[derive(Debug, Default)]
-pub(crate) struct PortReservation(Vec<UdpSocket>);
+pub struct PortReservation(Vec<UdpSocket>);
 
 impl PortReservation {
     /// Returns `count` free ports: consecutive ones from `base_port`, or any if it is 0.
-    pub(crate) fn allocate_ports(base_port: u16, count: usize) -> Result<(Self, Vec<u16>), ClusterError> {
+    pub fn allocate_ports(base_port: u16, count: usize) -> io::Result<(Self, Vec<u16>)> {
         if base_port == 0 {
             return Self::choose_ports(count);
         }
         let ports = Vec::from_iter((base_port..=u16::MAX).take(count));
         if ports.len() < count {
-            return Err(ClusterError::Ports(format!("{count} ports from base port {base_port} exceed port 65535")));
+            return Err(io::Error::other(format!("{count} ports from base port {base_port} exceed port 65535")));
         }
         match ports.iter().find(|port| !is_port_free(**port)) {
-            Some(port) => Err(ClusterError::Ports(format!("port {port} is not available; choose another base port"))),
+            Some(port) => Err(io::Error::other(format!("port {port} is not available; choose another base port"))),
             None => Ok((Self::reserve_ports(&ports), ports)),
         }
     }
 
     /// Reserves the blocks of `ports` that nobody else holds.
-    pub(crate) fn reserve_ports(ports: &[u16]) -> Self {
+    pub fn reserve_ports(ports: &[u16]) -> Self {
         let ports_in_range = ports.iter().filter(|port| PORT_RANGE.contains(port));
         Self(ports_in_range.filter_map(|port| reserve_block(port - port % BLOCK_SIZE)).collect())
     }
 
-    fn choose_ports(count: usize) -> Result<(Self, Vec<u16>), ClusterError> {
+    fn choose_ports(count: usize) -> io::Result<(Self, Vec<u16>)> {
         let mut blocks = Vec::from_iter(PORT_RANGE.step_by(BLOCK_SIZE.into()));
         let first_index = rand::random_range(0..blocks.len());
         blocks.rotate_left(first_index);
@@ -56,7 +55,7 @@ impl PortReservation {
                 }
             }
         }
-        Err(ClusterError::Ports(format!("only {} of {count} ports are free in {PORT_RANGE:?}", ports.len())))
+        Err(io::Error::other(format!("only {} of {count} ports are free in {PORT_RANGE:?}", ports.len())))
     }
 }
 

@@ -33,19 +33,19 @@ pub fn disable_core_dumps() -> io::Result<()> {
 
 /// Returns the cores on which the current thread may run, if the system reports them.
 #[cfg(target_os = "linux")]
-pub(crate) fn get_thread_affinity() -> Option<Vec<usize>> {
+pub fn get_thread_affinity() -> Option<Vec<usize>> {
     let set = rustix::thread::sched_getaffinity(None).ok()?;
     Some((0..rustix::thread::CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).collect())
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn get_thread_affinity() -> Option<Vec<usize>> {
+pub fn get_thread_affinity() -> Option<Vec<usize>> {
     None
 }
 
 /// Confines the current thread, and the processes that it starts, to `cores`.
 #[cfg(target_os = "linux")]
-pub(crate) fn set_thread_affinity(cores: &[usize]) -> io::Result<()> {
+pub fn set_thread_affinity(cores: &[usize]) -> io::Result<()> {
     use rustix::thread::{CpuSet, sched_setaffinity};
 
     let mut set = CpuSet::new();
@@ -59,7 +59,7 @@ pub(crate) fn set_thread_affinity(cores: &[usize]) -> io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn set_thread_affinity(_cores: &[usize]) -> io::Result<()> {
+pub fn set_thread_affinity(_cores: &[usize]) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "core affinity requires Linux"))
 }
 
@@ -109,7 +109,7 @@ pub(crate) fn set_preemptible_thread_priority(nice_value: i32) {
 }
 
 /// Makes this process end when its parent, whose ID is `parent_pid`, ends.
-pub(crate) fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
+pub fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     let has_parent = move || std::os::unix::process::parent_id() == parent_pid;
     // SIGKILL also ends a paused process.
     #[cfg(target_os = "linux")]

@@ -12,7 +12,7 @@ use ssc_replica::{MemberKeys, Replica};
 use ssc_transport::{Endpoint, compute_backoff};
 use ssc_types::{Now, PublicKey, Registry, ReplicaId};
 
-use crate::host_directory::create_directory;
+use crate::host_layout::create_directory;
 use crate::peers::Peers;
 
 /// The longest interval between two probes, by which a replica without connections finds the records that it lacks.

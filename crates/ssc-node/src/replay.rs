@@ -17,8 +17,8 @@ use ssc_replica::{KeyOwner, LogReplay, ReplayedBlock};
 use ssc_store::{RecordedWrite, ScratchFileSystem};
 use ssc_types::{ClusterId, GroupId, Header, Height, ReplicaId, ServiceName, codec};
 
-use crate::cluster_directory::build_data_path;
 use crate::data_directory::check_directory_version;
+use crate::host_layout::build_data_path;
 use crate::parse_replica_id;
 use crate::process::STACK_BYTES;
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ssc_client::{load_registry, load_signing_key};
+use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_crypto::SigningKey;
-use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_types::{GroupId, Limits, Registry, ReplicaId, ServiceName};
 use tempfile::TempDir;
 

@@ -99,7 +99,7 @@ impl UpdateOptions {
         verify_partial_update(&registry, &signed)?;
         session.check_activation(&signed.update)?;
         if self.operator_key.is_empty() && self.propose.is_none() {
-            self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_node::OPERATOR_KEY_FILE));
+            self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
         }
         self.check_keys(&registry)?;
         if let Some(path) = self.propose.as_ref().filter(|path| path.exists()) {

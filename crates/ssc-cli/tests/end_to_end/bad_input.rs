@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::json;
 use ssc_client::{ClientError, PreparedRequest, SigningKey, build_call, save_signing_key};
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::{Action, ClusterId, GroupId, Limits, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Nonce, Timestamp};
 
 use crate::harness::{COUNTER_MODULE, Cluster, ROOT, TEST_MODULE, wait_until};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use ssc_client::{Client, ClientSettings, SigningKey, load_registry, load_signing_key};
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::{GroupId, Limits, Registry};
 use tempfile::TempDir;
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::Limits;
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use ssc_client::{Client, ClientError, ClientSettings, SigningKey, load_signing_key, save_registry, save_signing_key};
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::{AdminCommand, AdminError, Limits, Operators};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, TEST_MODULE, build_command, wait_until};

@@ -3,7 +3,7 @@
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use ssc_client::load_signing_key;
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::{GroupId, Limits, RegistryChange, SUPPORTED_PROTOCOL_VERSIONS};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, TEST_MODULE, wait_until};

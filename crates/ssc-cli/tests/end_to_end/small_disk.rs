@@ -4,7 +4,7 @@ use std::io::BufRead;
 use std::process::Command;
 
 use serde_json::json;
-use ssc_node::ClusterDirectory;
+use ssc_cluster::ClusterDirectory;
 use ssc_types::Limits;
 
 use crate::harness::{Cluster, Process, SSC, TEST_MODULE, build_command, wait_until};

@@ -21,7 +21,7 @@ pub fn is_log_format_json() -> bool {
 }
 
 /// Installs the subscriber of the process of `replica`, or of a supervisor, unless the caller has installed one.
-pub(crate) fn initialize_logging(replica: Option<ReplicaId>) -> Result<(), NodeError> {
+pub fn initialize_logging(replica: Option<ReplicaId>) -> Result<(), NodeError> {
     let filter = match std::env::var("SSC_LOG") {
         Ok(text) if !text.is_empty() => {
             text.parse().map_err(|error| NodeError::LogSetting(format!("SSC_LOG {text:?}: {error}")))?

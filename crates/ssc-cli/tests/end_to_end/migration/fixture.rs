@@ -25,11 +25,11 @@ fn write_fixture() {
 }
 
 /// Returns the stored cluster, with free ports in its otherwise unchanged cluster file.
-pub fn extract_fixture() -> (Cluster, ssc_node::ClusterDirectory) {
+pub fn extract_fixture() -> (Cluster, ssc_cluster::ClusterDirectory) {
     let cluster = Cluster::prepare();
     run_shell(&cluster, &format!("tar --extract --xz --no-same-owner --file '{ARCHIVE}'"));
     let reservation =
-        ssc_node::ClusterDirectory::create(cluster.get_path("ports"), &[4, 4], 0, Default::default()).unwrap();
+        ssc_cluster::ClusterDirectory::create(cluster.get_path("ports"), &[4, 4], 0, Default::default()).unwrap();
     let (path, mut members) = (cluster.get_path(".ssc/cluster.toml"), reservation.get_registry().iter_replicas());
     let replace_address = |line: &str| match line.starts_with("address = ") {
         true => format!("address = \"{}\"\n", members.next().unwrap().1.address),

@@ -16,12 +16,11 @@ use std::sync::Arc;
 
 use ssc_client::{FileError, load_registry, load_signing_key, save_registry, save_secret_file, save_signing_key};
 use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
+use ssc_node::{PortReservation, build_data_path, build_key_path, open_data_directory};
 use ssc_replica::{Replica, ReplicaConfig};
 use ssc_types::{GROUP_SIZES, GroupId, Limits, MAX_GROUP_COUNT, Registry, RegistryError, ReplicaId};
 
 use crate::ClusterError;
-use crate::data_directory::open_data_directory;
-use crate::ports::PortReservation;
 
 /// The namespaces in which the developer key may deploy.
 pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
@@ -59,7 +58,8 @@ impl ClusterDirectory {
         if let Some(entry) = entries.find(|entry| entry.exists()) {
             return Err(ClusterError::AlreadyExists(entry));
         }
-        let (reservation, ports) = PortReservation::allocate_ports(base_port, group_sizes.iter().sum())?;
+        let (reservation, ports) = PortReservation::allocate_ports(base_port, group_sizes.iter().sum())
+            .map_err(|error| ClusterError::Ports(error.to_string()))?;
         let get_address = |replica: ReplicaId| {
             let index = group_sizes[..replica.group.to_index()].iter().sum::<usize>() + usize::from(replica.member);
             format!("127.0.0.1:{}", ports[index])
@@ -168,14 +168,6 @@ impl ClusterDirectory {
         };
         Replica::initialize(Arc::new(file_system), &config).map_err(|error| FileError::new(&path, error))
     }
-}
-
-pub(crate) fn build_key_path(directory: &Path, replica: ReplicaId) -> PathBuf {
-    directory.join(format!("keys/{replica}.key"))
-}
-
-pub(crate) fn build_data_path(directory: &Path, replica: ReplicaId) -> PathBuf {
-    directory.join(format!("data/{replica}"))
 }
 
 fn convert_to_absolute(path: &Path) -> Result<PathBuf, FileError> {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ssc_client::{Client, ClientSettings, SigningKey, build_call, encode_cbor};
-use ssc_node::{ClusterDirectory, LocalCluster, LocalClusterOptions};
+use ssc_cluster::{ClusterDirectory, LocalCluster, LocalClusterOptions};
 use ssc_types::{Bytes, GroupId, Limits, MethodCall, ReplicaId, ReplicaStatus};
 use tempfile::TempDir;
 

@@ -15,13 +15,13 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use ssc_client::{Client, ClientSettings, FileError};
+use ssc_node::{PartitionControl, raise_descriptor_limit};
 use ssc_transport::Partition;
 use ssc_types::{Registry, ReplicaId, ReplicaPhase};
 use tokio::task::JoinSet;
 
 use self::launcher::Launcher;
-use crate::partition::PartitionControl;
-use crate::{ClusterDirectory, ClusterError, raise_descriptor_limit};
+use crate::{ClusterDirectory, ClusterError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long [`LocalCluster::stop`] waits after SIGTERM before it sends SIGKILL.

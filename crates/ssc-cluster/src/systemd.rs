@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use ssc_client::FileError;
+use ssc_node::create_directory;
 use ssc_types::ReplicaId;
 
-use crate::host_directory::create_directory;
 use crate::{ClusterError, Inventory};
 
 const TARGET_NAME: &str = "ssc.target";

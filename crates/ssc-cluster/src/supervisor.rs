@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use ssc_node::{NodeArguments, NodeError};
 use ssc_transport::compute_backoff;
 use ssc_types::ReplicaId;
 
-use crate::{HostDirectory, NodeArguments, NodeError};
+use crate::HostDirectory;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const INITIAL_RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -122,7 +123,7 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
 
 /// Copies each line of `log` to standard error, after the ID of its replica. A JSON line has that ID already.
 fn forward_log(id: ReplicaId, log: ChildStderr) {
-    let prefix = if crate::is_log_format_json() { String::new() } else { format!("[{id}] ") };
+    let prefix = if ssc_node::is_log_format_json() { String::new() } else { format!("[{id}] ") };
     for line in BufReader::new(log).split(b'\n').map_while(Result::ok) {
         let _ = io::stderr().write_all(format!("{prefix}{}\n", String::from_utf8_lossy(&line)).as_bytes());
     }

@@ -7,7 +7,7 @@ use std::io;
 use std::process::{Child, Command};
 use std::sync::mpsc;
 
-use crate::process::{get_thread_affinity, set_thread_affinity};
+use ssc_node::{get_thread_affinity, set_thread_affinity};
 
 struct Launch {
     command: Command,

@@ -9,7 +9,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use libtest_mimic::{Arguments, Trial};
-use ssc_node::{NodeArguments, run_node};
+use ssc_cluster::run_node;
+use ssc_node::NodeArguments;
 
 #[derive(Parser)]
 struct NodeCommand {

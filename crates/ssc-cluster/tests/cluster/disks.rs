@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use ssc_client::{build_call, encode_cbor};
-use ssc_node::LocalClusterOptions;
+use ssc_cluster::LocalClusterOptions;
 use ssc_types::{Bytes, Limits, ReplicaId, ReplicaPhase, ReplicaStatus};
 
 use crate::fixture::{Fixture, TIMEOUT, build_member_id};

@@ -12,8 +12,7 @@
 //! while it exists. A copy of the directory can bring it back, so the initialization also asks the peers.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,17 +22,18 @@ use ssc_client::{
     sync_parent_directory,
 };
 use ssc_crypto::{SigningKey, deal_cluster};
+use ssc_node::{
+    PERMIT_FILE, build_key_path, create_directory, load_replica_history, load_replica_keys, open_data_directory,
+    parse_replica_id,
+};
 use ssc_replica::{Replica, ReplicaConfig};
 use ssc_types::{GroupId, Registry, ReplicaId};
 use tokio::task::JoinSet;
 
-use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, build_key_path};
-use crate::data_directory::open_data_directory;
+use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE};
 use crate::initialization::build_host_key_path;
-use crate::node::load_replica_keys;
-use crate::{ClusterError, Inventory, load_replica_history, parse_replica_id};
+use crate::{ClusterError, Inventory};
 
-const PERMIT_FILE: &str = "keys/uninitialized";
 const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
 /// How long the initialization waits for the status of a peer.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -203,13 +203,6 @@ impl HostDirectory {
     }
 }
 
-/// Fails while the host of `cluster_path` can still be initialized.
-pub(crate) fn ensure_initialized(cluster_path: &Path) -> Result<(), FileError> {
-    let cause = "this host is not initialized; run `ssc node init` if its replicas have never run, or \
-                 `ssc node init --replacement` if it replaces a lost host";
-    if cluster_path.with_file_name(PERMIT_FILE).exists() { Err(FileError::new(cluster_path, cause)) } else { Ok(()) }
-}
-
 fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
     let hint = "pass the cluster file in the directory of this host, which is hosts/NAME/cluster.toml after a deal";
     let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
@@ -227,15 +220,4 @@ fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
 
 fn has_entries(path: &Path) -> bool {
     fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
-}
-
-/// Durably creates `path` and its missing ancestors.
-pub(crate) fn create_directory(path: &Path, mode: u32) -> Result<(), FileError> {
-    let create = || {
-        let path = std::path::absolute(Path::new(".").join(path))?;
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-        path.ancestors().take(missing_count).try_for_each(sync_parent_directory)
-    };
-    create().map_err(|error| FileError::new(path, format_args!("cannot create the directory: {error}")))
 }

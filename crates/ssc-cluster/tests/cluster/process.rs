@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use ssc_client::{ClientError, PreparedRequest};
-use ssc_node::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
+use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_transport::{Endpoint, EndpointSettings, EventKind, Priority};
 use ssc_types::{GroupId, Limits, ReplicaId};
 

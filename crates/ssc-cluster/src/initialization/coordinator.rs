@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_client::{FileError, load_registry, save_registry};
+use ssc_node::create_directory;
 use ssc_types::{GroupId, Registry};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +22,6 @@ use super::transcript::{HostStatement, Message, Transcript};
 use super::{ClusterPlan, InitializationError};
 use crate::ClusterError;
 use crate::cluster_directory::CLUSTER_FILE;
-use crate::host_directory::create_directory;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_NAMED_HOST_COUNT: usize = 8;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ssc_client::{Client, ClientError, ClientSettings, build_call};
-use ssc_node::LocalClusterOptions;
+use ssc_cluster::LocalClusterOptions;
 use ssc_types::{GroupId, ReplicaPhase, RequestOutcome};
 use tokio::task::JoinSet;
 

@@ -4,11 +4,12 @@ use std::fs;
 
 use ssc_client::{FileError, build_history_path, load_secret_file, load_signing_key, merge_history_file, save_history};
 use ssc_crypto::{RegistryHistory, sign_changes};
+use ssc_node::load_or_create_identity;
 use ssc_replica::MemberKeys;
 use ssc_types::{Member, RegistryChange, Replacement, ReplicaId};
 
 use super::LocalCluster;
-use crate::{ClusterError, OPERATOR_KEY_FILE, load_or_create_identity};
+use crate::{ClusterError, OPERATOR_KEY_FILE};
 
 impl LocalCluster {
     /// Returns the records that any of the replicas has stored.

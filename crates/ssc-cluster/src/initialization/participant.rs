@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use ssc_client::{FileError, load_registry, load_signing_key, save_registry, save_secret_file, save_signing_key};
 use ssc_crypto::{KeyGenerationPhase, KeyGenerationSecret, ReplicaKeys, SigningKey};
+use ssc_node::{build_key_path, create_directory, load_replica_keys};
 use ssc_transport::compute_backoff;
 use ssc_types::{PublicKey, Registry, ReplicaId, codec};
 use tokio::io::AsyncWriteExt;
@@ -16,9 +17,7 @@ use super::connection::{Hello, encode_frame, exchange_hellos, read_frame};
 use super::transcript::{HostStatement, Message, Transcript};
 use super::{ClusterPlan, InitializationError, compute_fingerprint};
 use crate::ClusterError;
-use crate::cluster_directory::build_key_path;
-use crate::host_directory::{create_directory, create_permit};
-use crate::node::load_replica_keys;
+use crate::host_directory::create_permit;
 
 const INITIAL_REDIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);

@@ -1,0 +1,35 @@
+//! `ssc node run`.
+
+use ssc_node::{
+    NodeArguments, NodeError, ensure_initialized, exit_with_parent, initialize_logging, is_log_format_json,
+    run_replica_process,
+};
+
+use crate::supervisor::supervise_replicas;
+
+/// Runs one replica, or a process for each replica of the host, until SIGINT or SIGTERM, and blocks meanwhile. The
+/// process should exit when this returns.
+///
+/// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
+/// installed a subscriber. With `SSC_LOG_FORMAT=json`, the returned error is also logged.
+pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
+    initialize_logging(arguments.replica)?;
+    let result = run_replicas(arguments);
+    if let Err(error) = &result
+        && is_log_format_json()
+    {
+        tracing::error!("{error}");
+    }
+    result
+}
+
+fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
+    if let Some(parent_pid) = arguments.parent_pid {
+        exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
+    }
+    ensure_initialized(&arguments.cluster)?;
+    match arguments.replica {
+        Some(id) => run_replica_process(arguments, id),
+        None => supervise_replicas(&arguments),
+    }
+}
