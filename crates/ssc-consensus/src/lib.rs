@@ -1,7 +1,7 @@
 //! Byzantine fault-tolerant ordering and certification within one group of n = 3f + 1 replicas.
 //!
 //! [`Consensus`] is a state machine without I/O. It takes messages, time and the results of storage and execution,
-//! and returns [`Action`]s. The payload of a block is opaque. `docs/consensus.md` defines the rules that the
+//! and returns [`Action`]s. The payload of a block is opaque. The text below defines the rules that the
 //! comments cite (C1 to C6, K1 to K4, R1 to R4).
 //!
 //! ```text
@@ -15,6 +15,8 @@
 //!
 //! The leader may propose the next block as soon as it sends `Prepared`. Connections must be authenticated and
 //! ordered, and may lose messages only at a disconnect, so proposals carry no signature.
+//!
+#![doc = include_str!("consensus.md")]
 
 mod action;
 mod block;

@@ -7,7 +7,7 @@ use ssc_types::{Height, MemberIndex, MonotonicTime};
 use crate::Rejoin;
 
 #[derive(Clone, Default)]
-struct Slot {
+struct MemberRejoin {
     pending: Option<Rejoin>,
     /// The height of the block that ordered the member's last rejoin.
     ordered_height: Height,
@@ -16,12 +16,12 @@ struct Slot {
 }
 
 pub(crate) struct RejoinPool {
-    slots: Vec<Slot>,
+    slots: Vec<MemberRejoin>,
 }
 
 impl RejoinPool {
     pub fn new(member_count: usize) -> Self {
-        Self { slots: vec![Slot::default(); member_count] }
+        Self { slots: vec![MemberRejoin::default(); member_count] }
     }
 
     /// A forwarded rejoin never replaces a pending one, because the forwarder may replay an older nonce.
@@ -38,7 +38,7 @@ impl RejoinPool {
     /// The member's next rejoin is due at `next_due_time` at the earliest.
     pub fn handle_ordered(&mut self, member: MemberIndex, height: Height, next_due_time: MonotonicTime) {
         if let Some(slot) = self.slots.get_mut(usize::from(member)) {
-            *slot = Slot { pending: None, ordered_height: height, due_time: next_due_time };
+            *slot = MemberRejoin { pending: None, ordered_height: height, due_time: next_due_time };
         }
     }
 

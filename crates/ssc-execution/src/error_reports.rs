@@ -99,8 +99,8 @@ impl BlockContext<'_> {
         }
         let (_, kinds) = self.output.errors.0.entry(service_id).or_insert_with(|| (name.clone(), Causes::new()));
         let causes = kinds.entry(kind).or_default();
-        let has_room = causes.len() < MAX_CAUSE_COUNT || causes.contains_key(&cause);
-        *causes.entry(if has_room { cause } else { "other causes".into() }).or_default() += count;
+        let has_capacity = causes.len() < MAX_CAUSE_COUNT || causes.contains_key(&cause);
+        *causes.entry(if has_capacity { cause } else { "other causes".into() }).or_default() += count;
     }
 
     /// Reports the refusals of a committed transaction.

@@ -251,9 +251,9 @@ impl TransactionHost<'_, '_> {
     }
 
     fn check_handle_limit(&self, slots: &Slots) -> Result<(), Refusal> {
-        let has_room =
+        let has_capacity =
             u64::from(slots.live_count) < self.block.registry.limits.max_handle_count && slots.last_handle < MAX_HANDLE;
-        if has_room { Ok(()) } else { Err(Refusal::LimitExceeded) }
+        if has_capacity { Ok(()) } else { Err(Refusal::LimitExceeded) }
     }
 
     fn allocate_timer_key(

@@ -16,6 +16,8 @@
 //!   nor writes, so a replica that restarts or rolls back computes the same headers.
 //! - Work that starts and finishes within one block is never stored.
 //! - No content of a block causes an error. Errors are local: a failed read, or a failure of the Wasm engine.
+//!
+#![doc = include_str!("execution.md")]
 
 mod abort;
 mod block;

@@ -3,6 +3,8 @@
 //! Each ordered pair of groups has one gap-free stream of opaque messages. [`Streams`] is the replicated half, which
 //! runs inside block execution. A [`Slice`] carries a range of a stream under the certificate of its source.
 //! [`StreamExchange`] is the local half, which moves slices between the replicas of different groups.
+//!
+#![doc = include_str!("streams.md")]
 
 mod accumulator;
 mod continuity;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ssc_replica::{Action, ClientId, Lane, Replica, ReplicaError};
+use ssc_replica::{Action, ClientId, JobLane, Replica, ReplicaError};
 use ssc_transport::{ConnectionId, Endpoint, Event, EventKind, Priority, Remote};
 use ssc_types::{
     AdminCommand, AdminError, AdminReply, Bytes, ClientMessage, DurationHistogram, Now, QueueStatus, ReplicaDetails,
@@ -155,7 +155,7 @@ impl EventLoop {
                 // Peers and clients fail over as soon as the connections close.
                 drop(self.endpoint);
                 // The log then has no torn tail. Any other job is safe to interrupt.
-                self.lanes.stop(|lane| lane == Lane::Log);
+                self.lanes.stop(|lane| lane == JobLane::Log);
                 Ok(None)
             }
         }
@@ -171,7 +171,7 @@ impl EventLoop {
         let status = ReplicaStatus { phase, ..self.replica.get_status(self.clock.read_time()) };
         self.endpoint.close_all_connections();
         drop(self.replica);
-        self.lanes.stop(|lane| lane != Lane::Compile);
+        self.lanes.stop(|lane| lane != JobLane::Compile);
         HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }
     }
 

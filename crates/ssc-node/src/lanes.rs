@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use ssc_replica::{Job, JobResult, Lane};
+use ssc_replica::{Job, JobLane, JobResult};
 use ssc_transport::Waker;
 use ssc_types::MovingAverage;
 
@@ -27,14 +27,14 @@ pub(crate) const SLOW_STEP_MS: u128 = 20;
 const MAX_INLINE_WRITE_DURATIONS: (Duration, Duration) = (Duration::from_micros(1500), Duration::from_millis(30));
 
 /// The result of a job, its lane and its duration.
-type LaneResult = (Result<JobResult, NodeError>, Lane, Duration);
+type LaneResult = (Result<JobResult, NodeError>, JobLane, Duration);
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
 /// contended core. The compile lane only waits for [`run_compile_job`].
-fn get_nice_value(lane: Lane) -> i32 {
+fn get_nice_value(lane: JobLane) -> i32 {
     match lane {
-        Lane::Log | Lane::Execution | Lane::Verification | Lane::Clients => 0,
-        Lane::Flush | Lane::Background | Lane::Sync | Lane::Compile => 5,
+        JobLane::Log | JobLane::Execution | JobLane::Verification | JobLane::Clients => 0,
+        JobLane::Flush | JobLane::Background | JobLane::Sync | JobLane::Compile => 5,
     }
 }
 
@@ -43,7 +43,7 @@ pub(crate) struct Lanes {
     lanes: Vec<(mpsc::Sender<Job>, JoinHandle<()>)>,
     results: mpsc::Receiver<LaneResult>,
     /// The jobs that the thread of each lane has yet to return.
-    pending_job_counts: [usize; Lane::ALL.len()],
+    pending_job_counts: [usize; JobLane::ALL.len()],
     thread_budget: ThreadBudget,
     /// The jobs that the event loop runs, one per round.
     inline_jobs: VecDeque<Job>,
@@ -56,14 +56,14 @@ impl Lanes {
     /// Starts the threads, which fire `waker` after each job.
     pub(crate) fn start(waker: &Arc<Waker>, thread_budget: ThreadBudget) -> std::io::Result<Self> {
         let (result_sender, results) = mpsc::channel();
-        let start_lane = |lane: Lane| {
+        let start_lane = |lane: JobLane| {
             let (job_sender, jobs) = mpsc::channel::<Job>();
             let (result_sender, waker) = (result_sender.clone(), waker.clone());
             let name = format!("ssc-{lane:?}").to_lowercase();
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
                 let _allocation_cache = lane.is_cpu_bound().then(ssc_allocator::ThreadCache::enable);
-                let run_job = if lane == Lane::Compile { run_compile_job } else { Job::run };
+                let run_job = if lane == JobLane::Compile { run_compile_job } else { Job::run };
                 for job in jobs {
                     let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));
@@ -80,14 +80,14 @@ impl Lanes {
                         return;
                     }
                     // Its jobs are rare, and the load of a module leaves several MiB of garbage.
-                    if lane == Lane::Background {
+                    if lane == JobLane::Background {
                         ssc_allocator::release_free_memory();
                     }
                 }
             })?;
             Ok((job_sender, thread))
         };
-        let lanes = Lane::ALL.into_iter().map(start_lane).collect::<std::io::Result<_>>()?;
+        let lanes = JobLane::ALL.into_iter().map(start_lane).collect::<std::io::Result<_>>()?;
         Ok(Self {
             lanes,
             results,
@@ -112,15 +112,15 @@ impl Lanes {
 
     /// Returns whether another thread executes or verifies.
     pub(crate) fn is_computing(&self) -> bool {
-        Lane::ALL.into_iter().any(|lane| lane.is_cpu_bound() && self.pending_job_counts[lane as usize] > 0)
+        JobLane::ALL.into_iter().any(|lane| lane.is_cpu_bound() && self.pending_job_counts[lane as usize] > 0)
     }
 
     /// Runs the next job that [`Self::submit_job`] has kept. Call it after the messages of the round are sent.
-    pub(crate) fn run_inline_job(&mut self) -> Option<(JobResult, Lane)> {
+    pub(crate) fn run_inline_job(&mut self) -> Option<(JobResult, JobLane)> {
         let (job, start_time) = (self.inline_jobs.pop_front()?, Instant::now());
         let (lane, result) = (job.get_lane(), job.run());
-        self.has_just_written = lane == Lane::Log && !self.inline_jobs.is_empty();
-        if lane == Lane::Log {
+        self.has_just_written = lane == JobLane::Log && !self.inline_jobs.is_empty();
+        if lane == JobLane::Log {
             self.record_write_duration(start_time.elapsed());
         }
         Some((result, lane))
@@ -132,13 +132,13 @@ impl Lanes {
 
     pub(crate) fn submit_job(&mut self, job: Job) {
         let lane = job.get_lane();
-        if lane == Lane::Log && self.mean_write_duration.get_mean() < self.max_inline_write_duration {
+        if lane == JobLane::Log && self.mean_write_duration.get_mean() < self.max_inline_write_duration {
             // Peers wait for the messages behind a write, so it goes first, but not twice before the same job.
             let index = usize::from(self.has_just_written).min(self.inline_jobs.len());
             return self.inline_jobs.insert(index, job);
         }
-        // The replica returns a short job of `Lane::Clients` only if it must follow another one.
-        if lane != Lane::Clients && job.is_inline(self.get_thread_count().get()) {
+        // The replica returns a short job of `JobLane::Clients` only if it must follow another one.
+        if lane != JobLane::Clients && job.is_inline(self.get_thread_count().get()) {
             return self.inline_jobs.push_back(job);
         }
         let pending_count = &mut self.pending_job_counts[lane as usize];
@@ -155,16 +155,16 @@ impl Lanes {
     pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
         let (result, lane, duration) = self.results.try_recv().ok()?;
         self.pending_job_counts[lane as usize] -= 1;
-        if lane == Lane::Log {
+        if lane == JobLane::Log {
             self.record_write_duration(duration);
         }
         Some(result)
     }
 
     /// Discards the queued jobs, and waits for the running ones of the lanes that `is_awaited` selects.
-    pub(crate) fn stop(self, is_awaited: impl Fn(Lane) -> bool) {
+    pub(crate) fn stop(self, is_awaited: impl Fn(JobLane) -> bool) {
         drop(self.results);
-        for (lane, (job_sender, thread)) in Lane::ALL.into_iter().zip(self.lanes) {
+        for (lane, (job_sender, thread)) in JobLane::ALL.into_iter().zip(self.lanes) {
             drop(job_sender);
             if is_awaited(lane) {
                 let _ = thread.join();

@@ -62,7 +62,7 @@ pub enum Action {
 
 /// Jobs of one lane run in order, and never wait for a job of another lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
+pub enum JobLane {
     /// Log writes, on which votes wait.
     Log,
     /// Flushes and manifests of the state tree, on which a block can wait.
@@ -81,7 +81,7 @@ pub enum Lane {
     Clients,
 }
 
-impl Lane {
+impl JobLane {
     /// All lanes, in the order of their discriminants.
     pub const ALL: [Self; 8] = [
         Self::Log,
@@ -137,17 +137,17 @@ pub(crate) enum WorkResult {
 
 impl Job {
     /// Returns the lane on which the job runs.
-    pub fn get_lane(&self) -> Lane {
+    pub fn get_lane(&self) -> JobLane {
         match &*self.0 {
-            Work::LogWrite(_) => Lane::Log,
-            Work::Tree(job) if job.is_urgent() => Lane::Flush,
-            Work::Tree(_) => Lane::Background,
-            Work::Compile(job) if job.is_preload() => Lane::Background,
-            Work::Compile(_) => Lane::Compile,
-            Work::Sync(_) | Work::Serve(..) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => Lane::Sync,
-            Work::Execute(_) => Lane::Execution,
-            Work::VerifyBatches(_) => Lane::Verification,
-            Work::BuildBatch(_) | Work::BuildReplies(_) => Lane::Clients,
+            Work::LogWrite(_) => JobLane::Log,
+            Work::Tree(job) if job.is_urgent() => JobLane::Flush,
+            Work::Tree(_) => JobLane::Background,
+            Work::Compile(job) if job.is_preload() => JobLane::Background,
+            Work::Compile(_) => JobLane::Compile,
+            Work::Sync(_) | Work::Serve(..) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => JobLane::Sync,
+            Work::Execute(_) => JobLane::Execution,
+            Work::VerifyBatches(_) => JobLane::Verification,
+            Work::BuildBatch(_) | Work::BuildReplies(_) => JobLane::Clients,
         }
     }
 
@@ -165,7 +165,7 @@ impl Job {
     /// Returns whether a driver with `thread_count` cores runs the job on its own thread, after it has sent the
     /// messages before it. The batches of a block do not tell how long it executes.
     pub fn is_inline(&self, thread_count: usize) -> bool {
-        let is_short = self.get_lane() != Lane::Execution && self.estimate_cost_us() < MIN_THREADED_COST_US;
+        let is_short = self.get_lane() != JobLane::Execution && self.estimate_cost_us() < MIN_THREADED_COST_US;
         self.get_lane().is_cpu_bound() && (thread_count == 1 || is_short)
     }
 

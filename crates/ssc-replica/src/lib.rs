@@ -8,6 +8,8 @@
 //! The driver passes a burst of inputs to the `handle_*` methods of [`Replica`], calls [`Replica::advance`], and
 //! performs the actions of [`Replica::poll_action`]. Disk writes, verification, execution and other slow work are
 //! [`Job`]s. Only reads of the log and the state are synchronous.
+//!
+#![doc = include_str!("membership.md")]
 
 mod action;
 mod admission;
@@ -41,7 +43,7 @@ mod unverified_batches;
 mod waiters;
 mod write_throttle;
 
-pub use action::{Action, ClientId, Job, JobResult, Lane, Priority};
+pub use action::{Action, ClientId, Job, JobLane, JobResult, Priority};
 pub use batch::{BatchError, BatchList, BatchReference};
 pub use config::{ReplicaConfig, ReplicaSettings};
 pub use error::{PeerError, ReplicaError};

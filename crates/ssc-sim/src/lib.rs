@@ -1,7 +1,9 @@
 //! The deterministic simulator: it drives the production replica over a simulated network, disks and clocks.
 //!
 //! A seed determines the cluster, its limits, the workload, the faults and every delay, so a seed and a commit
-//! reproduce a run exactly. `docs/simulator.md` lists the faults and the checks.
+//! reproduce a run exactly. The text below lists the faults and the checks.
+//!
+#![doc = include_str!("simulator.md")]
 
 mod byzantine;
 mod checker;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_crypto::deal_cluster;
-use ssc_replica::{Lane, MemberKeys, ReplicaConfig, ReplicaSettings};
+use ssc_replica::{JobLane, MemberKeys, ReplicaConfig, ReplicaSettings};
 use ssc_types::{GroupId, Limits, ReplicaId};
 
 use crate::checker::{History, Property, ReplicaChecker, Violation, check_history, require};
@@ -94,7 +94,7 @@ impl Simulation {
             network_delay: Duration::from_millis(5),
             delay_spike_probability: 0.0,
             step_delay: Duration::from_micros(200),
-            job_delays: Lane::ALL.map(|_| Duration::from_millis(2)),
+            job_delays: JobLane::ALL.map(|_| Duration::from_millis(2)),
             ..*scenario
         };
         let registry = &scenario.registry;

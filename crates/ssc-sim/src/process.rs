@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_replica::{
-    Action, ClientId, Job, JobResult, Lane, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
+    Action, ClientId, Job, JobLane, JobResult, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
 };
 use ssc_store::{MemoryFileSystem, MemorySnapshot};
 use ssc_types::{
@@ -44,9 +44,9 @@ pub struct Running {
     connections: BTreeMap<ReplicaId, ConnectionId>,
     dialed_peers: BTreeSet<ReplicaId>,
     /// When the last job of each lane runs.
-    pub lane_times: [Duration; Lane::ALL.len()],
+    pub lane_times: [Duration; JobLane::ALL.len()],
     /// When the disk has finished the writes of each lane.
-    write_end_times: [Duration; Lane::ALL.len()],
+    write_end_times: [Duration; JobLane::ALL.len()],
     pub cpu_usage: CpuUsage,
     step_time: Option<Duration>,
     busy_step_count: u32,

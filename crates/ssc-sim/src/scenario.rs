@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
-use ssc_replica::{Lane, ReplicaConfig, ReplicaSettings};
+use ssc_replica::{JobLane, ReplicaConfig, ReplicaSettings};
 use ssc_types::{GroupId, Limits, Operators, Registry, ReplicaId, ServiceName};
 
 use crate::byzantine::{Adversary, Behaviour};
@@ -55,7 +55,7 @@ pub struct Scenario {
     /// The maximum delay between an input and the step that handles it.
     pub step_delay: Duration,
     /// The maximum duration of a job, by lane.
-    pub job_delays: [Duration; Lane::ALL.len()],
+    pub job_delays: [Duration; JobLane::ALL.len()],
 }
 
 impl Scenario {
@@ -91,13 +91,13 @@ impl Scenario {
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),
             step_delay: random.draw_duration_us(10, 2000),
-            job_delays: Lane::ALL.map(|lane| match lane {
-                Lane::Log | Lane::Sync => random.draw_duration_us(100, 20_000),
-                Lane::Flush => random.draw_duration_us(100, 100_000),
-                Lane::Background => random.draw_duration_us(100, 400_000),
-                Lane::Compile => Duration::from_secs(1),
-                Lane::Execution => random.draw_duration_us(500, 30_000),
-                Lane::Verification | Lane::Clients => random.draw_duration_us(50, 3000),
+            job_delays: JobLane::ALL.map(|lane| match lane {
+                JobLane::Log | JobLane::Sync => random.draw_duration_us(100, 20_000),
+                JobLane::Flush => random.draw_duration_us(100, 100_000),
+                JobLane::Background => random.draw_duration_us(100, 400_000),
+                JobLane::Compile => Duration::from_secs(1),
+                JobLane::Execution => random.draw_duration_us(500, 30_000),
+                JobLane::Verification | JobLane::Clients => random.draw_duration_us(50, 3000),
             }),
         };
         let processes = scenario.create_processes(random, keys);

@@ -2,6 +2,8 @@
 //!
 //! The crate starts no threads and reads no clock. Slow work is returned as `Send` jobs, which a node runs on
 //! threads and the simulator runs at times of its choice. All I/O goes through [`FileSystem`].
+//!
+#![doc = include_str!("storage.md")]
 
 mod blob;
 mod checkpoint;

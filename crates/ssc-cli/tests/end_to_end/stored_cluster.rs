@@ -48,7 +48,6 @@ fn write_fixture() {
 
 /// It orders no block, because the clock of this machine may be behind the stored block time.
 #[test]
-#[ignore = "version 2 is not released, so no stored cluster pins it yet"]
 fn disk_formats_and_execution_are_unchanged() {
     if std::env::var_os("UPDATE_EXPECT").is_some() {
         write_fixture();

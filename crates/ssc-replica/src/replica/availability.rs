@@ -28,7 +28,7 @@ impl Availability {
 }
 
 impl Replica {
-    pub(super) fn is_lagging(&self) -> bool {
+    pub(super) fn is_catching_up(&self) -> bool {
         self.exceeds_lag(8, MAX_SERVING_LAG_MS)
     }
 
@@ -52,7 +52,7 @@ impl Replica {
         match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
             Phase::Starting => ReplicaPhase::Starting,
             Phase::Observing => self.get_observer_phase(),
-            _ if self.is_lagging() => ReplicaPhase::CatchingUp,
+            _ if self.is_catching_up() => ReplicaPhase::CatchingUp,
             Phase::CatchingUp => ReplicaPhase::CatchingUp,
             Phase::Recovering => ReplicaPhase::Recovering,
             Phase::Active if self.log.may_restart_recovering() => ReplicaPhase::Recovering,

@@ -52,7 +52,7 @@ impl Replica {
     }
 
     /// A quorum does not wait for its slowest members, and their replies and slices would be late by their lag.
-    pub(super) fn is_behind(&self) -> bool {
+    pub(super) fn is_execution_delayed(&self) -> bool {
         self.exceeds_lag(MAX_LAG_BLOCK_COUNT, MAX_LAG_MS)
     }
 
@@ -93,7 +93,7 @@ impl Replica {
     pub(super) fn balance_load(&mut self) {
         self.write_throttle
             .set_peers_slow(self.load_balancer.count_slow_disks() + 1 >= self.config.get_group().get_quorum_size());
-        if (self.is_behind() || self.availability.is_draining()) && self.load_balancer.observe_lag() {
+        if (self.is_execution_delayed() || self.availability.is_draining()) && self.load_balancer.observe_lag() {
             self.outbox.broadcast(&self.build_load_report());
         }
         self.exchange.set_standby_members(self.load_balancer.iter_standby_members(self.consensus.get_status().leader));

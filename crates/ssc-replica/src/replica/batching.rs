@@ -66,7 +66,8 @@ impl Replica {
         request: &Request,
     ) -> Result<FlowId, DeclineReason> {
         let (registry, settings) = (&self.config.registry, &self.config.settings);
-        let is_admitting = self.availability.is_serving && !self.availability.is_draining() && !self.is_behind();
+        let is_admitting =
+            self.availability.is_serving && !self.availability.is_draining() && !self.is_execution_delayed();
         let Some(status) = self.state.get_executor_status().filter(|_| is_admitting) else {
             return Err(DeclineReason::Unavailable);
         };

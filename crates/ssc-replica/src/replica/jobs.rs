@@ -48,7 +48,7 @@ impl Replica {
         self.thread_count = thread_count.get();
     }
 
-    /// Does `work` of [`crate::Lane::Clients`] at once, unless a thread is worth it or an own batch must precede it.
+    /// Does `work` of [`crate::JobLane::Clients`] at once, unless a thread is worth it or an own batch must precede it.
     pub(super) fn start_client_work(&mut self, now: Now, work: Work) {
         let is_batch = matches!(work, Work::BuildBatch(_));
         let has_predecessor = is_batch && self.clients.batch_job_count > 0;

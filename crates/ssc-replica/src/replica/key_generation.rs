@@ -53,7 +53,7 @@ impl Replica {
 
     /// Sends the message that this replica owes. It waits while it lags, so that it is ready at the handover.
     pub(super) fn run_key_generation(&mut self, now: Now) {
-        let Some(attempt) = self.get_key_generation().filter(|_| !self.is_lagging()).cloned() else { return };
+        let Some(attempt) = self.get_key_generation().filter(|_| !self.is_catching_up()).cloned() else { return };
         let (keys, member) = (&self.config.keys, self.config.id.member);
         if attempt.transcript.get_members()[usize::from(member)] != keys.identity.get_public_key()
             || !attempt.transcript.list_missing_members().contains(&member)

@@ -20,7 +20,7 @@ use crate::admission::Admission;
 use crate::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
 use crate::message::PeerMessage;
 use crate::unverified_batches::VerificationJob;
-use crate::{ClientId, Job, Lane};
+use crate::{ClientId, Job, JobLane};
 
 const OPERATOR_KEYS: [ssc_types::PublicKey; 2] = [ssc_types::PublicKey([1; 32]), ssc_types::PublicKey([2; 32])];
 const SECOND: Duration = Duration::from_secs(1);
@@ -118,12 +118,12 @@ impl Group {
                         }
                     }
                     (Action::RunJob(job), Some((stalled, jobs)))
-                        if *stalled == index && job.get_lane() == Lane::Log =>
+                        if *stalled == index && job.get_lane() == JobLane::Log =>
                     {
                         jobs.push(job);
                     }
                     (Action::RunJob(job), _) => {
-                        self.execution_counts[index] += usize::from(job.get_lane() == Lane::Execution);
+                        self.execution_counts[index] += usize::from(job.get_lane() == JobLane::Execution);
                         self.replicas[index].handle_job_result(now, job.run());
                     }
                     (Action::SendClient { client, message }, _) => {
