@@ -14,7 +14,7 @@ use ssc_types::{
 
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
-use crate::invocation::{Invocation, Slot, SlotState};
+use crate::invocation::{HandleSlot, Invocation, SlotState};
 use crate::invocation_table::read_invocation;
 use crate::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
 use crate::management::reject_unauthorized;
@@ -312,7 +312,7 @@ impl BlockContext<'_> {
     }
 }
 
-fn describe_wait(slot: &Slot, clock: &GroupClock) -> Option<InvocationWait> {
+fn describe_wait(slot: &HandleSlot, clock: &GroupClock) -> Option<InvocationWait> {
     match slot.state {
         SlotState::Call { callee, .. } => {
             Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })

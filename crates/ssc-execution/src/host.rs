@@ -23,7 +23,7 @@ use ssc_types::{
 
 use crate::error_reports::Refusals;
 use crate::events::EventEffects;
-use crate::invocation::{Slot, SlotState, Slots};
+use crate::invocation::{HandleSlot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
 use crate::row_cache::KeyRange;
@@ -370,7 +370,7 @@ fn convert_read_error<T>(
     result
 }
 
-fn find_open_slot(slots: &mut Slots, handle: Handle) -> Result<&mut Slot, HostError> {
+fn find_open_slot(slots: &mut Slots, handle: Handle) -> Result<&mut HandleSlot, HostError> {
     slots
         .find_slot(handle)
         .filter(|slot| !slot.is_dropped)

@@ -58,7 +58,7 @@ impl SlotState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slot {
+pub struct HandleSlot {
     pub handle: Handle,
     /// Whether the suspended invocation waits for this slot.
     pub is_awaited: bool,
@@ -101,7 +101,7 @@ pub struct Suspension {
 /// The slots of an invocation, sorted by handle.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slots {
-    pub entries: Vec<Slot>,
+    pub entries: Vec<HandleSlot>,
     /// The number of entries that are not [`SlotState::Released`].
     pub live_count: u32,
     pub last_handle: Handle,
@@ -111,11 +111,11 @@ impl Slots {
     pub fn push_slot(&mut self, state: SlotState, is_dropped: bool) -> Handle {
         self.last_handle += 1;
         self.live_count += 1;
-        self.entries.push(Slot { handle: self.last_handle, is_awaited: false, is_dropped, state });
+        self.entries.push(HandleSlot { handle: self.last_handle, is_awaited: false, is_dropped, state });
         self.last_handle
     }
 
-    pub fn find_slot(&mut self, handle: Handle) -> Option<&mut Slot> {
+    pub fn find_slot(&mut self, handle: Handle) -> Option<&mut HandleSlot> {
         let offset = handle.checked_sub(self.entries.first()?.handle)? as usize;
         let index = match self.entries.get(offset) {
             Some(slot) if slot.handle == handle => offset,
