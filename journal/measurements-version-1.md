@@ -71,7 +71,7 @@ load average at 30 to 100, and the speed of one core varied by up to 2x, so rati
 ### Unit costs
 
 ```sh
-unshare --net --map-root-user experiments/roofline/measure.py target/release/ssc 1    # or 2, for two groups of 4
+unshare --net --map-root-user experiments/roofline/unit_costs.py target/release/ssc 1    # or 2, for two groups of 4
 ```
 
 The script runs one kind of operation on Beryl's services, and subtracts the cost of the blocks, which it measures at 400

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the CPU time, packets, bytes and fdatasync calls of a replica per block and per operation.
 
-usage: unshare --net --map-root-user experiments/roofline/measure.py SSC_BINARY GROUP_COUNT
+usage: unshare --net --map-root-user experiments/roofline/unit_costs.py SSC_BINARY GROUP_COUNT
 
 GROUP_COUNT is 1 or 2.
 
