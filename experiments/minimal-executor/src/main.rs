@@ -1,7 +1,7 @@
 //! Measures an executor that does only the work that the promises need, on the operations of ssc-execution's example
 //! `beryl` in one group.
 //!
-//! Usage: `cargo run --release -p minimal-executor -- [CASE]`
+//! Usage: `cargo run --release -p minimal-executor --example minimal -- [CASE]`
 
 mod executor;
 mod host;
