@@ -57,6 +57,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 |---|---|
 | [baseline](baseline.md) | The first measured commit |
 | [measurements-version-1](measurements-version-1.md) | The one-host runs of version 1 |
+| [measurements-version-2](measurements-version-2.md) | Version 2 against version 1 and its targets |
 | [execution-speed](execution-speed.md) | Caches, and two passes over a flat profile |
 | [parallel-execution](parallel-execution.md) | Workers that run guests ahead of the serial execution |
 | [fleet](fleet.md) | What limits a cluster on separate machines |

@@ -16,8 +16,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-TOTAL_TIMEOUT_S = 152
-CASE_TIMEOUT_S = 55
+CASE_TIMEOUT_S = 120
 
 
 def build_workload(name: str, phases: list[tuple[int, int]]) -> str:
@@ -103,9 +102,8 @@ def run_case(binary: str, name: str, workload: str, options: str, timeout_s: flo
 
 
 def main() -> None:
-    deadline = time.monotonic() + TOTAL_TIMEOUT_S
     for name, workload, options in list_cases(int(sys.argv[2])):
-        run_case(sys.argv[1], name, workload, options, max(0, min(CASE_TIMEOUT_S, deadline - time.monotonic())))
+        run_case(sys.argv[1], name, workload, options, CASE_TIMEOUT_S)
 
 
 if __name__ == "__main__":
