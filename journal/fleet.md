@@ -1,7 +1,7 @@
 # Beryl on separate machines
 
 The goal was 60 groups of 7 on one-core virtual machines within the latency objective. Throughput and safety held. The
-objective did not; the [second pass](#second-pass) met it on four-core hosts. [docs/fleet.md](../docs/fleet.md) has the hardware and the
+objective did not; the [second pass](#second-pass) met it on four-core hosts. [Version 1](#version-1) has the hardware and the
 results. All figures below are single runs on machines whose speed varies from minute to minute.
 
 ## Design of the deployment
@@ -106,3 +106,145 @@ block, with a relay of the certificate by the signers; and fewer packets from cl
 Mistakes: the preload of 0.7 GB on 60 groups was not rehearsed with four replicas per disk, and cost 45 core-hours without a
 result. At 142 groups one history was missing from the first merge, and the second merge did not finish before the cluster was
 released.
+
+## Version 2
+
+Commit `895db31`, in this order; [docs/fleet.md](../docs/fleet.md) has the method. All runs are valid and have no violation.
+
+| Run | `transfer` p50 / p99 | View changes | Resignations | Target |
+|---|---|---|---|---|
+| 1x | 165 / 254 | 11 | 11 | Objective and 190 ms: missed |
+| 1x | 154 / 228 | 2 | 2 | Objective: met. 190 ms: missed |
+| 1x | 152 / 235 | 6 | 6 | The same |
+| 2.5x | 200 / 290 | 2 | 2 | 250 ms: missed |
+| `hot_room.toml` | 171 / 258 | 0 | 0 | Objective: missed. Nothing refused: met |
+| 5x | 317 / 472 | 4 | 4 | 350 ms: missed |
+| 10x | 1,037 / 3,072 | 1 | 1 | Nothing refused: missed |
+| Power loss | 189 / refused | 88 | 10 | Nothing lost: met. Objective within 30 s: missed |
+| f members paused | 218 / 788 | 131 | 11 | Objective within 5 s: missed |
+| 0.7 GB per group, on a fresh cluster | 230 / 354 | 34, with the preload | 34 | Objective: missed |
+
+Both fault runs missed the objective in every window, also before the fault. They followed the run at 10x on the same
+cluster; whether its state or the machines caused that is not known.
+
+## Version 1
+
+Beryl ran on up to 142 groups of 7, set up as in [deployment.md](../docs/deployment.md).
+
+- **60 groups meet the latency objective at Beryl's peak, without a margin,** on 105 hosts with four cores and four replicas
+  each. The p99 of `transfer`, which crosses five blocks, is 247 ms. On 420 machines of one core it is 325 ms, a miss.
+- **Higher rates miss it.** 60 groups carried 5x (148,000 updates/s and 298,000 reads/s) with nothing refused, at a p99 of
+  552 ms. Seven groups met the objective at 5x.
+- **No checked history has a violation,** also through power losses on all hosts and five minutes of random faults.
+
+![Updates per second and the p99 of the slowest class against the group count](../docs/images/fleet-scaling.svg)
+
+### Hardware and method
+
+| | |
+|---|---|
+| Machines | Virtual machines on shared AMD EPYC hosts, 4 GiB per core. Their speed differs by up to 2x. |
+| Steal time at 1x, over 420 one-core machines | Median 1%, 90th percentile 5%, worst 30% |
+| Network | A tunnel with one thread per machine, on the machine's own cores. The least round trip is 2 ms, and one stream carries 169 MB/s. |
+| `fdatasync` | Median 0.6 ms |
+| Generators at 60 and 142 groups | 12 or 13 machines of 4 cores |
+
+```sh
+ssc bench workloads/beryl_peak.toml --cluster cluster.toml --shard I/12 --history I.history \
+    --rate-scale RATE --duration-scale SECONDS/60      # on generator I
+ssc check *.history --json > report.json
+scripts/plot_reports.py timeline report.json --output timeline.svg
+```
+
+Settings are the defaults unless a row says otherwise, and each row is one run. Latencies are p50 / p99 in ms, and include
+the send lag. A run is *invalid* if the p99 send lag of any generator exceeds 10 ms, which happens when its machine loses
+CPU time.
+
+### 60 groups on hosts with four cores and four replicas
+
+Commit `ac5733d`. Nothing was refused in these runs.
+
+| Workload | Length | Updates/s | Reads/s | `read_feed` | `chat` | `transfer` | `post` | Send lag | Objective |
+|---|---|---|---|---|---|---|---|---|---|
+| `beryl_peak.toml`, 1x | 60 s | 29,960 | 59,946 | 35 / 76 | 97 / 167 | 162 / 247 | 118 / 205 | 4.3 ms | Met |
+| The same | 30 s | 29,923 | 59,899 | 37 / 82 | 99 / 169 | 166 / 249 | 122 / 197 | 14 ms | Met, but invalid |
+| 2.5x | 20 s | 74,591 | 149,484 | 55 / 121 | 145 / 246 | 240 / 355 | 176 / 306 | 23 ms | **Missed** |
+| 5x | 12 s | 148,100 | 297,767 | 84 / 181 | 215 / 370 | 372 / 552 | 268 / 431 | 44 ms | **Missed** |
+| `hot_room.toml` | 20 s | 49,722 | 59,914 | 43 / 94 | 112 / 194 | 187 / 275 | 137 / 236 | 15 ms | **Missed** |
+
+In `hot_room.toml` the hot class has 124 / 208. Single 5 s windows of both runs at 1x miss the objective.
+
+At 1x the groups exchange 200,000 messages/s and certify 58 blocks/s each. A replica uses 0.29 cores and at most 117 MiB,
+and at 5x 0.43 cores. So the limit is latency, not the CPU of the replicas: a hop between groups takes about two blocks, a
+block about six message delays, and a message 2 to 3 ms through the tunnels. The throughput limit is above 5x, and is not
+measured.
+
+#### Faults at 1x
+
+| Fault | Result | Target |
+|---|---|---|
+| Two replicas of every group are paused for 18 s: the leaders of its first two views | Nothing is refused. The p99 over all classes is 1.7 s in the first second, and 270 to 510 ms from the third until the repair, against 170 ms before. | Objective within 5 s: **missed** until the repair |
+| All hosts lose power, with their unsynced writes, and restart 3 s later | No violation and nothing unanswered. Refusals end 6 s after the restart, and the objective holds again after 11 s. Windows from 22 s after the restart miss it again. | Nothing lost: met. Objective within 30 s: not in every later window |
+| 21 random faults in 5 minutes: 2 power losses of all hosts and 7 of one, 6 partitions, 3 pauses of two members of every group, and 3 deleted data directories in every group | No violation and nothing unanswered in 27 million operations. The [audit](../clients/typescript/audit/README.md) ran beside it on three groups, and found no violation in 95,000 operations. Invalid as a latency run. | No violation: met |
+
+With f members down, every remaining one must vote and sign, and four carry all streams, so each block waits for the slowest.
+
+![Goodput, refusals and p99 while f replicas per group are paused, and through a power loss on all hosts](../docs/images/fleet-power-loss.svg)
+
+![Goodput, refusals and p99 through five minutes of random faults](../docs/images/fleet-random-faults.svg)
+
+### Other layouts
+
+| Groups | Hosts | Commit | `--rate-scale` | Updates/s | `read_feed` | `chat` | `transfer` | Objective |
+|---|---|---|---|---|---|---|---|---|
+| 60 | 420 of one core | `a29b475`, with a trace | 1 | 29,932 | 32 / 91 | 86 / 193 | 168 / 325 | **Missed** |
+| 60 | The same | `b2a37a3` | 1 | 29,952 | 34 / 145 | 86 / 218 | 148 / 322 | **Missed**, invalid |
+| 142 | 249 of four cores | `ac5733d` | 0.4226 | 27,577 in 12 of 13 histories | 41 / 173 | 103 / 240 | 157 / 293 | **Missed**, invalid |
+| 142 | 125 of eight cores | Before `a29b475` | 1 | 70,399 | 76 / 319 | 184 / 553 | 329 / 759 | **Missed**, invalid |
+| 7 | 7 of eight cores | `5fedb4d` | 1, just after the start | 3,503 | 42 / 81 | 107 / 175 | 176 / 268 | **Missed** |
+| 7 | The same | The same | 1 | 3,495 | 34 / 72 | 86 / 152 | 138 / 212 | Met |
+| 7 | The same | The same | 2.5 | 8,744 | 31 / 61 | 80 / 134 | 137 / 206 | Met |
+| 7 | The same | The same | 5 | 17,434 | 43 / 78 | 103 / 164 | 165 / 246 | Met |
+| 2 | 14 of one core; a leader's disk capped at 100 operations/s | The same | 1 | 992 | 23 / 44 | 40 / 86 | 62 / 124 | Met, no view change |
+
+Nothing was refused. A one-core machine is 60% busy at 1x, half of it in the kernel, and its host throttles it at peaks.
+
+When one of the 7 hosts lost power at 1x, with a replica of every group, nothing was refused. The p99 over all classes was
+721 ms for one second, and the objective held again after 0.6 s.
+
+#### Three sites
+
+Two groups ran at 1x for 30 s with members in three sites, 3 + 2 + 2. The first two sites are 20 ms apart and hold a
+quorum, and the third is 80 ms from both. The generator is in the first. Neither run changed a view or refused an
+operation. The objective is for one region, and both miss it.
+
+| Case | `read_feed` | In 80 ms round trips | `chat` | `transfer` | Blocks/s |
+|---|---|---|---|---|---|
+| No loss | 152 / 335 | 1.9 / 4.2 | 286 / 571 | 389 / 806 | 24 |
+| Every replica loses 1% of the packets that it sends | 176 / 407 | 2.2 / 5.1 | 318 / 669 | 440 / 961 | 22 |
+
+#### Large state and state sync
+
+One group on one-core machines ran `beryl_peak.toml` at its share of 1x, with `preload_bytes_per_service` at 1,050,000
+(0.7 GB, before `a29b475`) or 10,500,000 (7 GB, at `5fedb4d`). A download over the same network to the same disk reached 102 MB/s.
+
+| State | Case | Received | Serving after | Rate of the transfer | Worst class p99 of the run |
+|---|---|---|---|---|---|
+| 0.7 GB, `--cache-bytes 41000000` | Empty disk | 885 MB | 9.4 s | 120 MB/s | 101 ms |
+| The same | Away for 36 s, a scaled hour | 17 MB, 2% | 8.0 s | | The same run |
+| 7 GB | Empty disk | 8,385 MB | 73 s | About 130 MB/s | 72 ms |
+| The same | Away for 360 s, a scaled hour | 859 MB, 12%: **above the target** of 10% | 34 s | | The same run |
+
+The received bytes include the live traffic meanwhile. The time is linear in the size, and the rate matches that of the plain
+download. Extrapolated, 70 GB take 12 minutes. Both runs met the objective as a whole; the 7 GB run missed the windows in
+which a sync ended.
+
+The operating system's page cache holds all of the 0.7 GB, so only the 7 GB state, on 4 GiB of memory, is read from the
+disk.
+
+### Not measured
+
+- 0.7 GB per group at 60 groups. During the preload, the four groups that shared one set of hosts changed views about 25
+  times each, and two of those hosts filled their 8 GiB disks. The cause is not known.
+- State sync of more than 7 GB. Loading 20 GB filled disks of 24 GB.
+- Rates above 5x, and 142 groups on one-core machines.
