@@ -173,6 +173,8 @@ medians of 5 to 9 commands, or ranges.
 | `large_arguments.toml --groups 1 --replica-cores 0-6`: 64 to 512 KiB, 22 MB/s | p99 of 68 to 85 ms, in one run |
 | `large_fanout.toml`, with the same options: a post to 10,000 feeds | 148 ms, at most 326 ms, in one run of four posts. Reads beside them have a p99 of 206 ms |
 
+100,000 certified reads/s on one group (`reads.toml`) had a p99 of 31 to 79 ms. 420 idle replicas without modules used 0.28 cores together.
+
 An idle replica with Beryl's four modules has 33 to 36 MiB resident, of which about 21 MiB are pages of the binary that
 all replicas of a host share. Stored data adds to that, up to the [bounds](../docs/disks.md#memory) of the memtables and caches.
 
@@ -222,6 +224,8 @@ HOT="--groups 60 --replicas 1 --hot-group-replicas 7 --hot-group-cores 0-6 --rep
 Capacity for the client cases comes from `peer_mix.toml --groups 1 --duration-scale 0.2 --find-capacity` on the same
 cores. [simulator.md](../crates/ssc-sim/src/simulator.md#overload) describes the same cases under small limits.
 
+A flooded service ran about a fifth fewer calls than whole blocks would allow. With 21 overloaded replicas on 7 cores, the p99 was 1.0 to 2.2 s.
+
 ## Recovery
 
 Each row is `ssc bench workloads/recovery/FILE OPTIONS`. The rate is Beryl's peak, 1,500 operations/s per group, unless
@@ -250,6 +254,9 @@ the cache of 256 MiB, and the page cache serves the misses. Each of these rows i
 estimated 650,000 of the 10 million records, which is more than the 1% that the target assumes. The preload runs at
 about 55 MB/s on those 10 cores.
 
+When f paused or cut-off replicas of every group returned at once, the p99 of that second was 0.5 to 0.9 s. After a cut a few
+requests took up to 4.6 s.
+
 ### A long run
 
 `soak.toml --groups 1 --replicas 4` runs twice Beryl's rate for 18 minutes on 87 MB of service data, and restarts the
@@ -262,3 +269,98 @@ leader in each phase. This run used the oversubscribed cores, so it missed the l
 | From the restart to voting, s | 1.3 | 11.9 | 1.6 | 2.6 | 1.9 | 2.6 |
 
 The restart of 11.9 s coincided with a load average of 180. Memory includes the cache of 256 MiB.
+
+## The TypeScript client
+
+`SSC=BINARY node dist/test/measure.js` times one operation after another, from Node through the gateway of one group of
+4. These are the medians of one run on 10 cores of an AMD EPYC host whose load average was about 50, with the data in
+memory. The value goes to the service and comes back.
+
+| Value | Anonymous read | Signed read | JSON query, not verified | Update | Update of a device, with a key |
+|---|---|---|---|---|---|
+| 100 bytes | 3.8 ms | 4.4 ms | 2.1 ms | 4.7 ms | 4.4 ms |
+| 1 MB | 19 ms | 22 ms | 44 ms | 23 ms | 25 ms |
+| A map of 5,000 entries | 10 ms | 10 ms | 5.5 ms | | |
+
+One Node process completes about 1,200 signed reads per second.
+
+## Events
+
+One group of 4, one gateway and the measuring program shared 10 cores of an AMD EPYC host whose load average was about
+50, with the data in memory and a release build without LTO. Each run sends 50 messages of 200 bytes to one room, 10 per
+second. A delivery is timed from before the message is signed until the subscriber has read its certified batch.
+
+```sh
+ssc gateway --rate-limit 0 --max-client-connections 20000
+cargo run --release -p ssc-gateway --example fan_out -- .ssc/cluster.toml 127.0.0.1:8470 beryl/room/0 10000 50 10
+```
+
+| Subscribers | Runs | Blocks | CPU of the 4 replicas | Reply to the sender, p50 | Delivery, p50 | Delivery, p99 | Gateway memory |
+|---|---|---|---|---|---|---|---|
+| 1 | 2 | 50 | 218 to 270 ms | 2.4 to 2.9 ms | 2.7 to 3.1 ms | 3.4 to 4.0 ms | 21 MB |
+| 1,000 | 2 | 50 | 250 to 276 ms | 2.8 to 3.0 ms | 5.4 to 5.7 ms | 10 to 11 ms | 45 MB |
+| 10,000 | 4 | 50 | 249 to 272 ms | 2.9 to 3.0 ms | 21 to 23 ms | 65 to 80 ms | 203 to 226 MB |
+
+The 10,000 anonymous grants took 0.5 to 1.0 s, and 0.5 to 0.7 s of the replicas' CPU. The gateway spends about 23 µs per
+delivered batch, so busy rooms with many subscribers need several gateways.
+
+Emitting adds 2.5 µs to the [execution of a `chat`](../crates/ssc-execution/src/execution.md#speed), as the case `chat_events` of that example.
+
+## Building and testing a service
+
+These are for the project that `ssc new` creates, on two cores of a shared, loaded AMD EPYC host, with the crates already
+downloaded. The ranges cover three runs.
+
+| Step | Time |
+|---|---|
+| The first `cargo test`, which compiles wasmtime | 190 s |
+| All commands of the [tutorial](../docs/tutorial.md) after the installation, including that one | 200 s |
+| `cargo test` after an edit of a test | 2.3 to 2.6 s |
+| `cargo test` after an edit of the service | 5.1 to 5.3 s |
+| `ssc deploy` after an edit of the service | 2.5 to 3.8 s |
+
+Within a test, a cluster with two deployments takes 70 ms, a transfer across groups 1.2 ms, and an update that stores and
+returns 1 MB 90 ms. Advancing the clock costs only the work that becomes due.
+
+## Guests
+
+These are from one core of a shared, loaded AMD EPYC virtual machine, where repeated runs differ by up to 1.7 times. A
+module runs under Winch at first. Once it is hot, Cranelift compiles the functions that have run, in the background, unless they
+are too complex for that, which Rust output is above about 450 KB.
+
+`cargo bench -p ssc-runtime --bench beryl` runs Beryl's methods against a `BTreeMap`, with payloads of 200 bytes (32
+for `transfer`). The ranges cover the medians of three runs.
+
+| Invocation | Winch | Cranelift | Fuel | Continuation |
+|---|---|---|---|---|
+| `get_profile`: 2 reads | 1.3 to 1.8 µs | 0.7 to 1.1 µs | 10,100 | |
+| `set_profile`: 1 read, 2 writes | 1.6 to 2.3 µs | 0.9 to 1.5 µs | 13,500 | |
+| `get_latest`: a scan of 10 entries | 5.4 to 5.8 µs | 3.3 to 4.7 µs | 52,200 | |
+| `send_chat`: 1 call, suspend and resume | 3.1 to 3.3 µs | 2.1 to 3.3 µs | 20,000 | 198 B |
+| `transfer`: 1 call, suspend and resume | 4.4 to 5.3 µs | 2.8 to 4.3 µs | 32,100 | 506 B |
+| `post`: 75 calls, suspend and resume | 52 to 84 µs | 29 to 47 µs | 519,000 | 870 B |
+| Loading a module of 118 KB | 41 to 72 ms | 174 to 192 ms | | |
+
+A `memory.grow` adds about 6 µs, so a guest is fastest if its usual heap fits into the initial memory.
+
+Ordinary code takes about 0.1 ns per unit of fuel. The slowest guest of `--bench fuel_rate`, a chain of cache misses,
+takes 8 ns. The slowest module of `--bench compile_time` compiles in 1 s, and the largest peak is 172 MB.
+
+## Rollouts, exports and imports
+
+`ssc deploy --prefix` upgraded 16,000 Beryl profile services, or undid that, in 1.6 to 2.5 s (six runs). The cluster had 3
+groups of 7 on 10 cores of a loaded 32-core AMD EPYC host, built without LTO. Meanwhile `ssc bench` offered
+`workloads/beryl_peak.toml` with `profiles = 320000` and `preload_bytes_per_service = 2048`, 4,500 operations/s, and found no
+violation and no refusal. Its p99 per second was 50 to 140 ms during the upgrades, against 50 ms before them.
+
+On one otherwise idle group of 7 on the same cores, a service of 150 MB was exported in 1.8 to 2.1 s and imported in 3.9 to
+4.8 s (three runs), and an empty one in under 0.1 s.
+
+## Key generation
+
+For 60 groups of 7, 420 host processes and the coordinator took
+4.5 s together, in one run of the dev profile on 22 busy cores of one virtual AMD EPYC host, with their files in memory.
+
+## Traces
+
+On a loaded AMD EPYC host, `ssc trace` over two levels took 0.02 s with two suspended invocations in the group, and 0.2 s with 26,000.

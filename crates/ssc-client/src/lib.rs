@@ -12,8 +12,10 @@
 //! # }
 //! ```
 //!
-//! The client does its I/O on threads of its own, so its futures run on any executor. `docs/client.md` describes the
-//! retry rules and what each error proves.
+//! The client does its I/O on threads of its own, so its futures run on any executor. `docs/client.md` describes what
+//! each error proves.
+//!
+#![doc = include_str!("retries.md")]
 
 pub mod json;
 

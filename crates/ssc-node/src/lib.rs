@@ -1,6 +1,8 @@
 //! The replica process.
 //!
 //! [`run_replica_process`] drives one [`ssc_replica::Replica`] with real sockets, clocks, files and threads.
+//!
+#![doc = include_str!("bounds.md")]
 
 mod arguments;
 mod compile_thread;

@@ -12,6 +12,12 @@
 //!
 //! The hello also says which registry records its sender has. Each side sends those that the other lacks, before
 //! authentication and before any later message, so either side may have missed any number of changes. `docs/protocol.md` specifies the bytes.
+//!
+//! A pair of replicas has one connection, which either may dial. The replica with the lower (group, member) sends Select
+//! on the connection that it keeps. It refuses another connection for 1 s, and after that lets a new one replace the old.
+//! The other replica sends nothing but keep-alives before it receives Select. Members of one group stay connected. Between
+//! groups, a dial or Retain states that the sender needs the connection and Release revokes that; it closes when neither
+//! side needs it. The messages are `PeerMessage` of `ssc-replica`.
 
 mod backoff;
 mod connection;

@@ -124,7 +124,7 @@ pub struct ReplicaCounters {
     pub throttled_block_count: u64,
 }
 
-/// The occupancy of one queue. `docs/monitoring.md` lists the queues and their bounds.
+/// The occupancy of one queue. `bounds.md` of `ssc-node` lists the queues and their bounds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueueStatus {
     /// The name of the queue.

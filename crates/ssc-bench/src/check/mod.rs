@@ -5,6 +5,8 @@
 //!
 //! An update whose effect on a service is unknown may account for at most one otherwise unexplained sequence number of
 //! that service, and widens the bounds of the balances by its amount. It never causes a violation.
+//!
+#![doc = include_str!("violations.md")]
 
 mod calls;
 mod execution;

@@ -1,4 +1,6 @@
 //! The report of a run, computed from the histories of its generators.
+//!
+#![doc = include_str!("fields.md")]
 
 mod calls;
 mod recovery;
@@ -23,7 +25,7 @@ pub const INFINITE_MS: f64 = 1e9;
 /// The largest p99 send lag of a valid run.
 pub const MAX_SEND_LAG_P99_MS: f64 = 10.0;
 
-/// The result of a run. `docs/benchmark.md` defines the fields.
+/// The result of a run. The [module documentation](self) defines the fields.
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "the fields are the documented JSON format")]
 pub struct Report {

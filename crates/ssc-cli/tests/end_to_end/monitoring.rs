@@ -82,9 +82,9 @@ fn read_file(path: &str) -> String {
     fs::read_to_string(Path::new(ROOT).join(path)).unwrap()
 }
 
-/// Returns the code spans in the first column of the tables under `heading` of `docs/monitoring.md`.
-fn list_documented_names(heading: &str) -> BTreeSet<String> {
-    let page = read_file("docs/monitoring.md");
+/// Returns the code spans in the first column of the tables under `heading` of the page at `path`.
+fn list_documented_names(path: &str, heading: &str) -> BTreeSet<String> {
+    let page = read_file(path);
     let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
     let cells = section.lines().filter(|line| line.starts_with("| `")).map(|row| row.split('|').nth(1).unwrap());
     cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(String::from).collect()
@@ -95,9 +95,12 @@ fn verify_metric_names(metrics: &str) {
     let names = BTreeSet::from_iter(series.iter().map(|line| line.split('{').next().unwrap()));
     let is_histogram_part = |name: &&&str| name.ends_with("_seconds_sum") || name.ends_with("_seconds_count");
     let families = names.iter().filter(|name| !is_histogram_part(name)).map(|name| name.trim_end_matches("_bucket"));
-    assert_eq!(BTreeSet::from_iter(families.map(String::from)), list_documented_names("Metrics"));
+    assert_eq!(BTreeSet::from_iter(families.map(String::from)), list_documented_names("docs/monitoring.md", "Metrics"));
     let queues = series.iter().filter_map(|line| line.split_once("queue=\"")?.1.split('"').next());
-    assert_eq!(BTreeSet::from_iter(queues.map(String::from)), list_documented_names("Queues"));
+    assert_eq!(
+        BTreeSet::from_iter(queues.map(String::from)),
+        list_documented_names("crates/ssc-node/src/bounds.md", "Queues")
+    );
 
     for path in ["deploy/alerts.yml", "deploy/alerts.test.yml", "docs/runbooks.md"] {
         let text = read_file(path);
