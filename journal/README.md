@@ -37,6 +37,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [full-disks](full-disks.md) | Refusing growth by the members' disk reports |
 | [slow-disks](slow-disks.md) | Spreading the wait for a checkpoint over blocks |
 | [migration](migration.md) | The old binary executes the log tail of version 1 |
+| [moving-services](moving-services.md) | Lazy routes, fences and a handoff that the source alone decides |
 
 | Clients and operations | Decision |
 |---|---|
