@@ -172,6 +172,8 @@ pub struct StateTree {
     /// The jobs have paused between the last two executing blocks.
     are_jobs_ahead: bool,
     open_block: Option<BlockInfo>,
+    /// The result of [`Self::decide_checkpoint`] for the open block.
+    checkpoint_decision: Option<bool>,
     write_hasher: WriteHasher,
     /// Oldest first. The last one is the open block, if there is one.
     uncommitted_blocks: VecDeque<UncommittedBlock>,
@@ -221,6 +223,7 @@ impl StateTree {
             block_fraction: 0.0,
             are_jobs_ahead: false,
             open_block: None,
+            checkpoint_decision: None,
             write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
             committed_write_count: 0,
@@ -291,7 +294,29 @@ impl StateTree {
         self.chain.time = self.chain.time.max(block.time);
         self.write_hasher.reset();
         self.reader.halve_recent_disk_read_count();
-        self.open_block = Some(block);
+        (self.open_block, self.checkpoint_decision) = (Some(block), None);
+    }
+
+    /// Returns whether a checkpoint is taken after the open block. Later writes of the block do not change that.
+    ///
+    /// `deferred_bytes` is the size of the records that the caller keeps outside the tree, and must be the same on all
+    /// replicas. It counts like the memtable. If the result is true, the caller must write those records in this block.
+    pub fn decide_checkpoint(&mut self, deferred_bytes: u64) -> bool {
+        let block = self.open_block.expect("a block has begun");
+        self.schedule.deferred_bytes = deferred_bytes;
+        let mut schedule = self.schedule;
+        schedule.add_block(&self.limits, block, &self.borrow_memtable());
+        let is_due = !block.executes_nothing && schedule.is_checkpoint_due(&self.limits, self.chain.time);
+        if is_due {
+            self.schedule.deferred_bytes = 0;
+        }
+        *self.checkpoint_decision.insert(is_due)
+    }
+
+    /// Makes the state digest of the open block cover `data`, which is not stored.
+    pub fn add_to_digest(&mut self, data: &[u8]) {
+        assert!(self.open_block.is_some(), "{} bytes are digested outside a block", data.len());
+        self.write_hasher.add_unstored_data(data);
     }
 
     /// Adds to the fuel that a replay of the open block uses, which brings the next checkpoint forward.
@@ -323,7 +348,8 @@ impl StateTree {
             self.block_fraction =
                 self.schedule.compute_fraction(&self.limits) - previous_schedule.compute_fraction(&self.limits);
         }
-        if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time) {
+        let is_due = || !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time);
+        if self.checkpoint_decision.unwrap_or_else(is_due) {
             let next_memtable = buffer.memtable.create_successor();
             let memtable = std::mem::replace(&mut buffer.memtable, next_memtable);
             let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);

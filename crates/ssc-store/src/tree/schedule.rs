@@ -36,7 +36,10 @@ pub(super) struct Schedule {
     /// The size of the tables of that checkpoint. It is an estimate until the checkpoint is named.
     table_bytes: u64,
     executing_block_count: u64,
+    /// The size of the memtable, plus `deferred_bytes`.
     memtable_bytes: u64,
+    /// The size of the records that execution writes only in a block that takes a checkpoint.
+    pub deferred_bytes: u64,
     pub log_bytes: u64,
     pub replay_fuel: u64,
     pub written_bytes: u64,
@@ -58,6 +61,7 @@ impl Schedule {
             executing_block_count: 0,
             log_bytes: 0,
             memtable_bytes: 0,
+            deferred_bytes: 0,
             replay_fuel: 0,
             written_bytes: 0,
         }
@@ -136,7 +140,7 @@ impl Schedule {
     pub fn add_block(&mut self, limits: &Limits, block: super::BlockInfo, memtable: &Memtable) {
         self.executing_block_count += u64::from(!block.executes_nothing);
         self.log_bytes = self.log_bytes.saturating_add(block.log_bytes);
-        self.memtable_bytes = memtable.get_size();
+        self.memtable_bytes = memtable.get_size() + self.deferred_bytes;
         if memtable.count_entries() >= MIN_REVIEWED_ENTRY_COUNT && can_hold_garbage(limits, self.table_bytes) {
             self.checkpoint_time = self.checkpoint_time.min(block.time.add_ms(REVIEW_DELAY_MS));
         }
