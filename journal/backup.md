@@ -1,0 +1,75 @@
+# Online backup and restore
+
+## Problem
+
+Only a stopped cluster could be copied. The groups hold the two ends of each stream, so copies from different moments
+contain a credit without its debit, or lose a call whose acknowledgement has deleted it at the source. The copy also held all
+key shares, and its restore revived an identity under which later blocks had been certified.
+
+## The cut
+
+| Option | Result |
+|---|---|
+| Pause all groups | Rejected. One group without quorum stalls the others |
+| Markers in the streams (Chandy and Lamport), with a forced checkpoint | Rejected. It adds execution rules and G² messages. A group must checkpoint before it inducts past a marker, and checkpoints are at least 9 blocks apart, so induction waits |
+| Cut at one block time | Rejected. Block times of two groups are not causally ordered |
+| Export each service | Rejected. It is neither consistent nor incremental, and omits suspended invocations |
+| A certified checkpoint and the certified log of each group, up to causally closed heights | Chosen. The groups run no new protocol |
+
+A block *depends* on the header that certifies one of its slices. That covers messages, acknowledgements and stream faults
+without reading any of them. The command:
+
+1. pins the named checkpoint of each group on one member;
+2. reads a fresh certified height L of each group, with a request that has a new nonce;
+3. after all of those, at time T, reads a second fresh height U of each group;
+4. copies each log from its checkpoint to U;
+5. raises the heights from L until no included block depends on an excluded header.
+
+L covers every update that was acknowledged before the start, and every dependency of a checkpoint. The closure ends below U: a
+block that existed at T can name only headers that existed at T, and block U contains a nonce from after T. So a slice whose
+header is not among those from L to U is older than L. That needs all those headers. If one has no certificate, or is a handover
+(whose abandoned descendants have certificates too), the command repeats from step 2.
+
+Registry records are the other thing that groups share, and they are applied in any interleaving. The backup holds all records,
+and a restore applies those that a group lacks in a further block. Every cross-group dependency must be a slice or a record.
+
+## Copying
+
+| Option | Result |
+|---|---|
+| The leases of state sync | Rejected. They keep 96 MiB plus a sixteenth of the tables, and a sync survives that only by running the merges on a local copy |
+| Hard links on the replica | Rejected. They outlive a crash, and need a new file system call |
+| Open file handles on one member | Chosen. The member drops them after 10 idle minutes, or when its disk runs short |
+
+All members serve the files that they still have, so a slow one gets little of the work. Everything is verified on arrival. If
+the pinning member fails or lies, the next attempt pins on another one, takes a new cut, and keeps the copied files. Files are
+named by digest, which makes backups incremental and an interrupted one resumable. The index is written last.
+
+A backup reads all data of all services, which no single operator of several can do today. So the registry lists *backup keys*,
+which can do nothing else. An operator key suffices only if the threshold is 1.
+
+## The store is not trusted
+
+The trust anchor is the old cluster file. Records prove the keys of each epoch, certificates prove blocks and checkpoints, and
+those prove the files. Certificates cannot prove that the heights belong together, so the backup key signs the index. `verify`
+does not rely on that: it replays each group, and compares the indices at both ends of each stream.
+
+Pruning and creating exclude each other through lock objects that expire, because a new backup reuses files that no index names yet.
+
+## The restore
+
+| Option | Result |
+|---|---|
+| Keep the cluster ID, with a new epoch | Rejected. Old requests would run again, and one identity would have two histories |
+| Copy the services into a new cluster | Rejected. It depends on every record, and runs at the speed of consensus |
+| Keep the tables, and start a new cluster from a migration block | Chosen |
+
+The new cluster comes from the usual key generation. Its genesis inherits routing, limits, namespaces and the registry version,
+so stream generations keep increasing, and it names the backup, so no two hosts restore different ones. Each host replays the log
+under the old registry, executes empty blocks until a checkpoint is taken, and deletes the old records and key generations in a
+migration block. It reads no other record. Stream accumulators and idempotency keys contain no cluster ID, so they continue.
+
+The safety record is written under the permit of `ssc node init`, so a repeated restore cannot make a member vote twice.
+
+Request IDs contain the cluster ID. A lookup of an old request would find no record, and certify that it never ran. The restored
+cluster answers `Unknown` for each expiry that a request of the backup can have.
