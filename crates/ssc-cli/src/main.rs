@@ -231,7 +231,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
 }
 
 fn run_node(arguments: ssc_node::NodeArguments, printer: Printer) -> Result<ExitStatus> {
-    let replica = arguments.replica.map(|replica| replica.to_string());
+    let replica = arguments.host.replica.map(|replica| replica.to_string());
     match ssc_cluster::run_node(arguments) {
         Err(ssc_node::NodeError::LogSetting(cause)) => anyhow::bail!("invalid {cause}"),
         // The node has logged the error as JSON.

@@ -13,7 +13,7 @@ use crate::supervisor::supervise_replicas;
 /// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
 /// installed a subscriber. With `SSC_LOG_FORMAT=json`, the returned error is also logged.
 pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
-    initialize_logging(arguments.replica)?;
+    initialize_logging(arguments.host.replica)?;
     let result = run_replicas(arguments);
     if let Err(error) = &result
         && is_log_format_json()
@@ -28,7 +28,7 @@ fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
         exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
     }
     ensure_initialized(&arguments.cluster)?;
-    match arguments.replica {
+    match arguments.host.replica {
         Some(id) => run_replica_process(arguments, id),
         None => supervise_replicas(&arguments),
     }

@@ -38,7 +38,7 @@ struct SupervisedReplica {
 pub(crate) fn supervise_replicas(arguments: &NodeArguments) -> Result<(), NodeError> {
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    let directory = HostDirectory::open(&arguments.cluster, arguments.data_dir.as_deref())?;
+    let directory = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
     let create_replica = |&id| {
         let command = build_command(arguments, &directory, id)?;
         Ok(SupervisedReplica { id, command, process: None, start_time: Instant::now(), failure_count: 0 })
@@ -102,7 +102,7 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["node", "run", "--replica", &id.to_string(), "--parent-pid", &std::process::id().to_string()]);
     command.arg("--cluster").arg(&arguments.cluster).arg("--data-dir").arg(directory.get_data_path(id));
-    command.args(arguments.listen_ip.map(|ip| format!("--listen-ip={ip}")));
+    command.args(arguments.host.listen_ip.map(|ip| format!("--listen-ip={ip}")));
     command.args(arguments.broadcast_votes.then_some("--broadcast-votes"));
     if let Some(first_port) = arguments.metrics_port {
         let offset = directory.get_replicas().iter().take_while(|replica| **replica != id).count();

@@ -1,9 +1,8 @@
 //! The command line of `ssc migrate`.
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 
-use ssc_node::parse_replica_id;
+use ssc_node::{HostArguments, parse_replica_id};
 use ssc_types::ReplicaId;
 
 /// Migrates the stopped replicas of one host.
@@ -15,21 +14,9 @@ pub struct MigrateArguments {
     /// The `ssc` binary of version 1, which executes the blocks after the last checkpoint
     #[arg(long, env = "SSC_V1", value_name = "FILE", required_unless_present = "cancel")]
     pub old_binary: Option<PathBuf>,
-    /// The replica to migrate [default: all that have a key in keys/ beside the cluster file]
-    #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
-    pub replica: Option<ReplicaId>,
-    /// Its data directory, or without --replica their parent [default: data/GROUP.MEMBER beside the cluster file]
-    #[arg(long, value_name = "DIRECTORY")]
-    pub data_dir: Option<PathBuf>,
-    /// Its key file [default: keys/GROUP.MEMBER.key beside the cluster file]
-    #[arg(long, value_name = "FILE", requires = "replica")]
-    pub key_file: Option<PathBuf>,
-    /// The address at which it receives the logs of other hosts [default: its address in the cluster file]
-    #[arg(long, value_name = "HOST:PORT", requires = "replica")]
-    pub listen: Option<String>,
-    /// The IP address to listen at, such as 0.0.0.0, with the port from the cluster file
-    #[arg(long, value_name = "IP", conflicts_with = "listen")]
-    pub listen_ip: Option<IpAddr>,
+    /// The replicas to migrate.
+    #[command(flatten)]
+    pub host: HostArguments,
     /// Leave out a replica that is lost or damaged, and let it fetch the state later. Pass the same list on all hosts
     #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id, value_delimiter = ',')]
     pub without: Vec<ReplicaId>,
@@ -44,7 +31,7 @@ pub struct MigrateArguments {
 impl MigrateArguments {
     /// Returns the directory with the reports of the groups that span several hosts, beside the data directories.
     pub(crate) fn get_report_directory(&self) -> PathBuf {
-        match (&self.data_dir, self.replica) {
+        match (&self.host.data_dir, self.host.replica) {
             (Some(path), Some(_)) => path.with_file_name("migration"),
             (Some(path), None) => path.join("migration"),
             (None, _) => self.cluster.with_file_name("data/migration"),

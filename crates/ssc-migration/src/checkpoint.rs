@@ -32,6 +32,7 @@ pub fn write_files(
             Some(value) => put_entry(&mut tree, &write.key, value, write.expiry),
             None => tree.delete(&write.key),
         }
+        tree.flush_migration_writes()?;
     }
     convert_state(&mut tree, &registry)?;
     let checkpoint = tree.finish_migration(|summary| {

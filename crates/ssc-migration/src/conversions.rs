@@ -6,12 +6,16 @@
 mod counters;
 mod idempotency;
 mod snapshots;
+#[cfg(test)]
+mod tests;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ssc_store::{StateEntry, StateTree};
 use ssc_types::{Bytes, Registry, StateWrite, Timestamp, codec};
+
+const PAGE_BYTES: usize = 256 << 10;
 
 type Conversion = fn(&mut StateTree, &Registry) -> Result<()>;
 
@@ -24,9 +28,34 @@ pub fn convert_state(tree: &mut StateTree, genesis: &Registry) -> Result<()> {
     CONVERSIONS.iter().try_for_each(|convert| convert(tree, genesis))
 }
 
-/// Returns all entries of the table whose keys start with `prefix`.
-fn read_table(tree: &StateTree, prefix: u8) -> Result<Vec<StateEntry>> {
-    Ok(tree.read_entries(&[prefix], &[prefix + 1])?)
+/// Calls `visit` for each entry with `start <= key < end`, in bounded memory. It may write any key but the later ones of
+/// that range.
+fn visit_range(
+    tree: &mut StateTree,
+    start: &[u8],
+    end: &[u8],
+    mut visit: impl FnMut(&mut StateTree, StateEntry) -> Result<()>,
+) -> Result<()> {
+    let mut start = start.to_vec();
+    loop {
+        let page = tree.read_entries(&start, end, PAGE_BYTES)?;
+        let Some(last) = page.last() else { return Ok(()) };
+        start = [&last.key[..], &[0]].concat();
+        for entry in page {
+            let key = entry.key.clone();
+            visit(tree, entry).with_context(|| format!("cannot convert the record at key {:02x?}", &key[..]))?;
+            tree.flush_migration_writes()?;
+        }
+    }
+}
+
+/// As [`visit_range`], for the table whose keys start with `prefix`.
+fn visit_table(
+    tree: &mut StateTree,
+    prefix: u8,
+    visit: impl FnMut(&mut StateTree, StateEntry) -> Result<()>,
+) -> Result<()> {
+    visit_range(tree, &[prefix], &[prefix + 1], visit)
 }
 
 /// Replaces each record of the table with `prefix`, and keeps its key and its expiry.
@@ -35,12 +64,10 @@ fn convert_table<Old: DeserializeOwned, New: Serialize>(
     prefix: u8,
     mut convert: impl FnMut(Old) -> New,
 ) -> Result<()> {
-    for StateEntry { key, value, expiry } in read_table(tree, prefix)? {
-        let old =
-            codec::decode(&value).with_context(|| format!("invalid version 1 record at key {:02x?}", &key[..]))?;
-        put_entry(tree, &key, codec::encode(&convert(old)), expiry);
-    }
-    Ok(())
+    visit_table(tree, prefix, |tree, StateEntry { key, value, expiry }| {
+        put_entry(tree, &key, codec::encode(&convert(codec::decode(&value)?)), expiry);
+        Ok(())
+    })
 }
 
 /// Sets the value of `key`. The highest `expiry` means none.

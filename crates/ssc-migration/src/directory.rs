@@ -93,7 +93,7 @@ impl DataDirectory {
         self.path.join(POINTER_NAME).exists()
     }
 
-    fn has_frozen_pointer(&self) -> bool {
+    pub fn has_frozen_pointer(&self) -> bool {
         fs::read(self.path.join(POINTER_NAME)).is_ok_and(|content| content == encode_frozen_pointer())
     }
 
@@ -125,6 +125,7 @@ impl DataDirectory {
             link_files(&self.path, &staged_path, |_| true)?;
             // A killed replica leaves records that are readable and not yet durable.
             list_files(&staged_path)?.iter().try_for_each(|name| File::open(staged_path.join(name))?.sync_all())?;
+            self.sync_names()?;
             self.write_frozen_pointer()?;
         }
         if !self.has_backup() {

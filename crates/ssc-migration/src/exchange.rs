@@ -93,7 +93,8 @@ pub fn exchange_reports(
             return Ok(history);
         }
         if awaited.is_none() {
-            let address = choose_listen_address(arguments.listen.as_deref(), arguments.listen_ip, &own_entry.address);
+            let address =
+                choose_listen_address(arguments.host.listen.as_deref(), arguments.host.listen_ip, &own_entry.address);
             listen_at(&mut exchange.endpoint, &address)
                 .with_context(|| format!("replica {} cannot listen at {address}", member.id))?;
         }

@@ -235,6 +235,10 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
         }
     }
     let restore_member = |LocalMember { id, directory, .. }: &LocalMember| {
+        if directory.has_frozen_pointer() {
+            // An interrupted freeze may not have renamed the backup.
+            directory.freeze_files()?;
+        }
         if !directory.has_backup() {
             return Ok((*id, Outcome::Unchanged));
         }

@@ -32,7 +32,7 @@ impl LocalMember {
 
     fn open(arguments: &MigrateArguments, id: ReplicaId, data_path: PathBuf) -> Result<Self> {
         let default_path = || arguments.cluster.with_file_name(format!("keys/{id}.key"));
-        let key_path = arguments.key_file.clone().unwrap_or_else(default_path);
+        let key_path = arguments.host.key_file.clone().unwrap_or_else(default_path);
         let (genesis, mut history) = load_replica_history(&arguments.cluster, &key_path)?;
         let keys: MemberKeys = load_secret_file(&key_path)?;
         let key_history = keys.restore_history(genesis.clone(), id).with_context(|| {
@@ -45,11 +45,15 @@ impl LocalMember {
 
 /// Locks the data directories of the replicas that `arguments` select. They are ordered by ID.
 pub fn open_members(arguments: &MigrateArguments) -> Result<Vec<LocalMember>> {
-    if let Some(id) = arguments.replica {
+    if let Some(id) = arguments.host.replica {
         let default_path = || arguments.cluster.with_file_name(format!("data/{id}"));
-        return Ok(vec![LocalMember::open(arguments, id, arguments.data_dir.clone().unwrap_or_else(default_path))?]);
+        return Ok(vec![LocalMember::open(
+            arguments,
+            id,
+            arguments.host.data_dir.clone().unwrap_or_else(default_path),
+        )?]);
     }
-    let host = HostDirectory::open(&arguments.cluster, arguments.data_dir.as_deref())?;
+    let host = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
     let members = host.get_replicas().iter().map(|&id| LocalMember::open(arguments, id, host.get_data_path(id)));
     let (mut members, mut history) =
         (members.collect::<Result<Vec<_>>>()?, RegistryHistory::from(host.get_registry().clone()));

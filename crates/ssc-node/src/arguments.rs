@@ -6,13 +6,10 @@ use std::path::PathBuf;
 
 use ssc_types::{GroupId, ReplicaId};
 
-/// Runs the replicas of a host, or one of them, until SIGINT or SIGTERM.
+/// Selects the replicas of a host, with their files and listeners.
 #[derive(Clone, Debug, clap::Args)]
-pub struct NodeArguments {
-    /// The cluster file
-    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
-    pub cluster: PathBuf,
-    /// The replica to run [default: all that have a key in keys/ beside the cluster file]
+pub struct HostArguments {
+    /// Only this replica [default: all that have a key in keys/ beside the cluster file]
     #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
     pub replica: Option<ReplicaId>,
     /// Its data directory, or without --replica their parent [default: data/GROUP.MEMBER beside the cluster file]
@@ -27,6 +24,17 @@ pub struct NodeArguments {
     /// The IP address to listen at, such as 0.0.0.0, with the port from the cluster file
     #[arg(long, value_name = "IP", conflicts_with = "listen")]
     pub listen_ip: Option<IpAddr>,
+}
+
+/// Runs the replicas of a host, or one of them, until SIGINT or SIGTERM.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArguments {
+    /// The cluster file
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
+    pub cluster: PathBuf,
+    /// The replicas to run.
+    #[command(flatten)]
+    pub host: HostArguments,
     /// Serve /metrics, /healthz and /readyz at this port; without --replica, each further replica takes the next one
     #[arg(long, value_name = "PORT")]
     pub metrics_port: Option<u16>,

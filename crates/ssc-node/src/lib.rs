@@ -27,7 +27,7 @@ mod registry;
 mod replay;
 mod threads;
 
-pub use arguments::{NodeArguments, parse_replica_id};
+pub use arguments::{HostArguments, NodeArguments, parse_replica_id};
 pub use data_directory::{
     DirectoryVersion, MIGRATION_BACKUP_NAME, get_execution_fingerprint, open_data_directory, read_directory_version,
     write_version_marker,

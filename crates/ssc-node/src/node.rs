@@ -99,7 +99,7 @@ pub fn load_replica_keys(
 impl NodeArguments {
     /// Returns the path of the key file of replica `id`.
     pub fn get_key_path(&self, id: ReplicaId) -> std::path::PathBuf {
-        self.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(self), id))
+        self.host.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(self), id))
     }
 }
 
@@ -143,7 +143,8 @@ fn run_replica(
 ) -> Result<(), NodeError> {
     let (id, clock) = (config.id, Clock::start());
     let (key, key_path) = (config.keys.identity.get_public_key(), arguments.get_key_path(id));
-    let data_path = arguments.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
+    let data_path =
+        arguments.host.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
     let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
     let mut history = history.clone();
     loop {
@@ -210,7 +211,8 @@ fn start_listeners(
     endpoint: &mut Endpoint,
 ) -> Result<Option<DetailsRequests>, NodeError> {
     if let Some(public_address) = follower.find_own_address() {
-        let address = &choose_listen_address(arguments.listen.as_deref(), arguments.listen_ip, public_address);
+        let address =
+            &choose_listen_address(arguments.host.listen.as_deref(), arguments.host.listen_ip, public_address);
         let bound_address = retry_while_held(ErrorKind::AddrInUse, || listen_at(endpoint, address))
             .map_err(|cause| NodeError::from_system(format!("listen at {address}"), cause))?;
         tracing::info!("replica {id} of cluster {} listens at {bound_address}", registry.cluster);

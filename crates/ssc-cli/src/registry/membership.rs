@@ -100,7 +100,7 @@ pub async fn rotate_key(id: GroupId, options: UpdateOptions, printer: Printer) -
 /// Creates the identity key, waits until the operators have put it into the registry, and returns what to run.
 pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result<NodeArguments> {
     let JoinArguments { address, node } = arguments;
-    let id = node.replica.context("--replica is required")?;
+    let id = node.host.replica.context("--replica is required")?;
     let key_path = node.get_key_path(id);
     let (genesis, history) = ssc_node::load_replica_history(&node.cluster, &key_path)?;
     let mut preview = Registry::clone(&genesis);

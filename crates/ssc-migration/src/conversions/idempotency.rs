@@ -4,7 +4,7 @@
 //! keys in the same usage bucket. Every completed key is also kept as an *unassigned* key of the group, where a service
 //! with ambiguous buckets and the import of a version 1 export look for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -14,7 +14,7 @@ use ssc_types::{
     Bytes, CallOutcome, Digest, Nonce, PublicKey, Registry, RequestId, StateRead, StateWrite, Timestamp, codec,
 };
 
-use super::{put_entry, read_table};
+use super::{put_entry, visit_table};
 
 const SERVICE_TABLE: u8 = 0x02;
 const OLD_KEY_TABLE: u8 = 0x09;
@@ -67,18 +67,24 @@ fn find_service_id(tree: &StateTree, name: &[u8]) -> Result<Option<u64>> {
     Ok(Some(postcard::take_from_bytes(&record)?.0))
 }
 
-fn take_table(tree: &mut StateTree, prefix: u8) -> Result<Vec<StateEntry>> {
-    let entries = read_table(tree, prefix)?;
-    entries.iter().for_each(|entry| tree.delete(&entry.key));
-    Ok(entries)
+/// As [`visit_table`], and deletes each entry.
+fn drain_table(
+    tree: &mut StateTree,
+    prefix: u8,
+    mut visit: impl FnMut(&mut StateTree, StateEntry) -> Result<()>,
+) -> Result<()> {
+    visit_table(tree, prefix, |tree, entry| {
+        tree.delete(&entry.key);
+        visit(tree, entry)
+    })
 }
 
 pub fn convert_idempotency_keys(tree: &mut StateTree, genesis: &Registry) -> Result<()> {
     convert_running_keys(tree)?;
     let bucket_owners = convert_usages(tree)?;
     let retention_ms = genesis.limits.idempotency_retention_ms;
-    for StateEntry { key, value, expiry } in take_table(tree, OLD_KEY_TABLE)? {
-        let (call_digest, None): OldKeyRecord = codec::decode(&value)? else { continue };
+    drain_table(tree, OLD_KEY_TABLE, |tree, StateEntry { key, value, expiry }| {
+        let (call_digest, None): OldKeyRecord = codec::decode(&value)? else { return Ok(()) };
         let digest = &key[1..];
         let outcome: CallOutcome = read_old_record(tree, OLD_OUTCOME_TABLE, digest)?;
         tree.delete(&[&[OLD_OUTCOME_TABLE], digest].concat());
@@ -89,58 +95,58 @@ pub fn convert_idempotency_keys(tree: &mut StateTree, genesis: &Registry) -> Res
             let record = encode_key_record(call_digest, KeyState::Completed { sequence: 0, outcome });
             put_entry(tree, &build_key(service_id, Section::Keys, digest), record, expiry);
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 fn convert_running_keys(tree: &mut StateTree) -> Result<()> {
-    for StateEntry { key, value, .. } in read_table(tree, REQUEST_TABLE)? {
+    visit_table(tree, REQUEST_TABLE, |tree, StateEntry { key, value, .. }| {
         let (digest, name, account): (Digest, String, PublicKey) = codec::decode(&value)?;
         let service_id = find_service_id(tree, name.as_bytes())?.unwrap_or(MISSING_SERVICE_ID);
         let (call_digest, retries): OldKeyRecord = read_old_record(tree, OLD_KEY_TABLE, &digest.0)?;
         let state = KeyState::Running(retries.into_iter().flatten().map(|origin| (origin, None)).collect());
         tree.put(&build_key(service_id, Section::Keys, &digest.0), encode_key_record(call_digest, state));
         tree.put(&key, codec::encode(&(digest, name, account, service_id)));
-    }
-    Ok(())
+        Ok(())
+    })
+}
+
+/// Returns the end times of the buckets of a usage, in increasing order.
+fn decode_end_times(usage: &[u8]) -> Result<impl Iterator<Item = Timestamp> + use<>> {
+    Ok(codec::decode::<Vec<(Timestamp, u64)>>(usage)?.into_iter().map(|(end_time, _)| end_time))
 }
 
 /// Returns the service ID for the end time of each bucket that has the keys of only one name.
 fn convert_usages(tree: &mut StateTree) -> Result<BTreeMap<Timestamp, u64>> {
-    for StateEntry { key, value, expiry } in take_table(tree, OLD_ACCOUNT_USAGE_TABLE)? {
+    drain_table(tree, OLD_ACCOUNT_USAGE_TABLE, |tree, StateEntry { key, value, expiry }| {
         let (account, name) = key[1..].split_at_checked(size_of::<PublicKey>()).context("a usage has no account")?;
         if let Some(service_id) = find_service_id(tree, name)? {
             put_entry(tree, &build_key(service_id, Section::AccountBytes, account), value, expiry);
         }
-    }
-    let mut bucket_names = BTreeMap::<Timestamp, BTreeSet<(String, Option<u64>)>>::new();
-    for StateEntry { key, value, expiry } in take_table(tree, OLD_USAGE_TABLE)? {
+        Ok(())
+    })?;
+    let (mut name_counts, mut bucket_owners) = (BTreeMap::<Timestamp, u64>::new(), BTreeMap::new());
+    visit_table(tree, OLD_USAGE_TABLE, |_, StateEntry { key, value, .. }| {
+        let name_count = u64::from(key.len() > 1);
+        decode_end_times(&value)?.for_each(|end_time| *name_counts.entry(end_time).or_default() += name_count);
+        Ok(())
+    })?;
+    drain_table(tree, OLD_USAGE_TABLE, |tree, StateEntry { key, value, expiry }| {
         let name = str::from_utf8(&key[1..])?;
         let service_id = if name.is_empty() { Some(GROUP_ID) } else { find_service_id(tree, name.as_bytes())? };
-        let buckets: Vec<(Timestamp, u64)> = codec::decode(&value)?;
-        for (end_time, _) in buckets.into_iter().filter(|_| !name.is_empty()) {
-            bucket_names.entry(end_time).or_default().insert((name.to_owned(), service_id));
-        }
-        if let Some(service_id) = service_id {
-            put_entry(tree, &build_key(service_id, Section::KeyBytes, &[]), value, expiry);
-        }
-    }
-    let mut bucket_owners = BTreeMap::new();
-    for (end_time, names) in bucket_names {
-        for (name, service_id) in names.iter().filter_map(|(name, service_id)| Some((name, (*service_id)?))) {
-            if names.len() == 1 {
+        let Some(service_id) = service_id else { return Ok(()) };
+        for end_time in decode_end_times(&value)?.filter(|_| !name.is_empty()) {
+            if name_counts[&end_time] == 1 {
                 bucket_owners.insert(end_time, service_id);
             } else {
                 let provenance = codec::encode(&(name, name, Some(end_time)));
                 tree.put(&build_key(service_id, Section::Provenance, &[]), provenance);
-                put_entry(
-                    tree,
-                    &build_key(GROUP_ID, Section::UnassignedKeyNames, name.as_bytes()),
-                    Bytes::new(),
-                    end_time,
-                );
+                let name_key = build_key(GROUP_ID, Section::UnassignedKeyNames, name.as_bytes());
+                put_entry(tree, &name_key, Bytes::new(), end_time);
             }
         }
-    }
+        put_entry(tree, &build_key(service_id, Section::KeyBytes, &[]), value, expiry);
+        Ok(())
+    })?;
     Ok(bucket_owners)
 }

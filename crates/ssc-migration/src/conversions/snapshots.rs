@@ -6,7 +6,7 @@ use anyhow::Result;
 use ssc_store::{StateEntry, StateTree};
 use ssc_types::{Bytes, Registry, StateRead, StateWrite, Timestamp, codec};
 
-use super::read_table;
+use super::{visit_range, visit_table};
 
 const SERVICE_TABLE: u8 = 0x02;
 const SNAPSHOT_TABLE: u8 = 0x54;
@@ -26,37 +26,40 @@ fn build_key(table: u8, id: u64, suffix: &[u8]) -> Vec<u8> {
 }
 
 pub fn convert_snapshots(tree: &mut StateTree, _: &Registry) -> Result<()> {
-    if read_table(tree, SNAPSHOT_TABLE)?.is_empty() {
+    if tree.read_entries(&[SNAPSHOT_TABLE], &[SNAPSHOT_TABLE + 1], 1)?.is_empty() {
         return Ok(());
     }
-    for StateEntry { key, value, .. } in read_table(tree, SERVICE_TABLE)? {
+    visit_table(tree, SERVICE_TABLE, |tree, StateEntry { key, value, .. }| {
         let (name, (service_id, _, _, snapshot_id)) = (str::from_utf8(&key[1..])?, codec::decode::<Service>(&value)?);
-        let Some(snapshot) = tree.get(&build_key(SNAPSHOT_TABLE, snapshot_id, &[]))? else { continue };
+        let Some(snapshot) = tree.get(&build_key(SNAPSHOT_TABLE, snapshot_id, &[]))? else { return Ok(()) };
         let (expiry, free_bytes) = codec::decode(&snapshot)?;
         let provenance = (name, name, Some(compute_snapshot_time(tree, snapshot_id, expiry, free_bytes)?));
         let (next_event_index, has_been_subscribed, one_way_failure_count) = (0u64, false, 0u64);
         let head = codec::encode(&(provenance, next_event_index, has_been_subscribed, one_way_failure_count));
         tree.put_expiring(&build_key(SNAPSHOT_TABLE, snapshot_id, &[0; 8]), head, expiry);
         let [start, end] = [0, 2].map(|section| build_key(IDEMPOTENCY_TABLE, service_id, &[section]));
-        for entry in tree.read_entries(&start, &end)? {
-            tree.put_expiring(
-                &build_key(PREIMAGE_TABLE, snapshot_id, &entry.key),
-                codec::encode(&None::<Bytes>),
-                expiry,
-            );
-        }
-    }
-    Ok(())
+        visit_range(tree, &start, &end, |tree, entry| {
+            let preimage = codec::encode(&None::<Bytes>);
+            tree.put_expiring(&build_key(PREIMAGE_TABLE, snapshot_id, &entry.key), preimage, expiry);
+            Ok(())
+        })
+    })
 }
 
 /// The lifetime and the allowance for preimages were both derived from the storage size at that time.
-fn compute_snapshot_time(tree: &StateTree, snapshot_id: u64, expiry: Timestamp, free_bytes: u64) -> Result<Timestamp> {
+fn compute_snapshot_time(
+    tree: &mut StateTree,
+    snapshot_id: u64,
+    expiry: Timestamp,
+    free_bytes: u64,
+) -> Result<Timestamp> {
     let [start, end] = [snapshot_id, snapshot_id + 1].map(|id| build_key(PREIMAGE_TABLE, id, &[]));
     let mut allowance_bytes = free_bytes;
-    for StateEntry { key, value, .. } in tree.read_entries(&start, &end)? {
+    visit_range(tree, &start, &end, |_, StateEntry { key, value, .. }| {
         let value_bytes = codec::decode::<Option<Bytes>>(&value)?.map_or(0, |value| value.len());
         allowance_bytes += (key.len() - start.len() + value_bytes + ENTRY_OVERHEAD_BYTES) as u64;
-    }
+        Ok(())
+    })?;
     let storage_bytes = allowance_bytes.saturating_sub(MIN_PREIMAGE_BYTES) / 2;
     Ok(Timestamp(expiry.0.saturating_sub(MIN_LIFETIME_MS + storage_bytes / BYTES_PER_LIFETIME_MS)))
 }

@@ -12,6 +12,9 @@ use crate::file_system::Directory;
 use crate::table::Geometry;
 use crate::{FileSystem, StoreError};
 
+/// Conversions read in key order, so a larger cache gains nothing.
+const CACHE_BYTES: u64 = 32 << 20;
+
 /// A key with a value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateEntry {
@@ -46,16 +49,22 @@ impl StateTree {
         encoded_levels: &[u8],
         parent: &Header,
     ) -> Result<Self, StoreError> {
-        let (directory, geometry) = (Directory(file_system.clone()), Geometry::new(limits));
         let Header { height, time, state_digest, checkpoint, .. } = *parent;
         let manifest = Manifest {
             chain: ChainState { height, time, state_digest, ..ChainState::default() },
-            step_bytes: geometry.table_bytes,
+            step_bytes: Geometry::new(limits).table_bytes,
             levels: codec::decode(encoded_levels).map_err(|_| StoreError::CorruptFile(checkpoint.root))?,
             ..Manifest::default()
         };
-        write_pointer(&directory, Checkpoint::write(&directory, manifest, geometry)?.id)?;
-        let mut tree = Self::open(file_system, TreeSettings::default(), limits)?;
+        Self::begin_block_after(&Directory(file_system), limits, manifest)
+    }
+
+    /// Opens the tables of `manifest`, deletes all others, and begins a migration block.
+    fn begin_block_after(directory: &Directory, limits: &Limits, manifest: Manifest) -> Result<Self, StoreError> {
+        let ChainState { height, time, .. } = manifest.chain;
+        write_pointer(directory, Checkpoint::write(directory, manifest, Geometry::new(limits))?.id)?;
+        let settings = TreeSettings { cache_bytes: CACHE_BYTES, metadata_bytes: 0, ..TreeSettings::default() };
+        let mut tree = Self::open(directory.0.clone(), settings, limits)?;
         tree.open_error.take().map_or(Ok(()), Err)?;
         tree.schedule.name_checkpoint(&tree.checkpointer.newest.manifest);
         // A block of this size takes a checkpoint.
@@ -69,19 +78,31 @@ impl StateTree {
         Ok(tree)
     }
 
-    /// Returns the entries with `start <= key < end`.
-    pub fn read_entries(&self, start: &[u8], end: &[u8]) -> Result<Vec<StateEntry>, StoreError> {
+    /// Returns the first entries with `start <= key < end`, up to the one that reaches `page_bytes`.
+    pub fn read_entries(&self, start: &[u8], end: &[u8], mut page_bytes: usize) -> Result<Vec<StateEntry>, StoreError> {
         let (memtable, mut entries) = (self.borrow_memtable(), Vec::new());
         let mut cursor = self.seek_range(&memtable, start, end, Direction::Forward)?;
-        while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| *key < end) {
-            entries.extend(entry.get_live_value(self.chain.time).map(|value| StateEntry {
-                key: Bytes::copy_from_slice(key),
-                value: Bytes::copy_from_slice(value),
-                expiry: entry.expiry,
-            }));
+        while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| *key < end && page_bytes > 0) {
+            if let Some(value) = entry.get_live_value(self.chain.time) {
+                page_bytes = page_bytes.saturating_sub(key.len() + value.len() + size_of::<StateEntry>());
+                let [key, value] = [key, value].map(Bytes::copy_from_slice);
+                entries.push(StateEntry { key, value, expiry: entry.expiry });
+            }
             cursor.advance()?;
         }
         Ok(entries)
+    }
+
+    /// Moves the writes of the migration block into tables once they have `flush_bytes`, which bounds its memory.
+    pub fn flush_migration_writes(&mut self) -> Result<(), StoreError> {
+        if self.schedule.written_bytes >= self.limits.flush_bytes {
+            self.seal_block(|_| Bytes::new())?;
+            let Manifest { chain, step_bytes, levels, .. } = self.checkpointer.newest.manifest.clone();
+            let chain = ChainState { height: chain.height - 1, named_checkpoint: CheckpointId::default(), ..chain };
+            let manifest = Manifest { chain, step_bytes, levels, ..Manifest::default() };
+            *self = Self::begin_block_after(&self.directory, &self.limits, manifest)?;
+        }
+        Ok(())
     }
 
     /// Finishes the migration block, and makes its checkpoint the durable one.
@@ -89,13 +110,18 @@ impl StateTree {
         mut self,
         build_annotation: impl FnOnce(BlockSummary) -> Bytes,
     ) -> Result<CheckpointId, StoreError> {
+        self.seal_block(build_annotation)?;
+        let id = self.checkpointer.newest.id;
+        write_pointer(&self.directory, id).map(|()| id)
+    }
+
+    fn seal_block(&mut self, build_annotation: impl FnOnce(BlockSummary) -> Bytes) -> Result<(), StoreError> {
         let annotation = build_annotation(self.finish_block());
         self.commit_block(self.chain.height, annotation);
-        while let Some(job) = self.poll_job() {
+        while self.checkpointer.newest.id.height < self.chain.height {
+            let job = self.poll_job().expect("the migration block takes a checkpoint");
             self.handle_job_result(job.run())?;
         }
-        let id = self.checkpointer.newest.id;
-        assert_eq!(id.height, self.chain.height, "the migration block must take a checkpoint");
-        write_pointer(&self.directory, id).map(|()| id)
+        Ok(())
     }
 }

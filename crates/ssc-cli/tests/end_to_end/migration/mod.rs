@@ -102,6 +102,16 @@ fn interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled() {
 }
 
 #[test]
+fn freeze_that_was_interrupted_before_its_rename_can_be_cancelled() {
+    let (cluster, _ports) = extract_fixture();
+    let original_files = hash_data_files(&cluster);
+    run_migration(&cluster, "--without 0.0,0.1").assert_error(1, "cannot migrate group 0");
+    run_shell(&cluster, "cd .ssc/data/0.2; mv version-1 version-1.partial");
+    assert_eq!(run_migration(&cluster, "--cancel").parse_json(0)["replicas"]["0.2"]["outcome"], "restored");
+    assert_eq!(hash_data_files(&cluster), original_files);
+}
+
+#[test]
 fn unsafe_migrations_are_refused() {
     let (mut cluster, _ports) = extract_fixture();
     let original_files = hash_data_files(&cluster);

@@ -1,0 +1,40 @@
+use std::sync::Arc;
+
+use ssc_store::{MemoryFileSystem, TreeSettings};
+use ssc_types::{CallOutcome, Digest, Header};
+
+use super::*;
+
+const KEY_COUNT: usize = 5000;
+
+/// Converts a state with completed idempotency keys, and returns its entries and the final size of the memtable.
+fn convert_keys(flush_bytes: u64) -> (Vec<StateEntry>, u64) {
+    let (mut registry, _) = ssc_crypto::deal_cluster(&[1], |_| "localhost:1".into(), [0; 32]);
+    registry.limits.flush_bytes = flush_bytes;
+    let (file_system, parent) = (Arc::new(MemoryFileSystem::default()), Header { height: 9, ..Header::default() });
+    let mut tree = StateTree::begin_migration(file_system.clone(), &registry.limits, &[0], &parent).unwrap();
+    let expiry = Timestamp(registry.limits.idempotency_retention_ms);
+    tree.put(b"\x02dev/a", codec::encode(&1u64));
+    put_entry(&mut tree, b"\x0cdev/a", codec::encode(&vec![(expiry, 1u64)]), expiry);
+    for index in 0..KEY_COUNT {
+        let digest = Digest(blake3::hash(&index.to_le_bytes()).into());
+        let outcome = CallOutcome::Replied(Bytes::copy_from_slice(&digest.0));
+        put_entry(&mut tree, &[&[0x09], &digest.0[..]].concat(), codec::encode(&(digest, None::<()>)), expiry);
+        put_entry(&mut tree, &[&[0x0a], &digest.0[..]].concat(), codec::encode(&outcome), expiry);
+        tree.flush_migration_writes().unwrap();
+    }
+    convert_state(&mut tree, &registry).unwrap();
+    let memtable_bytes = tree.get_statistics().memtable_bytes;
+    assert_eq!(tree.finish_migration(|_| Bytes::new()).unwrap().height, 10);
+    let tree = StateTree::open(file_system, TreeSettings::default(), &registry.limits).unwrap();
+    (tree.read_entries(&[], &[0xff], usize::MAX).unwrap(), memtable_bytes)
+}
+
+#[test]
+fn tables_larger_than_the_memtable_are_converted_in_parts() {
+    const FLUSH_BYTES: u64 = 64 << 10;
+    let (entries, memtable_bytes) = convert_keys(FLUSH_BYTES);
+    assert!(memtable_bytes < FLUSH_BYTES, "the memtable has {memtable_bytes} bytes");
+    assert_eq!(entries.len(), 2 + 2 * KEY_COUNT);
+    assert!(entries == convert_keys(1 << 30).0, "the result depends on the flushes");
+}
