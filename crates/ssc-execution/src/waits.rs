@@ -93,7 +93,7 @@ impl BlockContext<'_> {
 
     /// Reserves credit for the waiters for `callee` that can get it, and returns whether there was one.
     pub fn grant_credits(&mut self, callee: Callee) -> Result<bool, StateError> {
-        if self.state.waiters.get_count() == 0 || self.state.counters.unavailable_groups.contains(&callee.group) {
+        if self.state.counters.unavailable_groups.contains(&callee.group) {
             return Ok(false);
         }
         let (granted, examined_count) = self.state.waiters.grant_credits(callee, &mut self.state.credits);

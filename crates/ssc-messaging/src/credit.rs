@@ -14,7 +14,8 @@
 //!
 //! The ledger is not stored. Its owner rebuilds it from the open calls in the state.
 
-use std::collections::hash_map::{Entry, OccupiedEntry};
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -70,22 +71,13 @@ impl Usage {
     }
 }
 
-/// The open calls to one callee. It usually has one caller, which then needs no further entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct CalleeUsage {
-    total: Usage,
-    first_caller: u64,
-    first_caller_usage: Usage,
-}
-
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
     groups: Vec<Usage>,
-    callees: HashMap<u64, CalleeUsage>,
-    /// By callee and caller, except for the first caller of each callee.
+    callees: HashMap<u64, Usage>,
     callers: HashMap<(u64, u64), Usage>,
 }
 
@@ -109,16 +101,13 @@ impl Credits {
     /// Returns how many calls of negligible size `caller` may make to `callee` now.
     pub fn count_available(&self, callee: Callee, caller: u64) -> u64 {
         let group_usage = self.groups[callee.group.to_index()];
-        let CalleeUsage { total: callee_usage, first_caller, first_caller_usage } =
-            self.callees.get(&callee.name_hash).copied().unwrap_or_default();
+        let callee_usage = self.callees.get(&callee.name_hash).copied().unwrap_or_default();
         let mut group_credit = self.group_window.count_available(group_usage, callee_usage, 1);
         let caller_usage = if callee_usage.call_count == 0 {
             let has_reserve = 4 * group_usage.call_count < 5 * self.group_window.call_count
                 && 4 * group_usage.bytes < 5 * self.group_window.bytes;
             group_credit = group_credit.max(has_reserve.into());
             Usage::default()
-        } else if caller == first_caller {
-            first_caller_usage
         } else {
             self.callers.get(&(callee.name_hash, caller)).copied().unwrap_or_default()
         };
@@ -133,34 +122,15 @@ impl Credits {
     /// Records an open call of `bytes`, without checking [`Self::count_available`].
     pub fn acquire_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].add_call(bytes);
-        let usage =
-            self.callees.entry(callee.name_hash).or_insert(CalleeUsage { first_caller: caller, ..Default::default() });
-        usage.total.add_call(bytes);
-        if caller == usage.first_caller {
-            usage.first_caller_usage.add_call(bytes);
-        } else {
-            self.callers.entry((callee.name_hash, caller)).or_default().add_call(bytes);
-        }
+        self.callees.entry(callee.name_hash).or_default().add_call(bytes);
+        self.callers.entry((callee.name_hash, caller)).or_default().add_call(bytes);
     }
 
     /// Reverses [`Self::acquire_credit`].
     pub fn release_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].remove_call(bytes);
-        let mut callee_entry = expect_acquired(self.callees.entry(callee.name_hash), bytes);
-        let usage = callee_entry.get_mut();
-        usage.total.remove_call(bytes);
-        if caller == usage.first_caller {
-            usage.first_caller_usage.remove_call(bytes);
-        } else {
-            let mut caller_entry = expect_acquired(self.callers.entry((callee.name_hash, caller)), bytes);
-            caller_entry.get_mut().remove_call(bytes);
-            if caller_entry.get().call_count == 0 {
-                caller_entry.remove();
-            }
-        }
-        if usage.total.call_count == 0 {
-            callee_entry.remove();
-        }
+        remove_call(&mut self.callees, callee.name_hash, bytes);
+        remove_call(&mut self.callers, (callee.name_hash, caller), bytes);
     }
 
     /// Returns the size of the open calls.
@@ -174,9 +144,12 @@ impl Credits {
     }
 }
 
-fn expect_acquired<K, V>(entry: Entry<K, V>, bytes: u32) -> OccupiedEntry<K, V> {
-    match entry {
-        Entry::Occupied(entry) => entry,
-        Entry::Vacant(_) => panic!("release of a credit of {bytes} bytes that was not acquired"),
+fn remove_call<K: Hash + Eq>(usages: &mut HashMap<K, Usage>, key: K, bytes: u32) {
+    let Entry::Occupied(mut entry) = usages.entry(key) else {
+        panic!("release of a credit of {bytes} bytes that was not acquired");
+    };
+    entry.get_mut().remove_call(bytes);
+    if entry.get().call_count == 0 {
+        entry.remove();
     }
 }
