@@ -126,7 +126,7 @@ impl GroupState {
             counters,
             disk: crate::disk_space::DiskState::load(tree)?,
             outcomes: crate::outcome_usage::OutcomeUsage::load(tree)?,
-            services: ServiceTable::load(tree)?,
+            services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,
             invocations,
             credits,

@@ -43,8 +43,6 @@ pub enum Table {
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
     OutcomeUsage = 0x7b,
-    /// Index → the storage sizes that one block changed. They override those in [`Self::Service`].
-    SizeLog = 0x7c,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

@@ -1,6 +1,4 @@
-//! Service records, behind a bounded cache that writes each changed record at most once per block.
-
-mod size_log;
+//! Service records, behind a bounded cache that writes each changed record once per block.
 
 use std::hash::BuildHasher;
 
@@ -9,7 +7,6 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite, prefetch_value};
 
-use self::size_log::SizeLog;
 use crate::keys::{Table, read_record};
 
 const MAX_CACHED_SERVICE_COUNT: usize = 50_000;
@@ -31,33 +28,12 @@ pub struct Service {
     pub snapshot_id: u64,
 }
 
-/// What the current block has changed in the record of a service.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Change {
-    None,
-    Size,
-    Record,
-}
-
 #[derive(Debug)]
 struct CacheEntry {
     name: ServiceName,
     /// `None` if the service has been deleted.
     service: Option<Service>,
-    change: Change,
-    /// Its index in the size log. Such an entry is never evicted.
-    log_index: Option<u32>,
-}
-
-impl CacheEntry {
-    fn write_record(&mut self, state: &mut impl StateWrite) {
-        let key = Table::Service.build_name_key(&self.name);
-        self.change = Change::None;
-        match &self.service {
-            Some(service) => state.put_record(&key, service, false),
-            None => state.delete(&key),
-        }
-    }
+    is_changed: bool,
 }
 
 /// The services of a group.
@@ -69,7 +45,6 @@ pub struct ServiceTable {
     /// The entry of the last lookup. All lookups of a turn are usually for one service.
     recent_index: usize,
     changed_indices: Vec<usize>,
-    size_log: SizeLog,
 }
 
 impl ServiceTable {
@@ -104,7 +79,7 @@ impl ServiceTable {
 
     fn insert_entry(&mut self, name: &ServiceName, service: Option<Service>) -> usize {
         self.recent_index = self.entries.len();
-        self.entries.push(CacheEntry { name: name.clone(), service, change: Change::None, log_index: None });
+        self.entries.push(CacheEntry { name: name.clone(), service, is_changed: false });
         let compute_hash = |&index: &u32| self.hasher.hash_one(&self.entries[index as usize].name);
         self.indices.insert_unique(self.hasher.hash_one(name), self.recent_index as u32, compute_hash);
         self.recent_index
@@ -131,43 +106,26 @@ impl ServiceTable {
     /// Replaces the record of `name`, or deletes it if `service` is `None`.
     pub fn set_service(&mut self, name: &ServiceName, service: Option<Service>) {
         let index = self.find_index(name).unwrap_or_else(|| self.insert_entry(name, None));
-        self.mark_changed(index, Change::Record).service = service;
-    }
-
-    /// Changes only the size of the service `name`, which this block has found.
-    pub fn set_storage_bytes(&mut self, name: &ServiceName, storage_bytes: u64) {
-        let index = self.find_index(name).expect("the service was found in this block");
-        let service = self.mark_changed(index, Change::Size).service.as_mut().expect("the service exists");
-        service.storage_bytes = storage_bytes;
-    }
-
-    fn mark_changed(&mut self, index: usize, change: Change) -> &mut CacheEntry {
         let entry = &mut self.entries[index];
-        if entry.change == Change::None {
+        entry.service = service;
+        if !std::mem::replace(&mut entry.is_changed, true) {
             self.changed_indices.push(index);
         }
-        entry.change = entry.change.max(change);
-        entry
     }
 
     pub fn finish_block(&mut self, state: &mut impl StateWrite) {
-        if !self.changed_indices.is_empty() {
-            let indices = std::mem::take(&mut self.changed_indices);
-            self.write_changes(state, &indices);
-            self.changed_indices = indices;
-            self.changed_indices.clear();
+        for index in self.changed_indices.drain(..) {
+            let entry = &mut self.entries[index];
+            let key = Table::Service.build_name_key(&entry.name);
+            entry.is_changed = false;
+            match &entry.service {
+                Some(service) => state.put_record(&key, service, false),
+                None => state.delete(&key),
+            }
         }
         if self.entries.len() > MAX_CACHED_SERVICE_COUNT {
-            self.evict_entries();
-        }
-    }
-
-    fn evict_entries(&mut self) {
-        let entries = std::mem::take(&mut self.entries);
-        self.indices.clear();
-        for index in std::mem::take(&mut self.size_log.entry_indices) {
-            let index = self.insert_entry(&entries[index].name, entries[index].service);
-            self.add_to_log(index);
+            self.entries.clear();
+            self.indices.clear();
         }
     }
 }

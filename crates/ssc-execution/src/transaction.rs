@@ -259,11 +259,8 @@ impl BlockContext<'_> {
         }
         let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
         new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
-        let has_other_changes = Service { storage_bytes: service.storage_bytes, ..new_service } != service;
-        if has_other_changes || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
+        if new_service != service || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
             self.state.services.set_service(name, Some(new_service));
-        } else if new_service.storage_bytes != service.storage_bytes {
-            self.state.services.set_storage_bytes(name, new_service.storage_bytes);
         }
         match verdict {
             Verdict::Commit(outcome) | Verdict::Discard(outcome) => {
