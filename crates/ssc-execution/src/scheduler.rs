@@ -544,3 +544,6 @@ impl Scheduler {
         self.arrivals.push((queue.record.virtual_time, queue.record.sequence, index));
     }
 }
+
+#[cfg(test)]
+mod tests;
