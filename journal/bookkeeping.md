@@ -27,14 +27,16 @@ builds drift apart when one is much faster, which widens the spread of the first
 
 The mix `peak` saved 24, -2, 0, 5 and 1%. It ran last, so the slower build ran part of it alone, with warmer caches.
 
-The credit entry gained nothing, and the size log is within the noise. Both are in the code, and should go unless an
-idle machine shows a gain. The stream change aims at many groups, where it was not measured.
+The credit entry gained nothing, and the size log is within the noise. Both were removed. The stream change aims at many groups, where it was not measured.
 
 ## Fairness
 
-A long turn moves the scheduler's clock past the other backlogged queues, which lose that part of their share. Three
-queues whose turns cost 1,000, 1,700 and 9,000 fuel get shares of 1 : 1.14 : 1.48. Equal shares had been expected. A
+A long turn moves the scheduler's clock past the other backlogged queues, which lost that part of their share. Three
+queues whose turns cost 1,000, 1,700 and 9,000 fuel got shares of 1 : 1.14 : 1.48. Equal shares had been expected. A
 model of the earlier scheduler gives 1.18 : 1 : 1.77.
+
+A backlogged queue now keeps its lag, up to its share of two blocks, and the totals differ by at most two turns. Its turns stay
+one quantum long, because longer ones would delay the services that have just become active.
 
 ## Tried, and not in the code
 

@@ -11,6 +11,9 @@
 //! queue waits until the next block, so that one service cannot make blocks slow. For the same reason, the queues that
 //! are *heavy* in a block share a part of its fuel.
 //!
+//! A long turn moves the clock past the other backlogged queues. They keep that *lag*, and run in every wave until they have
+//! reached the clock, so all get the same fuel.
+//!
 //! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
 //! timers and one for requests. Each lane is a FIFO.
 //!
@@ -36,6 +39,9 @@ use crate::task::{LaneId, Task, compute_task_bytes};
 /// The number and the capacity of the lane buffers that are kept for reuse.
 const MAX_SPARE_BUFFER_COUNT: usize = 1024;
 const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
+
+/// A queue lags behind the clock by at most its share of this many blocks, which one wave cannot exceed.
+const MAX_LAG_BLOCK_COUNT: u64 = 2;
 
 /// The index of a queue in [`Scheduler::queues`]. It is local and never affects an order.
 pub type QueueIndex = usize;
@@ -137,6 +143,8 @@ pub struct Scheduler {
     arrivals: Vec<QueuePosition>,
     /// The virtual times at which the turns of the current wave start at the earliest, and end.
     wave_times: std::ops::Range<u64>,
+    /// The virtual time below which a queue of the current wave gains no further share.
+    wave_min_time: u64,
     /// The number of active queues at the start of the current wave.
     wave_active_count: u64,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
@@ -309,6 +317,8 @@ impl Scheduler {
         let horizon = self.clock.virtual_time + max_block_fuel.div_ceil(self.active_count.max(HEAVY_QUEUE_DIVISOR));
         self.wave_times = self.clock.virtual_time..horizon;
         self.wave_active_count = self.active_count;
+        self.wave_min_time =
+            self.clock.virtual_time.saturating_sub(MAX_LAG_BLOCK_COUNT * max_block_fuel / self.active_count);
         while let Some(&Reverse(position)) = self.heap.peek().filter(|Reverse((time, ..))| *time < horizon) {
             self.arrivals.push(position);
             self.heap.pop();
@@ -427,7 +437,7 @@ impl Scheduler {
         }
         if turn_fuel > 0 {
             queue.is_changed = true;
-            queue.record.virtual_time = queue.record.virtual_time.max(self.wave_times.start) + turn_fuel;
+            queue.record.virtual_time = queue.record.virtual_time.max(self.wave_min_time) + turn_fuel;
             // The clock also advances while only new queues run, so that they cannot starve the older ones.
             self.clock.virtual_time += turn_fuel / self.wave_active_count;
             if !queue.record.has_work() {

@@ -32,7 +32,7 @@ fn turn_takes_exactly_the_tasks_that_were_listed_before_its_wave() {
 }
 
 #[test]
-fn queue_with_nine_times_longer_turns_gets_less_than_twice_the_fuel() {
+fn backlogged_queues_get_equal_fuel_whatever_the_length_of_their_turns() {
     let (mut scheduler, mut wave) = (Scheduler::default(), Vec::new());
     let (turn_fuels, mut total_fuels) = ([1000, 1700, 9000], [0u64; 3]);
     (0..3).for_each(|index| scheduler.push_task(&format!("a/{index}").parse().unwrap(), build_task(0)));
@@ -43,6 +43,6 @@ fn queue_with_nine_times_longer_turns_gets_less_than_twice_the_fuel() {
             scheduler.end_turn(index, turn_fuels[index]);
         }
     }
-    // A long turn moves the clock past the other queues, which lose that part of their share.
-    assert!(total_fuels.iter().all(|fuel| (1_000_000..2_000_000).contains(fuel)), "{total_fuels:?}");
+    assert!(total_fuels[0] > 900_000, "{total_fuels:?}");
+    assert!(total_fuels.iter().all(|fuel| fuel.abs_diff(total_fuels[0]) <= 2 * turn_fuels[2]), "{total_fuels:?}");
 }
