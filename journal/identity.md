@@ -34,6 +34,24 @@ choices were reasoned, not measured.
 | A refused device | A key per device; an authorization method; trials | Trials. A key per device pays twice. A new method leaves every deployed service open. Taking any `Err` of a trial as a refusal withholds the outcome of a payment that emptied the account, so trials are compared |
 | Fresh accounts | Evict their keys; admit by age; a reserve | A reserve in equal parts for accounts that used the service before it was contended |
 
-A first-time user during a flood of fresh accounts cannot be told from that flood. If the service lets all of them have
-effects, that user gets `StorageFull` once the share is full. A service that reads the device before an await and decides
-after it is not seen to refuse.
+## Evidence of admission instead of evidence of a refusal
+
+**Problem.** Taking only a difference between trials as a refusal released the outcome in two cases: the service read the
+device before an await and decided after it, or it refused every signer alike.
+
+| Option | Assessment |
+|---|---|
+| Compare more of the trials, such as continuations | The default stays to release, so each unforeseen form of refusal leaks |
+| Only the account key and the first signer, once a module imports `get_device` | Safe, but a service with a list of lost devices loses the retry from an admitted second device |
+| Withhold, unless a trial without an await commits as the first update did | Chosen. An admitted second device now needs the account key if the method awaits, or fails for a lack of funds |
+
+A refusal that commits with a success reply, writes the same storage fields and calls the same methods as the accepted
+update, and is the same for the account key and the first signer, cannot be told from an acceptance. The first signer keeps the reply
+that the service produced for it unless a trial shows a refusal. Withholding it by default would break the retry of a lost reply.
+
+## First-time users in a full share
+
+A first-time user cannot be told from a flood of fresh accounts that the service lets have effects, and evicting a key is a
+double payment. So bounded space implies refusals during such a flood. What can be avoided is that one burst refuses them
+for a day. A further reserve is therefore released at a constant rate. Charging such keys to the storage of the service was
+rejected, because the flood would then block updates without keys too.

@@ -76,7 +76,8 @@ function hasCommitted(outcome: Answer["outcome"] | undefined): boolean {
 /** Returns the answers that describe the operation. Under an idempotency key, `Expired` describes only one request. */
 function listFinalAnswers(operation: Operation): Answer[] {
   const unexpired = operation.answers.filter(({ outcome }) => outcome !== "Expired");
-  return operation.kind === "Update" && operation.isKeyed && unexpired.length > 0 ? unexpired : operation.answers;
+  if (operation.kind !== "Update" || !operation.isKeyed || unexpired.length === 0) return operation.answers;
+  return unexpired.filter(({ outcome }) => outcome !== "Withheld");
 }
 
 function getDigest({ initial, log }: Service, length: number): number | undefined {
@@ -156,6 +157,11 @@ class Checker {
       case "Update":
         requireOutcome("CorrectResponse", outcome === EXPECTED_OUTCOMES[operation.behavior]);
         this.requireRule("Identity", !run || operation.callers.includes(run.entry.caller!), operation, run);
+        for (const { source } of operation.answers.filter((it) => it.outcome === "Withheld")) {
+          const signer = operation.callers[source === "Retry" ? 1 : 0];
+          const isDevice = signer?.length === 16;
+          this.requireRule("Idempotency", isDevice && run?.entry.caller !== signer, operation, run);
+        }
         for (let index = 1; run && index <= operation.transferCount; index++) {
           this.requireRule("Atomicity", !!this.traces.get(operation.id + index)?.sent, operation, { index });
         }

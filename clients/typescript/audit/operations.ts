@@ -319,6 +319,7 @@ function convertOutcome(operation: Operation, certified: CertifiedOutcome): Obse
     case "rejected":
       return { height, outcome: "Rejected", reason: certified.reason };
     case "failed":
+      if (certified.message.includes("its outcome is withheld")) return { height, outcome: "Withheld" };
       return { height, outcome: certified.hasCommitted ? "FailedAfterCommit" : "Failed" };
     case "expired":
       return { height, outcome: "Expired" };

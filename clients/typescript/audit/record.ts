@@ -7,8 +7,11 @@ export const ID_STRIDE = 256;
 
 export interface Answer {
   timeMs: number;
-  /** `Denied` is a refusal by every gateway, and the only outcome without a certificate. No rule permits `Unknown`. */
-  outcome: Outcome | "Expired" | "Denied" | "Unknown";
+  /**
+   * `Denied` is a refusal by every gateway, and the only outcome without a certificate. No rule permits `Unknown`.
+   * `Withheld` tells a device that another signer has run the update with its idempotency key.
+   */
+  outcome: Outcome | "Expired" | "Withheld" | "Denied" | "Unknown";
   position?: Position | null;
   /** Why a request is `Rejected` or `Unknown`. */
   reason?: string;

@@ -8,6 +8,7 @@
 //! leaves the queue, so it always belongs to the state on which that update would run.
 
 mod device;
+mod pace;
 mod quota;
 mod transfer;
 
@@ -53,6 +54,8 @@ enum Section {
     UnassignedKeys = 6,
     /// Name → nothing, while that name may have unassigned keys. Only in the group.
     UnassignedKeyNames = 7,
+    /// How much of the paced reserve has been used or has lapsed.
+    PacedBytes = 8,
 }
 
 impl Section {
@@ -256,7 +259,7 @@ impl BlockContext<'_> {
         self.tree.delete(&build_reference_key(origin));
         if let KeyState::Running(retries) = record.state {
             for (retry, device) in retries {
-                let is_withheld = record.binding.device_use == DeviceUse::AfterAwait
+                let is_withheld = record.binding.device_use != DeviceUse::Never
                     && device.is_some()
                     && device != record.binding.device;
                 let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };

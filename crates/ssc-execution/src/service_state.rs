@@ -199,11 +199,14 @@ impl ServiceStates {
     /// Returns the keys that the last transaction wrote, as they are in the state tree and in increasing order.
     pub fn list_written_keys(&self, effects: &StorageEffects) -> Vec<Key> {
         let id = self.active.service_id.expect("a transaction has run");
-        let mut keys = Vec::from_iter(
-            self.active.log.iter_keys(effects.write_range.clone()).map(|key| build_storage_key(id, key)),
-        );
+        let mut keys = Vec::from_iter(self.iter_written_keys(effects).map(|key| build_storage_key(id, key)));
         keys.sort_unstable();
         keys
+    }
+
+    /// Iterates over the keys that the last transaction wrote, as the service uses them.
+    pub fn iter_written_keys(&self, effects: &StorageEffects) -> impl Iterator<Item = &[u8]> {
+        self.active.log.iter_keys(effects.write_range.clone())
     }
 
     /// Commits the writes of the last transaction.

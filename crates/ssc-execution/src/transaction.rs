@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, DeviceUse, Failure, FailureReason, MethodCall, MethodName, RejectionReason,
+    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodCall, MethodName, RejectionReason,
     ServiceName, StateWrite,
 };
 
@@ -213,11 +213,8 @@ impl BlockContext<'_> {
                 Verdict::Discard(_) => false,
                 Verdict::Suspend { .. } => true,
             } || frame.await_count > 0;
-            let device_use = match (transaction.effects.has_read_device.get(), frame.await_count) {
-                (false, _) => DeviceUse::Never,
-                (true, 0) => DeviceUse::BeforeAwait,
-                (true, _) => DeviceUse::AfterAwait,
-            };
+            let has_await = frame.await_count > 0 || matches!(verdict, Verdict::Suspend { .. });
+            let device_use = self.classify_device_use(&transaction.effects, has_effects, has_await);
             if let Some(refusal) = self.observe_keyed_transaction(origin, has_effects, device_use)? {
                 verdict = Verdict::Discard(refusal);
             }

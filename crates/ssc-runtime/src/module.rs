@@ -28,6 +28,7 @@ pub struct Module {
     init_index: Option<usize>,
     post_upgrade_index: Option<usize>,
     resume_index: Option<usize>,
+    can_read_device: bool,
     interface: Option<Arc<str>>,
     /// Present if the module is within the limits for Cranelift, unless a job has it or has failed.
     source: Option<Source>,
@@ -93,6 +94,7 @@ impl Module {
             init_index: find_entry(EntryPoint::Init),
             post_upgrade_index: find_entry(EntryPoint::PostUpgrade),
             resume_index: find_entry(EntryPoint::Resume),
+            can_read_device: parsed.imports.iter().any(|(name, _)| *name == "get_device"),
             interface: parsed.interface.map(Arc::from),
             source: (can_optimize && compiler == Compiler::Winch)
                 .then(|| Source { runtime: runtime.clone(), wasm: wasm.into() }),
@@ -133,6 +135,11 @@ impl Module {
     /// Returns whether the module exports `ssc_post_upgrade`.
     pub fn has_post_upgrade(&self) -> bool {
         self.post_upgrade_index.is_some()
+    }
+
+    /// Returns whether the module imports `get_device`.
+    pub fn can_read_device(&self) -> bool {
+        self.can_read_device
     }
 
     /// Returns the content of the custom section `ssc_interface`, which is not validated beyond being UTF-8.

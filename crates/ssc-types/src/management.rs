@@ -240,19 +240,19 @@ pub struct KeyBinding {
     pub call_digest: Digest,
     /// The device that signed it, or `None` for the account key.
     pub device: Option<PublicKey>,
-    /// When it last called `get_device`.
+    /// Whether it called `get_device`.
     pub device_use: DeviceUse,
 }
 
-/// When an invocation last called `get_device`.
+/// Whether an invocation has called `get_device`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceUse {
     /// It did not.
     Never,
-    /// In its first transaction.
-    BeforeAwait,
-    /// In a later transaction.
-    AfterAwait,
+    /// It did, and had one transaction, whose written storage fields and called methods have this digest.
+    WithoutAwait(Digest),
+    /// It did, before or after an await.
+    WithAwait,
 }
 
 /// A certified read of what a group knows about the services that the sender may manage.

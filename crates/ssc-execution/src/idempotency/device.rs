@@ -1,53 +1,44 @@
 //! Whether a device gets the outcome that is stored under a key of its account.
 //!
-//! A service refuses a device inside its methods, and a retry does not run them. So the retry of a device makes a
-//! *trial*: it runs the first transaction of the method and discards it. If the trial reads the device, it is compared
-//! with trials for the account key and for the first signer. Only a difference is a refusal, because the effects of the
-//! first update may make the method fail for everybody.
+//! A service refuses a device inside its methods, and a retry does not run them. So if the service can see devices, a
+//! device that did not sign the first update gets the outcome only on evidence that the service admits it. The evidence is a
+//! *trial*: the first transaction of the method, which is then discarded. A trial that awaits, fails or changes nothing
+//! is no evidence, unless it has the stored outcome itself.
+//!
+//! The service has produced the outcome for the first signer, so that device loses it only on evidence of a refusal.
+
+use std::collections::BTreeSet;
 
 use ssc_runtime::{End, Entry, Transaction};
-use ssc_types::{CallOutcome, Caller, DeviceUse, FailureReason, MethodCall, PublicKey, ServiceName, StateWrite};
+use ssc_types::{
+    CallOutcome, Caller, DeviceUse, Digest, Domain, FailureReason, MethodCall, PublicKey, ServiceName, StateWrite,
+};
 
 use super::{KeyRecord, KeyReference};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
-use crate::host::TransactionState;
+use crate::host::{Effects, TransactionState};
 use crate::invocation::Slots;
-use crate::keys::{Key, read_record};
+use crate::keys::read_record;
 use crate::services::Service;
 use crate::task::CallPayload;
 use crate::transaction::build_failure;
 
 /// What a discarded transaction would have done.
-#[derive(Default)]
+#[derive(PartialEq)]
 struct Trial {
-    has_read_device: bool,
+    device_use: DeviceUse,
     /// `None` if it suspended.
     outcome: Option<CallOutcome>,
     has_effects: bool,
-    written_keys: Vec<Key>,
     calls: Vec<(ServiceName, CallPayload)>,
-}
-
-impl Trial {
-    /// Returns whether the service treats the signer of this trial like that of `other`.
-    fn is_treated_like(&self, other: &Self) -> bool {
-        match (self.has_effects, other.has_effects) {
-            (false, false) => self.outcome == other.outcome,
-            (true, true) => {
-                self.calls == other.calls && (self.outcome == other.outcome || self.written_keys == other.written_keys)
-            }
-            // A refusal may also have an effect, such as a record of the attempt.
-            (true, false) | (false, true) => false,
-        }
-    }
 }
 
 /// Returns the outcome of a retry whose device does not get the stored one. It is no rejection, since the update ran.
 pub fn build_withheld_outcome() -> CallOutcome {
-    let message = "an update with this idempotency key has run, but the service does not admit this device to its \
-                   outcome; send it again with the account key";
+    let message = "an update with this idempotency key has run, but its outcome is withheld, because the service may \
+                   refuse this device; send it again with the account key";
     build_failure(FailureReason::Aborted, true, message.into())
 }
 
@@ -64,24 +55,46 @@ impl BlockContext<'_> {
         if device.is_none() {
             return Ok(true);
         }
-        // Where trials cannot tell, only the device that has sent the first update gets its outcome.
         let (first_device, first_use) = (record.binding.device, record.binding.device_use);
         let is_first_signer = device == first_device;
-        let trial = self.run_trial(service, call, account, device)?;
-        if !trial.has_read_device {
+        self.charge_module_load(service.module_id)?;
+        if !self.modules.load_module(self.tree, service.module_id)?.1.can_read_device() {
             return Ok(is_first_signer || first_use == DeviceUse::Never);
         }
+        let trial = self.run_trial(service, call, account, device)?;
         if trial.outcome.is_some() && trial.outcome.as_ref() == record.get_outcome() {
             return Ok(true);
         }
         if is_first_signer {
-            return Ok(trial.has_effects || trial.is_treated_like(&self.run_trial(service, call, account, None)?));
+            // The effects of the first update may make the method fail for every signer.
+            return Ok(trial.device_use == DeviceUse::Never
+                || trial.outcome.is_none()
+                || (trial.has_effects && trial.device_use == first_use)
+                || trial == self.run_trial(service, call, account, None)?);
         }
-        Ok(first_use != DeviceUse::AfterAwait
-            && trial.is_treated_like(&self.run_trial(service, call, account, None)?)
-            && (trial.has_effects
-                || first_device.is_none()
-                || trial.is_treated_like(&self.run_trial(service, call, account, first_device)?)))
+        // A refusal may also commit, for example a record of the attempt.
+        Ok(trial.outcome.is_some()
+            && trial.has_effects
+            && trial.device_use == first_use
+            && trial == self.run_trial(service, call, account, None)?
+            && (first_device.is_none() || trial == self.run_trial(service, call, account, first_device)?))
+    }
+
+    /// Returns the use of the device by the last transaction, which has `effects`.
+    pub fn classify_device_use(&self, effects: &Effects, has_effects: bool, has_await: bool) -> DeviceUse {
+        match (effects.has_read_device.get(), has_await) {
+            (false, _) => DeviceUse::Never,
+            (true, true) => DeviceUse::WithAwait,
+            // A worker does not keep the writes of a discarded transaction.
+            (true, false) if !has_effects => DeviceUse::WithoutAwait(Digest::default()),
+            (true, false) => {
+                // The SDK starts each key with the name of its field and a zero byte.
+                let keys = self.state.service_states.iter_written_keys(&effects.storage);
+                let fields = BTreeSet::from_iter(keys.filter_map(|key| key.split(|byte| *byte == 0).next()));
+                let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
+                DeviceUse::WithoutAwait(Digest::hash_value(Domain::IdempotentCall, &(fields, methods)))
+            }
+        }
     }
 
     /// Frees the key of an update that has just run, if it had no effect only because of its device.
@@ -113,7 +126,9 @@ impl BlockContext<'_> {
     ) -> Result<Trial, ExecutionError> {
         self.charge_module_load(service.module_id)?;
         let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
-        let Some(method) = module.find_method(method.as_str()) else { return Ok(Trial::default()) };
+        let Some(method) = module.find_method(method.as_str()) else {
+            return Ok(Trial { device_use: DeviceUse::Never, outcome: None, has_effects: false, calls: Vec::new() });
+        };
         let caller =
             device.map_or(Caller::User(account), |device| Caller::Device { account, device: Box::new(device) });
         let mut slots = Slots::default();
@@ -135,10 +150,9 @@ impl BlockContext<'_> {
             End::Suspended { .. } => (None, true),
         };
         let trial = Trial {
-            has_read_device: effects.has_read_device.get(),
+            device_use: self.classify_device_use(effects, has_effects, outcome.is_none()),
             outcome,
             has_effects,
-            written_keys: self.state.service_states.list_written_keys(&effects.storage),
             calls: effects.calls.iter().map(|call| (call.service.clone(), call.payload.clone())).collect(),
         };
         self.discard_effects(transaction, 0);

@@ -7,10 +7,14 @@
 //! An eighth of the limit is a *reserve* on top of it, in equal parts for the *known* accounts. An account becomes known
 //! by a keyed update with effects while the share is not contended. Whatever fresh accounts do, it keeps its part.
 //!
+//! Another eighth is the *paced reserve* for all accounts. It is released at a constant rate over the retention period, so
+//! fresh accounts cannot use it up in advance.
+//!
 //! Records expire in the state tree without a write, so they are counted in buckets that expire with them.
 
 use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, StateError, StateWrite, Timestamp, codec};
 
+use super::pace::Pace;
 use super::{GROUP_ID, KeyReference, Section};
 use crate::context::BlockContext;
 use crate::expiring_usage::ExpiringUsage;
@@ -54,7 +58,8 @@ impl BlockContext<'_> {
     pub(super) fn refuse_new_key(&mut self, key: &KeyReference) -> Result<Option<CallOutcome>, StateError> {
         let usage = self.read_usage(key)?;
         let has_capacity = self.fits_share(&usage, RECORD_OVERHEAD_BYTES)
-            || (self.is_known_account(key)? && self.fits_reserve(&usage, RECORD_OVERHEAD_BYTES)?);
+            || (self.is_known_account(key)? && self.fits_reserve(&usage, RECORD_OVERHEAD_BYTES)?)
+            || self.fits_paced_reserve(key.service_id, &usage)?;
         Ok((!has_capacity).then(|| self.build_capacity_failure(&usage, false, "the idempotency key cannot be kept")))
     }
 
@@ -86,6 +91,11 @@ impl BlockContext<'_> {
             self.register_account(key.service_id, &key.account, usage.account.is_none())?;
         }
         let bytes = RECORD_OVERHEAD_BYTES + measure_outcome(&outcome);
+        if !(self.fits_share(&usage, bytes) || (self.is_known_account(key)? && self.fits_reserve(&usage, bytes)?)) {
+            for pace in self.list_paces(key.service_id) {
+                pace.consume_bytes(self.tree, bytes)?;
+            }
+        }
         for counter in [usage.service, usage.group].into_iter().chain(usage.account) {
             self.increase_counter(counter, bytes, self.limits.idempotency_retention_ms);
         }
@@ -181,7 +191,23 @@ impl BlockContext<'_> {
         let account_count = self.read_counter(Section::KnownAccountCount.build_key(GROUP_ID, &[]))?.get_total();
         let account_bytes = usage.account.as_ref().map_or(0, Counter::get_total) + bytes;
         Ok(account_bytes <= self.get_reserve_bytes() / account_count.max(1)
-            && usage.group.get_total() + bytes <= self.limits.max_idempotency_bytes + self.get_reserve_bytes())
+            && usage.group.get_total() + bytes <= self.limits.max_idempotency_bytes + 2 * self.get_reserve_bytes())
+    }
+
+    /// Returns whether, with a new key, an account counts no more than the paced reserve has available.
+    fn fits_paced_reserve(&mut self, service_id: u64, usage: &Usage) -> Result<bool, StateError> {
+        let [service, group] = self.list_paces(service_id).map(|pace| pace.consume_bytes(self.tree, 0));
+        Ok(usage.account.as_ref().map_or(0, Counter::get_total) + RECORD_OVERHEAD_BYTES <= service?.min(group?))
+    }
+
+    /// Returns the pace of a service, which has half the rate of the group, and that of the group.
+    fn list_paces(&self, service_id: u64) -> [Pace; 2] {
+        [(service_id, 2), (GROUP_ID, 1)].map(|(id, divisor)| Pace {
+            key: Section::PacedBytes.build_key(id, &[]),
+            period_bytes: self.get_reserve_bytes() / divisor,
+            period_ms: self.limits.idempotency_retention_ms,
+            time: self.get_retention_time(),
+        })
     }
 
     fn build_capacity_failure(&self, usage: &Usage, has_committed: bool, subject: &str) -> CallOutcome {

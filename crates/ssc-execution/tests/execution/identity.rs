@@ -239,3 +239,25 @@ fn full_table_refuses_new_keys_and_evicts_none() {
     assert_eq!(decode_reply::<u64>(&run_from_account(&mut cluster, 15, "k", &call)), 16);
     cluster.finish_test();
 }
+
+#[test]
+fn flood_of_fresh_accounts_blocks_first_time_users_only_while_it_lasts() {
+    let limits = Limits { max_idempotency_bytes: 32 << 10, ..build_limits() };
+    let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
+    let call = build_call(&service, "append", ("x",));
+    let outcomes = Vec::from_iter((0..130).map(|index| run_from_account(&mut cluster, index, "k", &call)));
+    assert_eq!(expect_failure(&outcomes[129]), (FailureReason::StorageFull, false));
+    let line_count = cluster.list_lines(&service).len() as u64;
+    // With this limit, the service gains room for one key per 1.5 hours.
+    for index in 1..=8 {
+        cluster.time = cluster.time.add_ms(2 * HOUR_MS);
+        for _ in 0..2 {
+            let outcome = run_from_account(&mut cluster, 130 + index, "k", &call);
+            assert_eq!(decode_reply::<u64>(&outcome), line_count + u64::from(index));
+        }
+    }
+    (140..150).for_each(|index| _ = run_from_account(&mut cluster, index, "k", &call));
+    assert_eq!(cluster.list_lines(&service).len() as u64, line_count + 10);
+    assert_eq!(run_from_account(&mut cluster, 0, "k", &call), outcomes[0]);
+    cluster.finish_test();
+}

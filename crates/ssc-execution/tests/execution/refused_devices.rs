@@ -37,7 +37,7 @@ fn run_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> R
 
 #[test]
 fn refused_device_gets_no_stored_reply() {
-    for method in EARLY_CHECKS.into_iter().chain(["refuse_after_funds_check", "refuse_after_await"]) {
+    for method in EARLY_CHECKS.into_iter().chain(["refuse_after_funds_check", "refuse_after_await", "read_before_await"]) {
         for first_signer in [PHONE, ACCOUNT_KEY] {
             let mut cluster = start_cluster();
             run_from(&mut cluster, TABLET, "report_own_loss");
@@ -57,6 +57,10 @@ fn refused_device_gets_no_stored_reply() {
 fn other_device_gets_the_reply_and_the_first_one_loses_it_when_it_is_refused() {
     for method in EARLY_CHECKS {
         let mut cluster = start_cluster();
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
+        // An error for a lack of funds is no evidence that the device is admitted.
+        assert_eq!(expect_failure(&run_from(&mut cluster, LAPTOP, method)), WITHHELD, "{method}");
+        run_from(&mut cluster, ACCOUNT_KEY, "add_funds");
         for device in [PHONE, LAPTOP] {
             assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
         }
@@ -74,6 +78,19 @@ fn refused_device_cannot_occupy_a_key() {
         run_from(&mut cluster, TABLET, "report_own_loss");
         assert_ne!(run_from(&mut cluster, TABLET, method), PAID);
         assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn device_that_is_refused_like_every_other_signer_gets_no_stored_reply() {
+    for method in ["admit_phone_once", "admit_phone_once_and_record_attempts"] {
+        let mut cluster = start_cluster();
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
+        assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, method)), WITHHELD, "{method}");
+        for device in [PHONE, ACCOUNT_KEY] {
+            assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
+        }
         cluster.finish_test();
     }
 }
