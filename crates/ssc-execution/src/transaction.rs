@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodCall, MethodName, RejectionReason,
-    ServiceName, StateWrite,
+    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodCall, MethodName, RejectionReason, ServiceName,
+    StateWrite,
 };
 
 use crate::ExecutionError;

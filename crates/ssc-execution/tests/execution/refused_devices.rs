@@ -37,7 +37,9 @@ fn run_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> R
 
 #[test]
 fn refused_device_gets_no_stored_reply() {
-    for method in EARLY_CHECKS.into_iter().chain(["refuse_after_funds_check", "refuse_after_await", "read_before_await"]) {
+    for method in
+        EARLY_CHECKS.into_iter().chain(["refuse_after_funds_check", "refuse_after_await", "read_before_await"])
+    {
         for first_signer in [PHONE, ACCOUNT_KEY] {
             let mut cluster = start_cluster();
             run_from(&mut cluster, TABLET, "report_own_loss");
