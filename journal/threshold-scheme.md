@@ -138,6 +138,19 @@ would save most, but it needs no second path through consensus.
 
 A resumed snapshot holds nonces whose commitments are published, and no fresh randomness can change those. Deterministic
 nonces are not secure in FROST. A challenge to the peers before each share would detect a resumption, for a round trip per block.
-Linux gives an unprivileged process no portable notice of a resumed virtual machine. So a signer discards its nonces when either
-clock moves by more than 2 s between two inputs. That covers process snapshots and machines whose clock follows the host, and
-costs one batch of commitments after an idle period. A machine that resumes with frozen clocks remains an assumption.
+So a signer checks three signals at each input, and discards its nonces on any of them.
+
+| Signal | Covers | Cost |
+|---|---|---|
+| Either clock moves by more than 2 s | Process snapshots, and machines whose clock follows the host | One batch of commitments after an idle period |
+| The kernel reseeds its generator | Machines with a VM generation ID, from Linux 6.11, without any privilege | One batch a minute, at the regular reseed |
+| The counters on the page of `/dev/vmclock0` change | Machines with that device, if the replica may read it | Two loads |
+
+The driver of the generation ID exports no counter, and its uevent was removed again. But its reseed invalidates the states of
+`getrandom` in the vDSO. Two copies of one state return equal bytes until then, so the check needs no knowledge of their layout.
+That signal follows an interrupt, so a request that is handled in the first moments after the resumption can precede it. The VMClock
+page changes before the machine runs, and has no such window.
+
+Without either device, the resumed machine has the same memory, clocks and registers as the original. Any check gives the same
+result in both, so no process can do better. The tests use a file in place of the device and a zeroed state in place of the reseed.
+No real snapshot was resumed.

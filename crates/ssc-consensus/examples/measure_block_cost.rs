@@ -36,7 +36,7 @@ impl Group {
                 None,
                 safety,
                 Vec::new(),
-                RandomSource::OperatingSystem,
+                RandomSource::OperatingSystem(|| 0),
                 Now::default(),
             )
         });

@@ -423,7 +423,7 @@ impl Consensus {
             self.exclude_wait(now.monotonic.saturating_sub(self.now.monotonic));
         }
         let previous = std::mem::replace(&mut self.now, now);
-        for attempt_id in self.signer.discard_nonces_after_gap(previous, now) {
+        for attempt_id in self.signer.discard_copied_nonces(previous, now) {
             self.send_share(attempt_id, None);
         }
     }

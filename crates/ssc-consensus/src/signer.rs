@@ -28,6 +28,8 @@ pub(crate) struct Signer {
     /// Whether the leader has been sent commitments in this view and on this connection.
     pub has_sent_commitments: bool,
     generator: RandomSource,
+    /// The memory generation of `generator` at the last input.
+    memory_generation: u64,
     /// Nonces whose commitments the leader has been sent, oldest first.
     committed_nonces: VecDeque<SigningNonce>,
     /// Nonces whose commitments have not left this replica.
@@ -40,6 +42,7 @@ impl Signer {
             key_share,
             pending_requests: Vec::new(),
             has_sent_commitments: false,
+            memory_generation: generator.get_memory_generation(),
             generator,
             committed_nonces: VecDeque::new(),
             spare_nonces: Vec::new(),
@@ -56,9 +59,14 @@ impl Signer {
 
     /// Discards all nonces if another copy of this process may have used them between the inputs at `previous` and at
     /// `now`, and returns the attempt IDs of the requests that owned some.
-    pub fn discard_nonces_after_gap(&mut self, previous: Now, now: Now) -> Vec<u64> {
+    ///
+    /// The input is in memory by now, so two copies that are made after this check compute the same share from it.
+    pub fn discard_copied_nonces(&mut self, previous: Now, now: Now) -> Vec<u64> {
         let monotonic_gap_ms = now.monotonic.abs_diff(previous.monotonic).as_millis() as u64;
-        if monotonic_gap_ms.max(now.wall.0.abs_diff(previous.wall.0)) <= MAX_INPUT_GAP_MS {
+        let generation = self.generator.get_memory_generation();
+        if std::mem::replace(&mut self.memory_generation, generation) == generation
+            && monotonic_gap_ms.max(now.wall.0.abs_diff(previous.wall.0)) <= MAX_INPUT_GAP_MS
+        {
             return Vec::new();
         }
         let attempt_ids = self.pending_requests.iter().map(|pending| pending.request.attempt_id).collect();

@@ -6,7 +6,8 @@ use rand_chacha::rand_core::{CryptoRng, OsRng, RngCore, SeedableRng, TryRngCore,
 /// A cryptographic random generator.
 pub enum RandomSource {
     /// Asks the operating system for every value, so a copy of the process's memory does not repeat later values.
-    OperatingSystem,
+    /// The function provides [`Self::get_memory_generation`].
+    OperatingSystem(fn() -> u64),
     /// A reproducible stream, for simulations and tests. Two signers with one stream reveal their key share.
     Seeded(Box<ChaCha20Rng>),
 }
@@ -17,10 +18,18 @@ impl RandomSource {
         Self::Seeded(Box::new(ChaCha20Rng::from_seed(seed)))
     }
 
+    /// Returns a number that changes when a copy of this process may hold the values that were drawn so far.
+    pub fn get_memory_generation(&self) -> u64 {
+        match self {
+            Self::OperatingSystem(get_generation) => get_generation(),
+            Self::Seeded(_) => 0,
+        }
+    }
+
     /// Returns an independent source of the same kind.
     pub fn derive_source(&mut self) -> Self {
         match self {
-            Self::OperatingSystem => Self::OperatingSystem,
+            Self::OperatingSystem(get_generation) => Self::OperatingSystem(*get_generation),
             Self::Seeded(generator) => Self::Seeded(Box::new(ChaCha20Rng::from_rng(generator))),
         }
     }
@@ -37,7 +46,9 @@ impl RngCore for RandomSource {
 
     fn fill_bytes(&mut self, bytes: &mut [u8]) {
         match self {
-            Self::OperatingSystem => OsRng.try_fill_bytes(bytes).expect("the operating system provides random bytes"),
+            Self::OperatingSystem(_) => {
+                OsRng.try_fill_bytes(bytes).expect("the operating system provides random bytes")
+            }
             Self::Seeded(generator) => generator.fill_bytes(bytes),
         }
     }
@@ -53,7 +64,8 @@ mod tests {
     fn only_a_seeded_source_repeats_its_values() {
         let draw_value = |mut source: RandomSource| source.derive_source().next_u64();
         assert_eq!(draw_value(RandomSource::from_seed([1; 32])), draw_value(RandomSource::from_seed([1; 32])));
-        assert_ne!(draw_value(RandomSource::OperatingSystem), draw_value(RandomSource::OperatingSystem));
-        assert!(matches!(RandomSource::OperatingSystem.derive_source(), RandomSource::OperatingSystem));
+        let create_source = || RandomSource::OperatingSystem(|| 7);
+        assert_ne!(draw_value(create_source()), draw_value(create_source()));
+        assert_eq!(create_source().derive_source().get_memory_generation(), 7);
     }
 }

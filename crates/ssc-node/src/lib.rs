@@ -25,6 +25,7 @@ mod ports;
 mod process;
 mod registry;
 mod replay;
+mod snapshot_detector;
 mod threads;
 
 pub use arguments::{HostArguments, NodeArguments, parse_replica_id};

@@ -199,7 +199,8 @@ fn open_replica(
     // The process that held the directory may have stored a secret or a share since the key file was first read.
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;
-    Replica::open(config, Arc::new(file_system), ssc_crypto::RandomSource::OperatingSystem, clock.read_time())
+    let random_source = ssc_crypto::RandomSource::OperatingSystem(crate::snapshot_detector::get_memory_generation);
+    Replica::open(config, Arc::new(file_system), random_source, clock.read_time())
         .map_err(|error| NodeError::from_replica(error, |error| FileError::new(data_path, error).into()))
 }
 

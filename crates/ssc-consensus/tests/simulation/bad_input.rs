@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ssc_consensus::*;
-use ssc_crypto::NonceCommitment;
+use ssc_crypto::{NonceCommitment, RandomSource};
 use ssc_types::{Bytes, Digest, GroupId, Header, MemberIndex, View};
 
 use crate::cluster::Cluster;
@@ -207,8 +207,20 @@ fn nonces_end_when_a_snapshot_is_resumed_at_another_time() {
     }
 }
 
+#[test]
+fn nonces_end_when_a_snapshot_is_resumed_with_its_old_clocks() {
+    assert_nonces_end(|_| MEMORY_GENERATION.set(MEMORY_GENERATION.get() + 1));
+}
+
+thread_local!(static MEMORY_GENERATION: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+
 fn assert_nonces_end(interrupt: impl FnOnce(&mut Fixture)) {
     let mut fixture = Fixture::new();
+    let cluster = &mut fixture.cluster;
+    cluster.nodes[TARGET].create_random_source = |_| RandomSource::OperatingSystem(|| MEMORY_GENERATION.get());
+    cluster.stop_node(TARGET, cluster.nodes[TARGET].log.len());
+    cluster.start_node(TARGET);
+    assert!(cluster.run_until(std::time::Duration::from_secs(1), |cluster| cluster.is_active(TARGET)));
     let block = fixture.build_block(0, (&fixture.root).into(), 0);
     fixture.propose(&block, None).unwrap();
     fixture.prepare(&block, None);

@@ -10,7 +10,7 @@ use ssc_consensus::{
     Action, Block, Consensus, ConsensusConfig, ConsensusSettings, ConsensusStatus, MAX_UNCERTIFIED_BLOCKS, Message,
     Phase, Rank, Recipient,
 };
-use ssc_crypto::{RandomSource, ReplicaKeys, deal_cluster};
+use ssc_crypto::{ReplicaKeys, deal_cluster};
 use ssc_types::{Bytes, Certificate, GroupId, Header, Height, MemberIndex, Now, Registry, Timestamp, codec};
 
 use crate::byzantine::Behaviour;
@@ -126,7 +126,7 @@ impl Cluster {
         let blocks = node.iter_stored_blocks().filter(|block| block.height > root.height).cloned().collect();
         node.start_count += 1;
         node.pause_end = Duration::ZERO;
-        let generator = RandomSource::from_seed(self.generator.random());
+        let generator = (node.create_random_source)(self.generator.random());
         node.process = Some(Process {
             consensus: Consensus::new(config, &root, certificate, safety, blocks, generator, now),
             held_messages: Default::default(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_consensus::{Block, Consensus, Message, Recipient, SafetyRecord};
+use ssc_crypto::RandomSource;
 use ssc_types::{Certificate, Digest, Header, Height, MemberIndex};
 
 use crate::byzantine::Behaviour;
@@ -36,6 +37,7 @@ pub struct Node {
     /// Whether its disk was replaced by an older copy, which counts as a fault for the rest of the run.
     pub is_rolled_back: bool,
     pub clock_offset_ms: i64,
+    pub create_random_source: fn([u8; 32]) -> RandomSource,
     pub pause_end: Duration,
     pub extra_execution_time: Duration,
     /// If it is not zero, the execution of a block takes this long, and the node handles no input meanwhile.
@@ -56,6 +58,7 @@ impl Node {
             behaviour,
             is_rolled_back: false,
             clock_offset_ms: 0,
+            create_random_source: RandomSource::from_seed,
             pause_end: Duration::ZERO,
             extra_execution_time: Duration::ZERO,
             blocking_execution_time: Duration::ZERO,
