@@ -109,3 +109,9 @@ Half the pause gave 349, 456, 250 and 296 ms at 5 groups. On 7 cores of their ow
 from 8.5, 11.7 and 11.8 ms to 7.3, 8.3 and 8.4 ms on one machine. On a 32-core machine it did not.
 
 Followers also verify the batches of a block in one call instead of six. That was not measured by itself.
+
+## Blocks that are full of fuel
+
+Seed 3264 at `afbe57a` missed the deadline of 120 s with 108 operations unanswered. It drew one service, a `max_block_fuel` of
+34,245, a delay of 27 ms and crowded cores. The group certified 2.7 blocks/s with a pause of 100 ms after each, because the pacer
+sized a block by its batches alone. Fuel now counts too, and a block that leaves a backlog counts as full.

@@ -58,7 +58,4 @@ on several. The simulator passed the seeds 1000..1600, 4000..5000, 5000..6200 an
   also signs votes and timeouts in every epoch, so only replacing the member ends the exposure.
 - Between the execution of a stream repair and its certificate, a replica can serve messages of the new generation under an
   old head. The destination refuses them. This is by reading.
-- Seed 3264 at `afbe57a` missed the deadline of 120 s with 108 operations unanswered. It drew one service, a `max_block_fuel`
-  of 34,245, a delay of 27 ms and crowded cores. The group kept certifying 2.7 blocks/s, with a pause of 100 ms after each,
-  because the pacer sizes a block by its batches and not by its fuel.
 - The value codec, the SDK, the gateway, the rest of the clients, the conversions of the migration and the new state sync were not read.

@@ -11,7 +11,7 @@ use ssc_types::{ClusterId, GroupId, MonotonicTime, RequestId};
 use crate::admission::BatchedRequests;
 use crate::batch::{Batch, collect_statements, estimate_cost_us};
 use crate::request_queue::QueuedRequest;
-use crate::waiters::Waiter;
+use crate::waiters::{ServiceHash, Waiter};
 
 pub(crate) struct OwnBatchJob {
     pub cluster: ClusterId,
@@ -25,6 +25,7 @@ pub(crate) struct OwnBatchJob {
 
 pub(crate) struct CheckedRequest {
     pub id: RequestId,
+    pub service: Option<ServiceHash>,
     pub waiter: Waiter,
     pub admission_time: MonotonicTime,
     pub is_valid: bool,
@@ -48,7 +49,8 @@ impl OwnBatchJob {
         let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
         let size = requests.iter().map(|queued| queued.size).sum();
         let split_request = |QueuedRequest { id, waiter, admission_time, request, .. }| {
-            (CheckedRequest { id, waiter, admission_time, is_valid: false }, (id, request))
+            let service = ServiceHash::from_action(&request.action);
+            (CheckedRequest { id, service, waiter, admission_time, is_valid: false }, (id, request))
         };
         let (mut checked_requests, requests): (Vec<_>, _) = requests.into_iter().map(split_request).unzip();
         let mut payload = Payload { requests, slices, ..Payload::default() };

@@ -27,6 +27,8 @@ const GRACE_PAUSE_DIVISOR: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
 const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
+/// The fuel that guests use in about a microsecond.
+const FUEL_PER_US: u64 = 2000;
 
 #[derive(Default)]
 struct NewestBlock {
@@ -51,6 +53,8 @@ pub(crate) struct Pacer {
     commit_latency: MovingAverage,
     /// The smoothed estimated cost of the batches of a block.
     block_cost: MovingAverage,
+    /// The same for its guests.
+    guest_cost: MovingAverage,
     cpu_contention: f64,
     pause: Duration,
 }
@@ -114,6 +118,12 @@ impl Pacer {
 
     pub fn observe_block_cost(&mut self, cost_us: u64) {
         self.block_cost.add_sample(Duration::from_micros(cost_us));
+    }
+
+    /// Records an applied block. One that leaves a backlog is full, however little fuel the limits allow it.
+    pub fn observe_execution(&mut self, fuel: u64, has_backlog: bool) {
+        let cost = if has_backlog { 2 * UNPAUSED_BLOCK_COST } else { Duration::ZERO };
+        self.guest_cost.add_sample(cost.max(Duration::from_micros(fuel / FUEL_PER_US)));
     }
 
     /// Records that `member` has sent its batch, if it has one, for the block after `height`.
@@ -183,8 +193,8 @@ impl Pacer {
 
     /// Moves the pause of the leader halfway to its target.
     pub fn update_pause(&mut self) {
-        let size_factor =
-            (2.0 - 2.0 * self.block_cost.get_mean().div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
+        let cost = self.block_cost.get_mean().max(self.guest_cost.get_mean());
+        let size_factor = (2.0 - 2.0 * cost.div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
         self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(self.cpu_contention * size_factor)) / 2);
     }
 }
@@ -253,13 +263,21 @@ mod tests {
 
     #[test]
     fn pause_follows_the_commit_latency_only_under_contention_and_for_small_blocks() {
-        for (contention, cost_us, expected_ms) in [(0.0, 0, 0), (0.5, 0, 10), (1.0, 4000, 20), (1.0, 11_000, 0)] {
+        for (contention, cost_us, fuel, has_backlog, expected_ms) in [
+            (0.0, 0, 0, false, 0),
+            (0.5, 0, 0, false, 10),
+            (1.0, 4000, 30_000, false, 20),
+            (1.0, 11_000, 0, false, 0),
+            (1.0, 0, 30_000_000, false, 0),
+            (1.0, 0, 30_000, true, 0),
+        ] {
             let mut pacer = Pacer::default();
             pacer.set_cpu_contention(contention);
             for height in 1..200 {
                 pacer.observe_block(height * START, height.into());
                 pacer.observe_commit(height * START + 20 * MILLISECOND + MILLISECOND / 2, height.into());
                 pacer.observe_block_cost(cost_us);
+                pacer.observe_execution(fuel, has_backlog);
                 pacer.update_pause();
             }
             assert_eq!(pacer.get_pause().as_millis(), expected_ms);

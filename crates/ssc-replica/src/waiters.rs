@@ -1,13 +1,16 @@
 //! Clients that wait for the certified outcome of a request.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map;
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_execution::{ExecutedBlock, Lease};
 use ssc_types::{
-    CallOutcome, CertifiedReplies, DurationHistogram, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply,
+    Action, CallOutcome, CertifiedReplies, DurationHistogram, MAX_FRAME_BYTES, MAX_PAYLOAD_BYTES, MonotonicTime, Reply,
     RequestId, RequestOutcome, RequestTag, ServerMessage, Signature,
 };
 
@@ -25,6 +28,9 @@ const REPLY_OVERHEAD_BYTES: usize = 1024;
 
 const _: () = assert!(FULL_MESSAGE_BYTES + 2 * MAX_PAYLOAD_BYTES < MAX_FRAME_BYTES);
 
+/// Its random seed keeps clients from choosing names that collide.
+static SERVICE_HASHER: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
+
 /// Where the answer to a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Waiter {
@@ -36,11 +42,39 @@ struct Entry {
     waiters: SmallVec<[Waiter; 1]>,
     /// When the newest waiter was admitted.
     admission_time: MonotonicTime,
+    service: Option<ServiceHash>,
+}
+
+/// Identifies the service of an update. Reads are answered in their block, so they need no share.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct ServiceHash(u64);
+
+impl ServiceHash {
+    pub fn from_action(action: &Action) -> Option<Self> {
+        let Action::Update(call) = action else { return None };
+        Some(Self(SERVICE_HASHER.hash_one(&call.service)))
+    }
+}
+
+/// The number of entries of each service that has any.
+#[derive(Default)]
+struct ServiceCounts(HashMap<ServiceHash, usize>);
+
+impl ServiceCounts {
+    fn remove_entry(&mut self, entry: &Entry) {
+        if let Some(hash_map::Entry::Occupied(mut count)) = entry.service.map(|service| self.0.entry(service)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Waiters {
     entries: HashMap<RequestId, Entry>,
+    service_counts: ServiceCounts,
 }
 
 impl Waiters {
@@ -48,10 +82,28 @@ impl Waiters {
         self.entries.len()
     }
 
+    /// Returns whether the service of `action` holds fewer of the `max_count` entries than are unused.
+    pub fn has_service_capacity(&self, action: &Action, max_count: usize) -> bool {
+        let unused_count = max_count.saturating_sub(self.get_count());
+        let count_entries = || self.service_counts.0.get(&ServiceHash::from_action(action)?).copied();
+        self.get_count() < unused_count || count_entries().unwrap_or(0) < unused_count
+    }
+
     /// Registers `waiter`, which has supplied the request `id` with a valid signature. Returns the waiter that it
     /// displaces, if the request has too many.
-    pub fn insert(&mut self, admission_time: MonotonicTime, id: RequestId, waiter: Waiter) -> Option<Waiter> {
-        let entry = self.entries.entry(id).or_insert_with(|| Entry { waiters: SmallVec::new(), admission_time });
+    pub fn insert(
+        &mut self,
+        admission_time: MonotonicTime,
+        id: RequestId,
+        service: Option<ServiceHash>,
+        waiter: Waiter,
+    ) -> Option<Waiter> {
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            if let Some(service) = service {
+                *self.service_counts.0.entry(service).or_default() += 1;
+            }
+            Entry { waiters: SmallVec::new(), admission_time, service }
+        });
         entry.admission_time = admission_time;
         if !entry.waiters.contains(&waiter) {
             entry.waiters.push(waiter);
@@ -67,9 +119,11 @@ impl Waiters {
     /// Removes the waiters whose lifetime is over at `now`, and returns them in a deterministic order.
     pub fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Waiter> {
         let expired = self.entries.extract_if(|_, entry| entry.admission_time + WAITER_LIFETIME <= now);
+        let expired = expired.inspect(|(_, entry)| self.service_counts.remove_entry(entry));
         let mut waiters: Vec<Waiter> = expired.flat_map(|(_, entry)| entry.waiters).collect();
         waiters.sort_unstable();
         self.entries.shrink_to(4 * self.entries.len() + 1024);
+        self.service_counts.0.shrink_to(self.entries.capacity());
         waiters
     }
 
@@ -93,6 +147,7 @@ impl Waiters {
         let mut replies: BTreeMap<ClientId, Vec<Reply>> = BTreeMap::new();
         for (leaf_index, (id, outcome)) in (0..).zip(block.replies.drain(..)) {
             let Some(entry) = self.entries.remove(&id) else { continue };
+            self.service_counts.remove_entry(&entry);
             durations.record_duration(now.saturating_sub(entry.admission_time));
             for Waiter { client, tag } in entry.waiters {
                 replies.entry(client).or_default().push(Reply { tag, leaf_index, outcome: outcome.clone() });
@@ -160,7 +215,7 @@ mod tests {
         let build_waiter = |tag| Waiter { client: ClientId(1), tag };
         let displaced: Vec<_> = [0, 0, 1, 2, 3, 4]
             .into_iter()
-            .filter_map(|tag| waiters.insert(Duration::ZERO, RequestId::default(), build_waiter(tag)))
+            .filter_map(|tag| waiters.insert(Duration::ZERO, RequestId::default(), None, build_waiter(tag)))
             .collect();
         assert_eq!(displaced, [build_waiter(0)]);
         assert_eq!(waiters.remove_expired(WAITER_LIFETIME / 2), []);
@@ -170,7 +225,7 @@ mod tests {
     #[test]
     fn waiters_expire_early_only_while_over_half_are_in_use() {
         let (mut waiters, waiter) = (Waiters::default(), Waiter { client: ClientId(1), tag: 0 });
-        waiters.insert(Duration::ZERO, RequestId::default(), waiter);
+        waiters.insert(Duration::ZERO, RequestId::default(), None, waiter);
         for (max_count, expected) in [(2, vec![]), (1, vec![waiter])] {
             let time = CONTENDED_WAITER_LIFETIME + waiters.compute_lifetime_reduction(max_count);
             assert_eq!(waiters.remove_expired(time), expected);

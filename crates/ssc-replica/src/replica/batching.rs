@@ -74,7 +74,9 @@ impl Replica {
         if self.clients.waiters.get_count() >= settings.max_waiter_count {
             return Err(DeclineReason::Overloaded { retry_after_ms: RETRY_AFTER_MS });
         }
-        if matches!(&request.action, Action::Update(call) if status.is_service_backlogged(&call.service)) {
+        if matches!(&request.action, Action::Update(call) if status.is_service_backlogged(&call.service))
+            || !self.clients.waiters.has_service_capacity(&request.action, settings.max_waiter_count)
+        {
             return Err(DeclineReason::ServiceOverloaded);
         }
         let flow = self.clients.assign_flow(now, waiter, request)?;
@@ -196,13 +198,13 @@ impl Replica {
     pub(super) fn handle_own_batch(&mut self, now: Now, result: OwnBatchResult) {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         self.clients.batch_job_count -= 1;
-        for CheckedRequest { id, waiter, admission_time, is_valid } in result.requests {
+        for CheckedRequest { id, service, waiter, admission_time, is_valid } in result.requests {
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
             } else if !self.availability.is_serving {
                 self.decline_request(waiter, DeclineReason::Unavailable);
-            } else if let Some(displaced) = self.clients.waiters.insert(admission_time, id, waiter) {
+            } else if let Some(displaced) = self.clients.waiters.insert(admission_time, id, service, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);
             }
         }

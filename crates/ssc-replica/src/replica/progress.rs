@@ -158,6 +158,8 @@ impl Replica {
 
     fn release_results(&mut self, now: Now, result: BlockResult, certificate: Option<Certificate>) {
         let BlockResult { mut block, segments } = result;
+        let fuel = block.statistics.fuel_used + block.statistics.query_fuel_used;
+        self.pacer.observe_execution(fuel, block.statistics.backlogged_service_count > 0);
         // A replay or a catch-up would show as a burst of load.
         if self.availability.is_serving {
             self.counters.inducted_message_count += block.statistics.inducted_message_count;
@@ -167,7 +169,7 @@ impl Replica {
             self.counters.discarded_error_count += block.statistics.discarded_error_count;
             self.counters.failed_timer_count += block.statistics.failed_timer_count;
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
-            self.counters.fuel_used += block.statistics.fuel_used + block.statistics.query_fuel_used;
+            self.counters.fuel_used += fuel;
             self.counters.transaction_count += block.statistics.transaction_count;
         }
         self.clients.admission.observe_backlog(block.statistics.backlogged_service_count);

@@ -235,6 +235,38 @@ fn a_flood_of_requests_displaces_neither_another_client_nor_another_service() {
 }
 
 #[test]
+fn a_service_without_outcomes_holds_at_most_half_of_the_waiters() {
+    let mut group = Group::start();
+    group.replicas[1].config.settings.max_waiter_count = 4;
+    let submit_update = |group: &mut Group, service: &str| {
+        let (now, mut request) = (group.get_now(), group.build_query(0));
+        let call = MethodCall { service: service.parse().unwrap(), ..request.action.get_call().unwrap().clone() };
+        request.action = ssc_types::Action::Update(call);
+        let ReplicaConfig { registry, keys, .. } = &group.replicas[1].config;
+        let sender = keys.identity.get_public_key();
+        request.authentication = Some(Authentication::new(sender, Default::default()));
+        let id = request.compute_id(registry.cluster, GroupId(0));
+        let signature = keys.identity.sign(&id.build_statement(registry.cluster, GroupId(0)));
+        request.authentication = Some(Authentication::new(sender, signature));
+        group.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+        group.run_until(SECOND / 20, |_| false);
+        group.client_messages.drain(..).find_map(|(_, message)| match message {
+            ServerMessage::Declined { reason, .. } => Some(reason),
+            _ => None,
+        })
+    };
+    for _ in 0..2 {
+        group.is_dropped = |_, _, message| matches!(message, PeerMessage::Consensus(Message::Vote { .. }));
+        let reasons = ["test/a", "test/a", "test/a", "test/b"].map(|service| submit_update(&mut group, service));
+        assert_eq!(reasons, [None, None, Some(DeclineReason::ServiceOverloaded), None]);
+        group.is_dropped = |_, _, _| false;
+        assert!(group.run_until(10 * SECOND, |group| !group.replicas[1].clients.has_unanswered_requests()));
+        group.client_messages.clear();
+        assert!(group.run_until(10 * SECOND, |group| group.replicas[1].pool.is_empty()));
+    }
+}
+
+#[test]
 fn a_repeated_digest_is_served_once() {
     let mut group = Group::start();
     let request = group.build_query(1 << 20);
