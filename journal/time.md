@@ -50,7 +50,32 @@ Only the last one was built. The numbers of the others are calculated.
 - The clients were part of the fault. A correction that they had learned during the step made their first update after it
   fail, and with one stepped group they alternated between two times.
 
-## What remains
+## Why C6 cannot hold across a restart with wrong clocks
 
-Timers fire early if replicas start with clocks that are ahead. A backward step within the hour after an outage takes
-block time back across that outage, and its correction then advances timers by the outage a second time.
+C6 asked that block time never decreases and is near the voters' clocks. Compare two runs. In the first, the group is down
+for 48 h. In the second, it restarts at once with clocks that are 48 h ahead, and they are corrected after 12 s.
+
+1. Disks, clocks and messages are the same in both runs until the correction, so no replica can tell them apart.
+2. The first run must certify a block without an operator. Its time is near the clocks. A delay of any length only moves the
+   correction in the second run.
+3. So the second run certifies a time that is 48 h ahead. After the correction, the next block has a lower time, or a time
+   that is far from the clocks, or does not exist for 48 h.
+
+The same argument makes timers fire early. Block time takes the first choice, because requests expire by it. C6 holds
+whenever the clocks of a quorum are right at its start and do not step.
+
+## The time of services
+
+Version 1 promised services a time that never decreases, and a sleep that advances it by its duration. Giving them block time
+broke both. They now get timer time.
+
+| Timer time after a correction | Why not |
+|---|---|
+| Continues at the full rate | It stays 48 h ahead for ever. A backward step after an outage also added that outage twice |
+| Stands still, or runs at half speed | Timers freeze, or take twice as long |
+| Never leads, because it is confirmed time | It is wrong for an hour after each real outage, which is far more common |
+| A lower bound per service that has read the time | Queries write nothing, and services pass times to each other |
+| **Runs 1/16 slower until block time reaches it** | Chosen. Timers are 7% late, and 48 h take 32 days |
+
+A service that prefers the right time to a monotonic one calls `get_block_time_ms()`. Start deadlines are converted to block
+time at the caller, because the leads of two groups differ.

@@ -18,15 +18,18 @@ use crate::keys::{Table, read_record};
 
 /// A longer interval between two blocks is a gap. It covers the heartbeat of an idle group and the clock skew.
 const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
+/// While timer time is ahead of block time, it omits one of this many milliseconds.
+const SLEW_PERIOD_MS: u64 = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GroupClock {
     /// The newest wall clock reading. A decrease below [`MIN_CLOCK_STEP_MS`] is ignored, so that a leader cannot
     /// accelerate the other times by alternating its readings.
     pub wall_time: Timestamp,
-    /// The time of headers and services, at which requests expire.
+    /// The time of headers, at which requests expire.
     pub block_time: Timestamp,
-    /// The time of timers and timeouts. It includes gaps, and continues when `block_time` is corrected.
+    /// The time of services, timers and timeouts. When `block_time` is corrected, it continues at a reduced rate until
+    /// `block_time` has reached it.
     pub timer_time: Timestamp,
     /// The time of all retention, and of the state tree. It excludes gaps.
     pub served_time: Timestamp,
@@ -72,7 +75,8 @@ impl GroupClock {
             TimeQuality::SteppedForward => self.wall_time.min(previous.block_time.add_ms(served_ms)),
             TimeQuality::Plausible | TimeQuality::Exact => self.wall_time,
         });
-        self.timer_time = previous.timer_time.add_ms(served_ms.max(self.block_time.get_ms_since(previous.block_time)));
+        let omitted_ms = self.served_time.0 / SLEW_PERIOD_MS - previous.served_time.0 / SLEW_PERIOD_MS;
+        self.timer_time = self.block_time.max(previous.timer_time.add_ms(served_ms - omitted_ms));
         let step_ms = reading.get_offset_ms(previous.wall_time);
         if is_backward_step || (quality == TimeQuality::SteppedForward && step_ms >= MIN_CLOCK_STEP_MS as i64) {
             self.last_step = (self.served_time, step_ms);
@@ -102,7 +106,7 @@ impl GroupClock {
         self.served_time.add_ms(expiry.get_ms_since(self.confirmed_time))
     }
 
-    /// Returns the block time at which `timer_time` is reached.
+    /// Returns the block time that is as far from the present as `timer_time`.
     pub fn convert_to_block_time(&self, timer_time: Timestamp) -> Timestamp {
         Timestamp(timer_time.0.saturating_sub(self.timer_time.get_ms_since(self.block_time)))
     }
@@ -117,7 +121,7 @@ impl GroupClock {
         if delay_ms == 0 { Timestamp(0) } else { self.wall_time.add_ms(delay_ms) }
     }
 
-    /// Returns the timer time of a next block with the plausible reading `wall_time`.
+    /// Returns an upper bound on the timer time of a next block with the plausible reading `wall_time`.
     pub fn estimate_timer_time(&self, wall_time: Timestamp) -> Timestamp {
         self.timer_time.add_ms(wall_time.get_ms_since(self.wall_time))
     }

@@ -307,6 +307,9 @@ impl TransactionHost<'_, '_> {
             Some(previous) if previous.payload.argument == argument => previous.payload.argument.clone(),
             _ => Bytes::copy_from_slice(argument),
         };
+        // Groups agree on block time only.
+        let lead_ms = self.block.timer_time.get_ms_since(self.block.time);
+        let start_deadline = start_deadline.map(|deadline| Timestamp(deadline.0.saturating_sub(lead_ms)));
         let payload = CallPayload { method, argument, start_deadline };
         effects.calls.push(NewCall { service, callee, handle, is_one_way, payload });
         Ok(handle)
@@ -395,6 +398,11 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_time(&self) -> Timestamp {
+        self.transaction.effects.depends_on_block.set(true);
+        self.block.timer_time
+    }
+
+    fn get_block_time(&self) -> Timestamp {
         self.transaction.effects.depends_on_block.set(true);
         self.block.time
     }

@@ -23,6 +23,7 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("get_device", &[I32; 2], &[I32]),
     ("get_service_name", &[I32; 2], &[I32]),
     ("get_time_ms", &[], &[I64]),
+    ("get_block_time_ms", &[], &[I64]),
     ("copy_result", &[I32], &[]),
     ("storage_get", &[I32; 4], &[I32]),
     ("storage_put", &[I32; 4], &[]),

@@ -93,8 +93,13 @@ pub trait Host {
     /// Returns the name of the running service.
     fn get_service_name(&self) -> &ServiceName;
 
-    /// Returns the block time.
+    /// Returns the timer time, which never decreases.
     fn get_time(&self) -> Timestamp;
+
+    /// Returns the block time, which is lower after a correction of the clocks.
+    fn get_block_time(&self) -> Timestamp {
+        self.get_time()
+    }
 
     /// Returns the value of `key` in the storage of the service, including the writes of this transaction.
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError>;

@@ -47,6 +47,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         get_device([destination, capacity];);
         get_service_name([destination, capacity];);
         get_time_ms(;);
+        get_block_time_ms(;);
         copy_result(; destination: u32);
         storage_get([key, key_length], [destination, capacity];);
         storage_put([key, key_length], [value, value_length];);
@@ -124,6 +125,10 @@ fn get_service_name(guest: &mut Guest, destination: Span) -> ImportResult<i32> {
 
 fn get_time_ms(guest: &mut Guest) -> ImportResult<u64> {
     Ok(guest.host.get_time().0)
+}
+
+fn get_block_time_ms(guest: &mut Guest) -> ImportResult<u64> {
+    Ok(guest.host.get_block_time().0)
 }
 
 fn copy_result(guest: &mut Guest, destination: u32) -> ImportResult<()> {

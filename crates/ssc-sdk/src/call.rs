@@ -110,7 +110,7 @@ pub fn get_credit(service: impl AsRef<str>) -> u32 {
 /// Waits until a call to `service` with an argument of `argument_bytes` would be accepted.
 ///
 /// It suspends even if credit is available, so that interleaving does not depend on load. It returns a refusal after
-/// `timeout_ms` of block time, or at once if too many invocations wait.
+/// `timeout_ms`, or at once if too many invocations wait.
 pub fn wait_for_credit(service: impl AsRef<str>, argument_bytes: usize, timeout_ms: u64) -> Wait {
     Wait::from_status(host::wait_for_credit(service.as_ref(), argument_bytes, timeout_ms))
 }

@@ -41,7 +41,7 @@ impl Awaited {
         Self { service, start_deadline_ms: 0 }
     }
 
-    /// Sets the block time after which the callee's group rejects a call that has not started.
+    /// Sets the [time](crate::get_time_ms) after which the callee's group rejects a call that has not started.
     pub fn with_start_deadline_ms(self, time_ms: u64) -> Self {
         Self { start_deadline_ms: time_ms.max(1), ..self }
     }
@@ -71,7 +71,7 @@ impl Delivery for OneWay {
 /// Durable timers of the current service, as with [`set_timer`](crate::set_timer).
 #[derive(Clone, Copy, Debug)]
 pub struct Delayed {
-    /// The minimum block time until the method runs.
+    /// The minimum time until the method runs.
     pub delay_ms: u64,
 }
 

@@ -32,8 +32,14 @@ fn convert_name(name: Vec<u8>) -> ServiceName {
     ServiceName::new(unsafe { String::from_utf8_unchecked(name) })
 }
 
-/// Returns the block time in milliseconds since the Unix epoch. It is constant in a transaction and decreases only
-/// if replicas started with clocks that were ahead, and those are corrected.
+/// Returns the block time in milliseconds since the Unix epoch. It equals [`get_time_ms`], except that it returns to the
+/// right time at once if replicas started with clocks that were ahead, and those are corrected.
+pub fn get_block_time_ms() -> u64 {
+    host::get_block_time_ms()
+}
+
+/// Returns the time of timers, timeouts and deadlines, in milliseconds since the Unix epoch. It is constant in a
+/// transaction and never decreases.
 pub fn get_time_ms() -> u64 {
     host::get_time_ms()
 }

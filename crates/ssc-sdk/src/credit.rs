@@ -16,7 +16,7 @@ const RETRY_DELAY_MS: u64 = 1000;
 pub struct AfterCredit<D> {
     /// [`Awaited`] or [`OneWay`].
     pub delivery: D,
-    /// The block time after which a call without credit is refused.
+    /// The time after which a call without credit is refused.
     pub timeout_ms: u64,
 }
 

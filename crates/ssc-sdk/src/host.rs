@@ -44,6 +44,7 @@ declare_imports! {
     fn get_device(destination: Destination, capacity: usize) -> i32;
     fn get_service_name(destination: Destination, capacity: usize) -> i32;
     fn get_time_ms() -> i64;
+    fn get_block_time_ms() -> i64;
     fn get_one_way_failure_count() -> i64;
     fn copy_result(destination: Destination);
     fn storage_get(key: Source, key_length: usize, destination: Destination, capacity: usize) -> i32;
@@ -179,6 +180,11 @@ pub fn revoke_subscriptions() {
 pub fn get_service_name() -> Vec<u8> {
     // SAFETY: the import follows the protocol of `read_value`.
     unsafe { read_value(32, |buffer, capacity| import::get_service_name(buffer, capacity)) }.unwrap_or_default()
+}
+
+pub fn get_block_time_ms() -> u64 {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::get_block_time_ms() as u64 }
 }
 
 pub fn get_time_ms() -> u64 {

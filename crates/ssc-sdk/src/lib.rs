@@ -61,7 +61,7 @@ mod types;
 
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
 pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
-pub use context::{get_caller, get_device, get_service_name, get_time_ms, write_log};
+pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
 pub use event::{emit_checked_event, emit_event, has_been_subscribed, revoke_subscriptions};

@@ -1,4 +1,4 @@
-//! Sleeping and durable timers, in block time.
+//! Sleeping and durable timers, in the time of [`crate::get_time_ms`].
 
 use std::iter;
 use std::pin::Pin;

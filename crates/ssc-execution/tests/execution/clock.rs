@@ -68,6 +68,14 @@ impl Fixture {
         self.cluster.list_lines(&self.service).iter().filter(|other| *other == line).count()
     }
 
+    fn read_service_time_ms(&mut self) -> u64 {
+        #[derive(serde::Deserialize)]
+        struct Context {
+            time_ms: u64,
+        }
+        self.cluster.call_query::<Context>(&self.service, "get_context", ()).time_ms
+    }
+
     fn get_clock_status(&self) -> ClockStatus {
         self.cluster.groups[0].replica.executor.get_clock_status()
     }
@@ -113,6 +121,35 @@ fn corrected_forward_step_repeats_nothing_and_freezes_no_timer() {
         assert_eq!(["stepped", "expired", "corrected", "timer"].map(|line| fixture.count_lines(line)), [1, 0, 1, 1]);
         fixture.cluster.finish_test();
     }
+}
+
+#[test]
+fn time_of_services_never_decreases_and_converges_after_a_correction() {
+    let mut fixture = Fixture::new();
+    fixture.step_clock(2 * MINUTE_MS, TimeQuality::Plausible);
+    let stepped_time_ms = fixture.read_service_time_ms();
+    fixture.step_clock(-2 * MINUTE_MS, TimeQuality::Plausible);
+    assert!(fixture.read_service_time_ms() > stepped_time_ms);
+    let Fixture { cluster, service, .. } = &mut fixture;
+    // The method asserts that its time has advanced by the duration of the sleep.
+    assert_eq!(cluster.call_update::<u64>(service, "append_after_sleep", ("slept", 200)), 3);
+    for (deadline_ms, is_in_time) in [(stepped_time_ms, false), (stepped_time_ms + 10_000, true)] {
+        let result: Result<u64, ssc_sdk::CallError> =
+            cluster.call_update(service, "append_before", (&service, deadline_ms));
+        assert_eq!(result.is_ok(), is_in_time, "{result:?}");
+    }
+    fixture.serve_for(33 * MINUTE_MS);
+    assert_eq!(fixture.read_service_time_ms(), fixture.cluster.time.0);
+}
+
+#[test]
+fn backward_step_after_an_outage_does_not_advance_timers_by_the_outage_again() {
+    let mut fixture = Fixture::new();
+    fixture.step_clock(2 * DAY_MS, TimeQuality::Plausible);
+    fixture.set_timer(DAY_MS);
+    fixture.step_clock(-2 * DAY_MS, TimeQuality::Plausible);
+    fixture.step_clock(2 * DAY_MS, TimeQuality::Plausible);
+    assert_eq!(fixture.count_lines("timer"), 0);
 }
 
 #[test]

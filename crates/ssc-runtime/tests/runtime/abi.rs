@@ -63,6 +63,8 @@ fn the_context_of_the_invocation_is_readable() {
     assert_eq!(get_reply(reply_with_value("(call $get_service_name 200 64)").run_method("query")), b"test/guest");
     let time = load_body("(call $reply_i64 (call $get_time_ms))").run_method("query");
     assert_eq!(get_reply(time), 1_800_000_000_000u64.to_le_bytes());
+    let block_time = load_body("(call $reply_i64 (call $get_block_time_ms))").run_method("query");
+    assert_eq!(get_reply(block_time), 1_700_000_000_000u64.to_le_bytes());
 }
 
 #[test]

@@ -17,6 +17,7 @@ const IMPORTS: &str = r#"
   (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
   (import "ssc" "get_caller" (func $get_caller (param i32 i32) (result i32)))
   (import "ssc" "get_service_name" (func $get_service_name (param i32 i32) (result i32)))
+  (import "ssc" "get_block_time_ms" (func $get_block_time_ms (result i64)))
   (import "ssc" "get_time_ms" (func $get_time_ms (result i64)))
   (import "ssc" "copy_result" (func $copy_result (param i32)))
   (import "ssc" "storage_get" (func $storage_get (param i32 i32 i32 i32) (result i32)))
@@ -93,6 +94,10 @@ impl Host for TestHost {
 
     fn get_time(&self) -> Timestamp {
         Timestamp(1_800_000_000_000)
+    }
+
+    fn get_block_time(&self) -> Timestamp {
+        Timestamp(1_700_000_000_000)
     }
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
