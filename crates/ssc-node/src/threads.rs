@@ -10,16 +10,16 @@ use crate::memory::count_host_replicas;
 /// The serial part of a block limits the gain from further threads.
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// The contention at which other programs evidently use the cores, so that a thread switch waits for a core.
-const CROWDED_CONTENTION: f64 = 1.0;
-/// The number of consecutive samples, crowded or without contention, that change the thread count.
+const HIGH_CONTENTION: f64 = 1.0;
+/// The number of consecutive samples, with high or without contention, that change the thread count.
 const SWITCH_SAMPLE_COUNT: u32 = 4;
 
 pub(crate) struct ThreadBudget {
     max_count: NonZeroUsize,
     /// Whether the operator has chosen `max_count`, which then holds under contention too.
     is_fixed: bool,
-    is_crowded: bool,
-    /// The consecutive samples that contradict `is_crowded`.
+    is_contended: bool,
+    /// The consecutive samples that contradict `is_contended`.
     contrary_sample_count: u32,
 }
 
@@ -38,19 +38,19 @@ impl ThreadBudget {
         let share = compute_core_share(allowed_count, host_count, count_host_replicas(registry, id) as usize);
         let max_count = arguments.threads.unwrap_or(share);
         tracing::info!(thread_count = max_count, "the threads are sized");
-        Self { max_count, is_fixed: arguments.threads.is_some(), is_crowded: false, contrary_sample_count: 0 }
+        Self { max_count, is_fixed: arguments.threads.is_some(), is_contended: false, contrary_sample_count: 0 }
     }
 
     pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
-        if self.is_crowded && !self.is_fixed { NonZeroUsize::MIN } else { self.max_count }
+        if self.is_contended && !self.is_fixed { NonZeroUsize::MIN } else { self.max_count }
     }
 
     /// Records a sample of [`crate::contention::ContentionMeter`].
     pub(crate) fn observe_contention(&mut self, contention: f64) {
-        let is_contrary = if self.is_crowded { contention <= 0.0 } else { contention >= CROWDED_CONTENTION };
+        let is_contrary = if self.is_contended { contention <= 0.0 } else { contention >= HIGH_CONTENTION };
         self.contrary_sample_count = if is_contrary { self.contrary_sample_count + 1 } else { 0 };
         if self.contrary_sample_count == SWITCH_SAMPLE_COUNT {
-            (self.is_crowded, self.contrary_sample_count) = (!self.is_crowded, 0);
+            (self.is_contended, self.contrary_sample_count) = (!self.is_contended, 0);
             tracing::debug!(thread_count = self.get_thread_count(), "the contention for the cores has changed");
         }
     }
@@ -76,11 +76,11 @@ mod tests {
 
     #[test]
     fn lasting_contention_leaves_one_thread_unless_the_count_is_fixed() {
-        for (is_fixed, crowded_count) in [(false, 1), (true, 4)] {
+        for (is_fixed, contended_count) in [(false, 1), (true, 4)] {
             let max_count = NonZeroUsize::new(4).unwrap();
-            let mut budget = ThreadBudget { max_count, is_fixed, is_crowded: false, contrary_sample_count: 0 };
+            let mut budget = ThreadBudget { max_count, is_fixed, is_contended: false, contrary_sample_count: 0 };
             for (contention, sample_count, expected) in
-                [(1.0, 3, 4), (0.5, 9, 4), (1.0, 4, crowded_count), (0.5, 9, crowded_count), (0.0, 4, 4)]
+                [(1.0, 3, 4), (0.5, 9, 4), (1.0, 4, contended_count), (0.5, 9, contended_count), (0.0, 4, 4)]
             {
                 (0..sample_count).for_each(|_| budget.observe_contention(contention));
                 assert_eq!(budget.get_thread_count().get(), expected);
