@@ -112,7 +112,8 @@ impl Replica {
 
     /// Makes the next batch of an eager replica due once its share has left.
     pub(super) fn release_eager_batch(&mut self, now: Now) {
-        let has_pending_share = self.log_writer.get_held_message_count() > 0 || self.consensus.has_pending_sign_request();
+        let has_pending_share =
+            self.log_writer.get_held_message_count() > 0 || self.consensus.has_pending_sign_request();
         if self.pacer.is_eager() && !has_pending_share {
             self.pacer.release_batch_early(now.monotonic);
         }
