@@ -36,8 +36,7 @@ The price is code. Beryl's modules grew by 20 to 29%, and loading a module costs
 - Unknown fields are refused only from clients. Refusing them from services would fail calls between the two versions
   of a rollout, in any order of deployment.
 - Serde drops an unknown field of a buffered type unobserved. Comparing the argument with its encoding after decoding
-  reports aliases too, so each difference is confirmed by a probe; `strict.rs` describes it. Probes have a budget, because
-  one per field is quadratic.
+  reports aliases too, so each difference is confirmed by a probe; `unread_fields.rs` describes it.
 - The merge of unknown fields compared lengths to detect a harmful copy. With an aliased variant as a map key, it let the
   old entry replace the written one. It now compares digests.
 
@@ -55,3 +54,22 @@ at the top of a value, but serde passes nested values as `?Sized`.
 
 This relies on serde's messages, which a test pins. It misses an enum with `#[serde(expecting)]`, and variants with different
 validations that overlap. It refuses two differently validated integers of one width, although they may be disjoint.
+
+## Unknown fields in large values
+
+One probe of the whole argument per field is quadratic, so probes first had a budget, beyond which a field was lost. Each
+element of a collection is now probed without the others, which is linear and needs no budget. That is valid only if the
+element does not select an enclosing variant, so the errors of the single elements must add up to those of the whole.
+Otherwise the probes are quadratic, and may run out of fuel, which loses nothing.
+
+A model review found two more losses. Paths ignored array indices, so a field of one element vouched for the same field of another.
+And a field that only a rejected variant had read counted as read: `{"count": 300}` became an empty later variant. Only the
+encoding of the result shows that, so this case needs `Serialize`.
+
+## Untyped arguments
+
+A bound `Deserialize` on `call` would break callers that pass references, so `#[service]` inserts the check at each call site, as for
+events. A timer's argument is also decoded with the parameter types of its method, which needs no trait and no call site.
+
+Method resolution ignores lifetimes. So `&str` selected the check for `DeserializeOwned` types and then failed to compile, in replies
+and events too. The bound is now `Deserialize<'static>`.

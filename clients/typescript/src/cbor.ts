@@ -175,7 +175,7 @@ function readItem(reader: Reader, depth: number): CborValue {
     case SIMPLE:
       return readSimple(reader, head);
     default:
-      return decodeTagged(readArgument(reader, info), readItem(reader, depth + 1));
+      return readTagged(reader, readArgument(reader, info), depth);
   }
 }
 
@@ -195,11 +195,14 @@ function buildMap(entries: [CborValue, CborValue][]): Map<CborValue, CborValue> 
   return map;
 }
 
-function decodeTagged(tag: bigint, content: CborValue): CborValue {
-  if (tag === SOME) return new Some(content);
-  if ((tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM) || !(content instanceof Uint8Array)) {
+function readTagged(reader: Reader, tag: bigint, depth: number): CborValue {
+  if (tag === SOME) return new Some(readItem(reader, depth + 1));
+  // A bignum is no level of nesting.
+  const head = reader.readByte();
+  if ((tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM) || head >> 5 !== BYTES) {
     throw new DecodeError(`unsupported CBOR tag ${tag}`);
   }
+  const content = reader.readFixed(Number(readArgument(reader, head & 31)));
   return tag === POSITIVE_BIGNUM ? decodeBigEndian(content) : -1n - decodeBigEndian(content);
 }
 

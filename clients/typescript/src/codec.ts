@@ -127,6 +127,7 @@ export function defineMap<K, V>(keys: Codec<K>, values: Codec<V>): Codec<Map<K, 
 export function defineTuple<T extends unknown[]>(...elements: CodecFields<T>): Codec<T> {
   return {
     encode(values) {
+      if (!Array.isArray(values)) throw new TypeError(describeMismatch("an array", values));
       if (values.length > elements.length) {
         throw new TypeError(`expected ${elements.length} elements, found ${values.length}`);
       }
@@ -143,6 +144,10 @@ export function defineTuple<T extends unknown[]>(...elements: CodecFields<T>): C
 }
 
 function checkFieldNames(value: object, fields: object): void {
+  // The entries of a `Map` are no properties, so each optional field would become null.
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw new TypeError(describeMismatch("an object", value));
+  }
   const name = Object.keys(value).find((name) => !Object.hasOwn(fields, name));
   if (name !== undefined) {
     throw new TypeError(`unknown field ${JSON.stringify(name)}; the fields are ${Object.keys(fields).join(", ")}`);

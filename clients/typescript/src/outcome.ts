@@ -15,7 +15,7 @@ const REJECTION_REASONS = [
   "IncompatibleSchema",
   "ServicePaused",
 ] as const;
-const FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"] as const;
+const FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted", "OutcomeUnknown"] as const;
 const UNKNOWN_REASONS = [
   "NotReceived",
   "RetentionPassed",

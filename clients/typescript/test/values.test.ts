@@ -69,6 +69,8 @@ test("a value that would lose a part is refused", async () => {
   for (const [value, message] of [
     [misspelled, /unknown field "nte"/],
     [{ Long: [1n, 2n, 3n] }, /expected 2 elements, found 3/],
+    [{ Record: new Map([["content", "UnitVariant"]]) }, /expected an object, found Map/],
+    [{ Options: { first: 1 } }, /expected an array, found Object/],
     [{ Text: "🙂".slice(1) }, /lone surrogate/],
   ] as const) {
     assert.throws(() => ssc.encodeCbor(ValueCodec.encode(value as unknown as Value)), { name: "TypeError", message });
@@ -76,4 +78,9 @@ test("a value that would lose a part is refused", async () => {
   const call = ssc.buildCall("update", "dev/values", "set_value", [misspelled]);
   await assert.rejects(client.update(call), { message: /unknown field `nte`/ });
   assert.throws(() => ssc.decodeCbor(ssc.decodeHex("a201020103")), { message: /duplicate key/ });
+});
+
+test("a 128-bit integer round-trips at the depth limit", () => {
+  const value = Array.from({ length: 128 }).reduce<ssc.CborValue>((content) => [content], 2n ** 100n);
+  assert.deepEqual(ssc.decodeCbor(ssc.encodeCbor(value)), value);
 });

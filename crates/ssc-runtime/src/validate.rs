@@ -24,15 +24,16 @@ const MAX_WASM_PAGES: u32 = 1 << 16;
 ///
 /// The rewritten module is validated too, because a deployed module that does not load stops every replica.
 pub fn validate_module(wasm: &[u8]) -> Result<(), ModuleError> {
-    let rewritten = rewrite_module(&ParsedModule::parse(wasm)?, Tier::Baseline)?;
-    let result = Validator::new_with_features(REWRITTEN_FEATURES).validate_all(&rewritten);
-    result.map(drop).map_err(|_| ModuleError::Unsupported("code that the runtime cannot meter"))
+    count_methods(wasm).map(drop)
 }
 
-/// Checks `wasm` against the specification and the limits, and returns the number of its update and query methods.
+/// Like [`validate_module`], and returns the number of update and query methods.
 pub fn count_methods(wasm: &[u8]) -> Result<usize, ModuleError> {
-    let entry_points = ParsedModule::parse(wasm)?.entry_points;
-    Ok(entry_points.iter().filter(|(entry_point, _)| matches!(entry_point, EntryPoint::Method(..))).count())
+    let module = ParsedModule::parse(wasm)?;
+    Validator::new_with_features(REWRITTEN_FEATURES)
+        .validate_all(&rewrite_module(&module, Tier::Baseline)?)
+        .map_err(|_| ModuleError::Unsupported("code that the runtime cannot meter"))?;
+    Ok(module.entry_points.iter().filter(|(entry_point, _)| matches!(entry_point, EntryPoint::Method(..))).count())
 }
 
 impl From<BinaryReaderError> for ModuleError {

@@ -2,13 +2,13 @@
 
 mod client;
 mod description;
-mod events;
 mod interface;
 mod key;
 mod method;
 mod service;
 mod storage;
 mod type_description;
+mod value_checks;
 
 use proc_macro::TokenStream;
 use syn::{Error, Item, parse_macro_input};

@@ -8,16 +8,17 @@ use syn::{Error, Ident, ImplItem, ItemImpl, Path, Result, Type, parse_quote};
 
 use crate::client::generate_client;
 use crate::description::describe_interface;
-use crate::events::insert_event_checks;
 use crate::method::{Kind, Method};
+use crate::value_checks::insert_value_checks;
 
 pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<TokenStream> {
     let interfaces = parse_interfaces(arguments)?;
     let service = get_service_identifier(&item)?;
     let methods = take_methods(&mut item)?;
-    let item = insert_event_checks(quote!(#item));
+    let item = insert_value_checks(quote!(#item));
     let client = interfaces.is_empty().then(|| generate_client(&parse_quote!(pub), &service, &methods)).transpose()?;
     let exports = methods.iter().map(|method| generate_export(&service, method));
+    let timer_check = generate_timer_check(&methods);
     let resume_export = (methods.iter().any(|method| method.is_async))
         .then(|| wrap_export("ssc_resume", quote!(::ssc_sdk::macro_support::resume_task();)));
     let marker_traits = methods.iter().filter(|method| method.kind.is_callable()).map(Method::build_marker_trait);
@@ -29,7 +30,10 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
     Ok(quote! {
         #item
         #client
-        #(#exports)*
+        const _: () = {
+            #timer_check
+            #(#exports)*
+        };
         #resume_export
         #(#[allow(clippy::unused_unit)] impl #marker_traits for #service {})*
         #(#interface_checks)*
@@ -94,6 +98,28 @@ pub fn wrap_export(export_name: &str, body: TokenStream) -> TokenStream {
     }
 }
 
+/// Returns the function that decodes the argument of an untyped timer as its method will.
+fn generate_timer_check(methods: &[Method]) -> TokenStream {
+    let arms = methods.iter().filter(|method| method.kind.is_callable()).map(|method| {
+        let (name, parameter_names, parameter_types) =
+            (method.get_name(), method.get_parameter_names(), &method.parameter_types);
+        quote!(#name => ::ssc_sdk::macro_support::check_argument(
+            argument,
+            &[#(#parameter_names),*],
+            &[#(::ssc_sdk::macro_support::check_parameter::<#parameter_types>),*],
+        ),)
+    });
+    quote! {
+        #[allow(dead_code, unused_variables, clippy::match_single_binding)]
+        fn check_timer_argument(method: &str, argument: &[u8]) -> ::core::result::Result<(), ::ssc_sdk::cbor::Error> {
+            match method {
+                #(#arms)*
+                _ => ::core::result::Result::Ok(()),
+            }
+        }
+    }
+}
+
 fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     let Method { identifier, parameter_types, .. } = method;
     let support = quote!(::ssc_sdk::macro_support);
@@ -133,7 +159,12 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     } else {
         quote!(#support::begin_invocation(); #read_parameters #run_method)
     };
-    wrap_export(&method.get_export_name(), quote!(use #support::{OneDirection as _, OtherReply as _}; #body))
+    let body = quote! {
+        use #support::{OneDirection as _, OtherReply as _};
+        #support::set_timer_check(check_timer_argument);
+        #body
+    };
+    wrap_export(&method.get_export_name(), body)
 }
 
 #[cfg(test)]

@@ -144,6 +144,21 @@ impl<'a> ArgumentReader<'a> {
     }
 }
 
+/// Decodes and drops the next parameter of a call or timer.
+pub type CheckParameter = fn(&mut ArgumentReader) -> Result<(), Error>;
+
+/// The [`CheckParameter`] of `T`.
+pub fn check_parameter<T: DeserializeOwned>(reader: &mut ArgumentReader) -> Result<(), Error> {
+    reader.try_read_parameter::<T>(|_| None, || false).map(drop)
+}
+
+/// Fails unless a method with these parameters accepts `argument`.
+pub fn check_argument(argument: &[u8], names: &'static [&'static str], checks: &[CheckParameter]) -> Result<(), Error> {
+    let mut reader = ArgumentReader::try_new(argument, names)?;
+    checks.iter().try_for_each(|check| check(&mut reader))?;
+    reader.reader.check_end()
+}
+
 #[cold]
 fn describe_parameter(name: &str, is_present: bool, error: Error) -> Error {
     if is_present {

@@ -6,6 +6,7 @@
 use serde::Serialize;
 
 use crate::storage::Value;
+use crate::value_probe::encode_or_abort;
 use crate::{cbor, host};
 
 /// Emits `event` if the transaction commits, and returns its index. Its CBOR encoding has at most 16 KiB.
@@ -20,49 +21,7 @@ pub fn emit_event<T: Serialize + ?Sized>(event: &T) -> u64 {
 
 /// Like [`emit_event`], but always fails the invocation unless `event` decodes to itself.
 pub fn emit_checked_event<T: Value>(event: &T) -> u64 {
-    host::emit_event(&encode_event(event))
-}
-
-fn encode_event<T: Value>(event: &T) -> Vec<u8> {
-    match cbor::encode_checked(event, cbor::MAX_DEPTH) {
-        Ok(writer) => writer.into_bytes(),
-        Err(error) => host::abort(&format!("cannot emit the event: {error}")),
-    }
-}
-
-/// Checks the argument of [`emit_event`] if it can be decoded: the inherent method has priority over [`OtherEvent`].
-pub struct EventProbe<'a, T>(pub &'a T);
-
-impl<T: Value> EventProbe<'_, &T> {
-    /// Fails the invocation unless the event decodes to itself.
-    pub fn check_event(&self) {
-        encode_event(*self.0);
-    }
-}
-
-/// The fallback of [`EventProbe`].
-pub trait OtherEvent {
-    /// Accepts any event.
-    fn check_event(&self) {}
-}
-
-impl<T> OtherEvent for EventProbe<'_, T> {}
-
-/// Returns its argument after [`EventProbe`] has checked it.
-#[doc(hidden)]
-#[macro_export]
-macro_rules! check_event {
-    ($event:expr $(,)?) => {
-        // Unlike a block, a match keeps the temporary values of the argument alive.
-        match $event {
-            event => {
-                #[allow(unused_imports)]
-                use $crate::macro_support::OtherEvent as _;
-                $crate::macro_support::EventProbe(&event).check_event();
-                event
-            }
-        }
-    };
+    host::emit_event(&encode_or_abort("emit the event", event))
 }
 
 /// Returns whether the service has ever admitted a subscriber.

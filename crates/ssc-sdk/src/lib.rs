@@ -58,6 +58,7 @@ mod lifecycle;
 mod timer;
 mod type_probe;
 mod types;
+mod value_probe;
 
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
 pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
@@ -77,11 +78,12 @@ pub use types::{Bytes, Caller, PublicKey, ServiceName};
 /// Items that the macros use. They are not a stable interface.
 #[doc(hidden)]
 pub mod macro_support {
-    pub use crate::argument::{ArgumentReader, ArgumentWriter};
-    pub use crate::event::{EventProbe, OtherEvent};
+    pub use crate::argument::{ArgumentReader, ArgumentWriter, check_argument, check_parameter};
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
     pub use crate::host::{InputBuffer, get_argument};
     pub use crate::storage::value_check::check_values;
+    pub use crate::timer::set_timer_check;
     pub use crate::type_probe::{OneDirection, TypeProbe};
+    pub use crate::value_probe::{BorrowedValue, OtherValue, ValueProbe};
 }

@@ -1,5 +1,6 @@
 //! Sleeping and durable timers, in the time of [`crate::get_time_ms`].
 
+use std::cell::Cell;
 use std::iter;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -39,12 +40,34 @@ pub fn sleep(duration_ms: u64) -> Wait {
     Wait::from_status(host::sleep(duration_ms))
 }
 
+/// Fails unless the named method of this module accepts the argument. An unknown method passes.
+type TimerCheck = fn(&str, &[u8]) -> Result<(), cbor::Error>;
+
+thread_local! {
+    static TIMER_CHECK: Cell<Option<TimerCheck>> = const { Cell::new(None) };
+}
+
+/// Sets the check of untyped timers. The linker removes it from a module that sets none.
+#[inline]
+pub fn set_timer_check(check: TimerCheck) {
+    TIMER_CHECK.set(Some(check));
+}
+
+fn encode_argument(method: &str, arguments: &impl Serialize) -> Vec<u8> {
+    let check =
+        |argument: Vec<u8>| TIMER_CHECK.get().map_or(Ok(()), |check| check(method, &argument)).map(|()| argument);
+    cbor::try_encode(arguments)
+        .and_then(check)
+        .unwrap_or_else(|error| host::abort(&format!("cannot send the argument of the timer `{method}`: {error}")))
+}
+
 /// Runs the update `method` of this service once, after at least `delay_ms`, with the tuple `arguments`.
 ///
 /// The timer commits with the current transaction, and survives restarts and upgrades. The method is an ordinary
 /// update that anyone can call, so it should check that [`get_caller`](crate::get_caller) is the service itself.
+/// The invocation fails if the method would not accept `arguments`.
 pub fn set_timer(method: &str, arguments: impl Serialize, delay_ms: u64) -> Result<(), Refusal> {
-    Refusal::check_status(host::set_timer(method, &cbor::encode(&arguments), delay_ms)).map(drop)
+    Refusal::check_status(host::set_timer(method, &encode_argument(method, &arguments), delay_ms)).map(drop)
 }
 
 /// Like [`set_timer`], for a timer that [`cancel_timer`] can cancel. It replaces a pending timer of the same `name`.
@@ -56,7 +79,8 @@ pub fn set_named_timer(
     arguments: impl Serialize,
     delay_ms: u64,
 ) -> Result<(), Refusal> {
-    Refusal::check_status(host::set_named_timer(name.as_ref(), method, &cbor::encode(&arguments), delay_ms)).map(drop)
+    Refusal::check_status(host::set_named_timer(name.as_ref(), method, &encode_argument(method, &arguments), delay_ms))
+        .map(drop)
 }
 
 /// Cancels the timer `name` with the current transaction, even if it is due. Returns `false` if no such timer is pending.

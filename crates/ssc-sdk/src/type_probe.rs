@@ -7,8 +7,7 @@ use std::marker::PhantomData;
 
 use serde::Serialize;
 
-use crate::cbor::{self, Error, Fingerprint};
-use crate::storage::Value;
+use crate::cbor::{self, Error, Fingerprint, RoundTrip};
 
 /// The checks of a type that implements both `Serialize` and `Deserialize`.
 pub struct TypeProbe<T>(PhantomData<T>);
@@ -20,7 +19,7 @@ impl<T> TypeProbe<T> {
     }
 }
 
-impl<T: Value> TypeProbe<T> {
+impl<T: RoundTrip> TypeProbe<T> {
     /// Returns the encoding of a decoded parameter.
     pub fn reencode_parameter(value: &T) -> Option<Vec<u8>> {
         cbor::try_encode(value).ok()

@@ -1,6 +1,7 @@
 //! Strict decoding discards no part of its input.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,79 @@ fn unknown_field_is_found_in_a_large_input() {
 }
 
 #[test]
+fn field_of_another_variant_is_found_among_many_that_need_a_probe() {
+    let mut operations = vec![json!({"kind": "Deposit", "note": "x", "details": {"memo": "x"}}); 2000];
+    assert_unknown_field::<Vec<Operation>>(json!(operations), None);
+    for index in [1999, 0] {
+        operations[index] = json!({"kind": "Close", "note": "x"});
+        let by_name = BTreeMap::from_iter((0..).map(|index| format!("{index:04}")).zip(&operations));
+        assert_unknown_field::<Vec<Operation>>(json!(operations), Some("note"));
+        assert_unknown_field::<BTreeMap<String, Operation>>(json!(by_name), Some("note"));
+        let lists = json!({"id": 1, "a": operations[1..1999], "b": operations});
+        assert_unknown_field::<Flattened<BTreeMap<String, Vec<Operation>>>>(lists, Some("note"));
+        operations[index] = operations[1].clone();
+    }
+}
+
+#[test]
+fn probes_decode_each_element_a_constant_number_of_times() {
+    thread_local!(static DECODE_COUNT: Cell<usize> = const { Cell::new(0) });
+    fn count_decoding() {
+        DECODE_COUNT.set(DECODE_COUNT.get() + 1);
+    }
+    #[derive(Deserialize)]
+    struct Counted {
+        #[serde(skip, default = "count_decoding")]
+        _counter: (),
+        #[serde(flatten)]
+        _content: Untagged,
+    }
+    let elements = vec![json!([{"memo": "x"}, {"count": 1}]); 500];
+    let input = encode(&json!({"id": 1, "a": elements, "b": elements}));
+    assert_eq!(find_error::<Flattened<BTreeMap<String, Vec<[Counted; 2]>>>>(&input, |_| None), None);
+    assert!(DECODE_COUNT.get() < 10 * 2000, "{} decodings", DECODE_COUNT.get());
+}
+
+#[test]
+fn field_that_only_a_rejected_variant_reads_is_an_error() {
+    #[derive(Serialize, Deserialize)]
+    struct Labelled {
+        ratio: Option<String>,
+        label: Option<String>,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Either<A, B> {
+        First(A),
+        Second(B),
+    }
+    #[track_caller]
+    fn assert_rejected_field<T: Serialize + DeserializeOwned>(input: Value, name: &str) {
+        let expected = format!("no valid variant or flattened option has the field `{name}`");
+        assert_eq!(find_error::<T>(&encode(&input), |value| Some(encode(value))), Some(expected));
+    }
+    assert_rejected_field::<Untagged>(json!({"count": 300}), "count");
+    assert_rejected_field::<Flattened<Option<Details>>>(json!({"id": 1, "ratio": "x"}), "ratio");
+    let mut elements = vec![json!({"note": "x"}); 100];
+    elements.push(json!({"ratio": "x"}));
+    assert_rejected_field::<Either<Vec<Details>, Vec<Labelled>>>(elements.into(), "note");
+    let element = json!({"note": "x".repeat(500), "ratio": "x"});
+    assert_rejected_field::<[Either<Details, Labelled>; 4]>(vec![element; 4].into(), "note");
+}
+
+#[test]
+fn unknown_field_is_found_in_a_reordered_set_and_under_any_key() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    #[serde(tag = "k")]
+    enum Ordered {
+        A { note: String },
+        B {},
+    }
+    assert_unknown_field::<BTreeSet<Ordered>>(json!([{"k": "B", "note": "x"}, {"k": "A", "note": "x"}]), Some("note"));
+    assert_eq!(find_error::<Ordered>(b"\xa2\x61k\x61B\x07\x01", |_| None).unwrap(), "unknown field 7");
+}
+
+#[test]
 fn aliases_omitted_fields_and_open_maps_are_accepted() {
     assert_unknown_field::<Operation>(json!({"kind": "Deposit", "details": {"memo": "x", "ratio": -3}}), None);
     assert_unknown_field::<Operation>(json!({"kind": "Deposit", "details": {"note": null, "ratio": 0.1}}), None);
@@ -83,7 +157,7 @@ fn aliases_omitted_fields_and_open_maps_are_accepted() {
 #[test]
 fn duplicate_keys_and_overflowing_floats_are_errors() {
     let error = find_error::<BTreeMap<u8, u8>>(b"\xa3\x01\x00\x02\x00\x01\x05", |_| None);
-    assert_eq!(error.unwrap(), "duplicate key in entry 2 of a map");
+    assert_eq!(error.unwrap(), "duplicate key 1");
     let input = encode(&json!({"kind": "Deposit", "details": {"ratio": 1e39}}));
     assert_eq!(
         find_error::<Operation>(&input, |value| Some(encode(value))).unwrap(),

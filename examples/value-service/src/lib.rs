@@ -31,6 +31,9 @@ pub enum Destination {
     Call,
     Timer,
     Event,
+    UntypedCall,
+    UntypedSend,
+    UntypedTimer,
     Reply,
 }
 
@@ -94,6 +97,9 @@ impl ValueService {
             Destination::Call => ValueServiceClient::new(get_service_name()).into_one_way().set_value(value).unwrap(),
             Destination::Timer => assert!(ValueServiceClient::schedule_after_ms(0).set_value(value).is_ok()),
             Destination::Event => _ = emit_event(&value),
+            Destination::UntypedCall => drop(ssc_sdk::call::<()>(get_service_name(), "set_value", (&value,))),
+            Destination::UntypedSend => ssc_sdk::send(get_service_name(), "set_values", (&[value][..],)).unwrap(),
+            Destination::UntypedTimer => ssc_sdk::set_named_timer("set", "set_value", (value,), 0).unwrap(),
             Destination::Reply => return Some(value),
         }
         None
@@ -114,6 +120,25 @@ impl ValueService {
             _ => return vec![phone],
         }
         Vec::new()
+    }
+
+    /// Sets a timer whose argument has another type than the parameter of its method.
+    #[update]
+    fn set_mismatched_timer(&self) {
+        #[derive(Serialize)]
+        struct BorrowedComment<'a> {
+            replies: &'a str,
+        }
+        ssc_sdk::set_timer("set_comment", (BorrowedComment { replies: "none" },), 0).unwrap();
+    }
+
+    /// Sends borrowed values in each way, which must compile and pass the checks.
+    #[update]
+    fn send_borrowed_values(&self, text: String) -> &'static str {
+        emit_event(&vec![text.as_str()]);
+        let arguments = (text.as_str(), text.as_bytes());
+        ssc_sdk::send(get_service_name(), "no_method", arguments).unwrap();
+        "sent"
     }
 
     #[query]

@@ -240,7 +240,7 @@ function readItem(reader, depth) {
     case SIMPLE:
       return readSimple(reader, head);
     default:
-      return decodeTagged(readArgument(reader, info), readItem(reader, depth + 1));
+      return readTagged(reader, readArgument(reader, info), depth);
   }
 }
 function readElements(reader, info, readElement) {
@@ -257,11 +257,13 @@ function buildMap(entries) {
   if (map.size < entries.length) throw new DecodeError("a CBOR map has a duplicate key");
   return map;
 }
-function decodeTagged(tag, content) {
-  if (tag === SOME) return new Some(content);
-  if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || !(content instanceof Uint8Array)) {
+function readTagged(reader, tag, depth) {
+  if (tag === SOME) return new Some(readItem(reader, depth + 1));
+  const head = reader.readByte();
+  if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || head >> 5 !== BYTES) {
     throw new DecodeError(`unsupported CBOR tag ${tag}`);
   }
+  const content = reader.readFixed(Number(readArgument(reader, head & 31)));
   return tag === POSITIVE_BIGNUM ? decodeBigEndian(content) : -1n - decodeBigEndian(content);
 }
 function readSimple(reader, head) {
@@ -542,7 +544,7 @@ var REJECTION_REASONS = [
   "IncompatibleSchema",
   "ServicePaused"
 ];
-var FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted"];
+var FAILURE_REASONS = ["Trapped", "OutOfFuel", "LimitExceeded", "StorageFull", "Aborted", "OutcomeUnknown"];
 var UNKNOWN_REASONS = [
   "NotReceived",
   "RetentionPassed",
@@ -1281,6 +1283,7 @@ function defineMap(keys, values) {
 function defineTuple(...elements) {
   return {
     encode(values) {
+      if (!Array.isArray(values)) throw new TypeError(describeMismatch("an array", values));
       if (values.length > elements.length) {
         throw new TypeError(`expected ${elements.length} elements, found ${values.length}`);
       }
@@ -1296,6 +1299,9 @@ function defineTuple(...elements) {
   };
 }
 function checkFieldNames(value, fields) {
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw new TypeError(describeMismatch("an object", value));
+  }
   const name = Object.keys(value).find((name2) => !Object.hasOwn(fields, name2));
   if (name !== void 0) {
     throw new TypeError(`unknown field ${JSON.stringify(name)}; the fields are ${Object.keys(fields).join(", ")}`);

@@ -99,6 +99,28 @@ export class ValueServiceCalls {
     };
   }
 
+  /** Sets a timer whose argument has another type than the parameter of its method. */
+  setMismatchedTimer(): ssc.Call<"update", null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "set_mismatched_timer",
+      argument: [],
+      reply: ssc.codec.unit,
+    };
+  }
+
+  /** Sends borrowed values in each way, which must compile and pass the checks. */
+  sendBorrowedValues(text: string): ssc.Call<"update", ssc.CborValue> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_borrowed_values",
+      argument: [ssc.codec.text.encode(text)],
+      reply: ssc.codec.any,
+    };
+  }
+
   isPhone(contact: ssc.CborValue): ssc.Call<"query", boolean> {
     return {
       kind: "query",

@@ -150,6 +150,9 @@ fn unreadable_value_fails_its_write_with_the_cause() {
         ("Timer", "parameter `value`"),
         ("Reply", "the reply"),
         ("Event", "the event"),
+        ("UntypedCall", "the argument"),
+        ("UntypedSend", "the argument"),
+        ("UntypedTimer", "the argument"),
     ] {
         assert_failure(&json!({"Flattened": {"Wide": [1, 1]}}), destination, [subject, "u128 is not supported"]);
         assert_failure(&json!({"Large": 5}), destination, [subject, "would decode as a different value"]);
@@ -164,9 +167,12 @@ fn unreadable_value_fails_its_write_with_the_cause() {
         let outcome = service.run(command, method, json!([argument])).parse_json(5);
         assert!(outcome["message"].as_str().unwrap().contains("decode as a different value"), "{outcome}");
     }
+    let outcome = service.run("call", "set_mismatched_timer", json!([])).parse_json(5);
+    assert!(outcome["message"].as_str().unwrap().contains("timer `set_comment`: parameter `comment`"), "{outcome}");
     assert_failure(&json!({"NestedLists": 33}), "Cell", ["cannot store", "more than 64 levels deep"]);
     assert_eq!(service.query("get_write_count", json!([])), 0);
 
+    assert_eq!(service.call("send_borrowed_values", json!(["a"])), "sent");
     service.call("write_value", json!([{"NestedLists": 32}, "Cell"]));
     let deepest = cluster.run(&["call", &service.name, "write_value", r#"[{"NestedLists":64},"Reply"]"#]);
     assert_eq!(deepest.stdout.matches("List").count(), 64, "{}", deepest.stderr);
@@ -213,5 +219,10 @@ fn json_argument_is_stored_as_written_or_refused() {
         let outcome = set_value(value).parse_json(5);
         assert!(outcome["message"].as_str().unwrap().contains(expected), "{value}: {outcome}");
     }
+    // The encoding omits a null `note`, so each element needs a probe.
+    let mut elements = vec![json!({"Buffered": {"kind": "Flattened", "content": "UnitVariant", "note": null}}); 500];
+    elements.push(json!({"Buffered": {"kind": "Untagged", "number": 1, "note": "x"}}));
+    let outcome = set_value(&json!({"List": elements}).to_string()).parse_json(5);
+    assert!(outcome["message"].as_str().unwrap().contains("unknown field `note`"), "{outcome}");
     assert_eq!(service.query("get_value", json!([])), json!({"Units": [{"$some": null}, null]}));
 }

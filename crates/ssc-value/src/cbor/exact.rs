@@ -8,30 +8,38 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use serde::de::value::BorrowedStrDeserializer;
-use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
+use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 
 use super::reader::split_argument;
+use super::round_trip::{RoundTrip, erase_lifetime};
 use super::{ARRAY, BYTES, FALSE, FLOAT32, FLOAT64, MAP, NEGATIVE, NULL, SIMPLE, SOME_HEAD, TEXT, UNSIGNED};
-use crate::Bytes;
+use crate::{Bytes, PublicKey};
 
 /// Returns whether `T` decodes `encoded` without a choice, a default or a skipped item.
 ///
 /// With `DROPS_ELEMENTS`, each element of a sequence is decoded, but the sequence appears empty. That saves nearly all
 /// allocations, and misses only a type that refuses the sequence as a whole.
 #[inline]
-pub fn is_decoded_exactly<T: DeserializeOwned, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
-    // These types always round-trip. The comparisons are constants.
-    let name = type_name::<T>();
-    name == type_name::<Bytes>()
-        || name == type_name::<String>()
-        || name == type_name::<u64>()
-        || try_decoding::<T, DROPS_ELEMENTS>(encoded)
+pub fn is_decoded_exactly<T: RoundTrip, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
+    always_round_trips::<T>() || try_decoding::<T, DROPS_ELEMENTS>(encoded)
+}
+
+/// Returns whether every value of `T` is known to decode to itself. The result is a constant.
+#[inline(always)]
+pub fn always_round_trips<T>() -> bool {
+    macro_rules! is_one_of {
+        ($($plain:ty),*) => {
+            $(type_name::<T>() == type_name::<$plain>())||*
+        };
+    }
+    is_one_of!((), bool, u8, u16, u32, u64, i32, i64, String, Bytes, PublicKey)
 }
 
 /// As the only caller of `T::deserialize` with this deserializer, it inlines that function.
 #[inline(never)]
-fn try_decoding<T: DeserializeOwned, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
-    let mut input = Input::<DROPS_ELEMENTS>(encoded);
+fn try_decoding<T: RoundTrip, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
+    // SAFETY: The value is dropped at once.
+    let mut input = Input::<DROPS_ELEMENTS>(unsafe { erase_lifetime(encoded) });
     T::deserialize(&mut input).is_ok() && input.0.is_empty()
 }
 

@@ -12,15 +12,17 @@ mod reader;
 mod round_trip;
 mod serializer;
 mod strict;
+mod unread_fields;
 mod writer;
 
 use std::cell::Cell;
 use std::fmt;
 
 pub use digest::compute_digest;
+pub use exact::always_round_trips;
 use reader::Observations;
 pub use reader::{Head, Reader};
-pub use round_trip::{Fingerprint, check_decoding, encode_checked, encode_query_reply};
+pub use round_trip::{Fingerprint, RoundTrip, check_decoding, encode_checked, encode_query_reply};
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};
 pub use strict::Reencode;
@@ -52,8 +54,12 @@ const NEGATIVE_BIGNUM_TAG: u64 = 3;
 const SOME_HEAD: [u8; 2] = [TAG | 24, SOME_TAG as u8];
 
 thread_local! {
-    /// The sum of the hashes of the messages of all created errors.
+    /// The number of created errors, and in the upper half the sum of the hashes of their messages.
     static ERROR_DIGEST: Cell<u64> = const { Cell::new(0) };
+}
+
+fn count_errors(error_digest: u64) -> u32 {
+    error_digest as u32
 }
 
 #[cold]
@@ -83,7 +89,7 @@ impl Error {
     #[inline(never)]
     pub fn new(message: fmt::Arguments) -> Self {
         let message = fmt::format(message);
-        ERROR_DIGEST.set(ERROR_DIGEST.get().wrapping_add(digest::hash_bytes(0, message.as_bytes())));
+        ERROR_DIGEST.set(ERROR_DIGEST.get().wrapping_add(digest::hash_bytes(0, message.as_bytes()) << 32 | 1));
         ambiguity::record_error(&message);
         Self(Box::new(message))
     }

@@ -6,12 +6,28 @@
 use std::any::type_name;
 use std::mem::discriminant;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::ambiguity::{Probe, Samples};
 use super::exact::is_decoded_exactly;
 use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest};
+
+/// A type whose round trip can be checked.
+///
+/// It may borrow from its input. Callers select the check by method resolution, which ignores lifetimes and so cannot
+/// tell `&str` from a `DeserializeOwned` type. Its `Deserialize` must keep no borrow outside the returned value.
+pub trait RoundTrip: Serialize + Deserialize<'static> {}
+
+impl<T: Serialize + Deserialize<'static>> RoundTrip for T {}
+
+/// # Safety
+///
+/// Every value that is decoded from the result must be dropped before `input`.
+#[inline(always)]
+pub(super) unsafe fn erase_lifetime(input: &[u8]) -> &'static [u8] {
+    // SAFETY: The caller ends all uses within the original lifetime.
+    unsafe { &*std::ptr::from_ref(input) }
+}
 
 /// All that serde shows of a value.
 pub struct Fingerprint {
@@ -86,10 +102,12 @@ fn describe_undecodable(cause: Error, is_buffered: bool) -> Error {
     Error::new(format_args!("it would not decode: {cause}{hint}"))
 }
 
-/// Returns the value, and whether its type has taken an item of any kind.
+/// Returns the value, and whether its type has taken an item of any kind. The value may borrow from `encoded`.
 #[cold]
 #[inline(never)]
-fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<(T, bool), Error> {
+fn decode_again<T: RoundTrip>(encoded: &[u8]) -> Result<(T, bool), Error> {
+    // SAFETY: Both callers drop the value before they return.
+    let encoded = unsafe { erase_lifetime(encoded) };
     let mut reader = Reader::new(encoded);
     let result = reader.read_value_again(encoded).and_then(|value| reader.check_end().map(|()| value));
     let is_buffered = reader.observations.has_untyped_item;
@@ -98,17 +116,14 @@ fn decode_again<T: DeserializeOwned>(encoded: &[u8]) -> Result<(T, bool), Error>
 
 /// Fails unless `encoded` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
 #[inline]
-pub fn check_decoding<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
+pub fn check_decoding<T: RoundTrip>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
     if is_decoded_exactly::<T, false>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded, None).map(Some) }
 }
 
 /// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
 #[cold]
 #[inline(never)]
-fn decode_fingerprint<T: Serialize + DeserializeOwned>(
-    encoded: &[u8],
-    original: Option<&T>,
-) -> Result<Fingerprint, Error> {
+fn decode_fingerprint<T: RoundTrip>(encoded: &[u8], original: Option<&T>) -> Result<Fingerprint, Error> {
     let (decoded, is_buffered) = decode_again::<T>(encoded)?;
     // A borrowed `Cow` decodes as an equal owned one.
     if original.is_some_and(|original| discriminant(original) != discriminant(&decoded))
@@ -121,22 +136,19 @@ fn decode_fingerprint<T: Serialize + DeserializeOwned>(
 
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
 #[inline]
-pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, max_depth: u32) -> Result<Writer, Error> {
+pub fn encode_checked<T: RoundTrip>(value: &T, max_depth: u32) -> Result<Writer, Error> {
     encode_and_compare::<T, false>(value, max_depth)
 }
 
 /// Like [`encode_checked`], for the reply of a query. It is cheaper, because it leaves it to the receiver to refuse a
 /// sequence whose elements are all valid.
 #[inline]
-pub fn encode_query_reply<T: Serialize + DeserializeOwned>(value: &T) -> Result<Vec<u8>, Error> {
+pub fn encode_query_reply<T: RoundTrip>(value: &T) -> Result<Vec<u8>, Error> {
     encode_and_compare::<T, true>(value, MAX_DEPTH).map(Writer::into_bytes)
 }
 
 #[inline]
-fn encode_and_compare<T: Serialize + DeserializeOwned, const DROPS_ELEMENTS: bool>(
-    value: &T,
-    max_depth: u32,
-) -> Result<Writer, Error> {
+fn encode_and_compare<T: RoundTrip, const DROPS_ELEMENTS: bool>(value: &T, max_depth: u32) -> Result<Writer, Error> {
     let mut writer = Writer::new(max_depth);
     value.serialize(&mut writer)?;
     if !is_decoded_exactly::<T, DROPS_ELEMENTS>(&writer.output) {
@@ -147,6 +159,6 @@ fn encode_and_compare<T: Serialize + DeserializeOwned, const DROPS_ELEMENTS: boo
 
 #[cold]
 #[inline(never)]
-fn compare_decoded<T: Serialize + DeserializeOwned>(value: &T, encoded: &[u8]) -> Result<(), Error> {
+fn compare_decoded<T: RoundTrip>(value: &T, encoded: &[u8]) -> Result<(), Error> {
     decode_fingerprint(encoded, Some(value))?.check_value(value)
 }

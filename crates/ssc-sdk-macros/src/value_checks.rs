@@ -1,0 +1,107 @@
+//! Adds the round-trip check to the calls of the SDK functions that take an untyped value, such as `emit_event`.
+//!
+//! Those functions accept any `Serialize` type, and only the call site knows whether the type can also be decoded.
+
+use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
+use quote::{ToTokens, quote};
+use syn::parse::Parser;
+use syn::punctuated::Punctuated;
+use syn::{Expr, Token};
+
+/// The name of each function, its parameter count, and the index of its untyped parameter.
+const FUNCTIONS: [(&str, usize, usize); 8] = [
+    ("emit_event", 1, 0),
+    ("call", 3, 2),
+    ("send", 3, 2),
+    ("set_timer", 3, 1),
+    ("set_named_timer", 4, 2),
+    ("create_service", 3, 2),
+    ("upgrade_service", 3, 2),
+    ("force_upgrade_service", 3, 2),
+];
+
+fn is_punctuation(token: &TokenTree, expected: char) -> bool {
+    matches!(token, TokenTree::Punct(punctuation) if punctuation.as_char() == expected)
+}
+
+fn strip_path_separator(tokens: &[TokenTree]) -> Option<&[TokenTree]> {
+    let (prefix, separator) = tokens.split_last_chunk::<2>()?;
+    separator.iter().all(|token| is_punctuation(token, ':')).then_some(prefix)
+}
+
+/// Returns `tokens` without their final `::<...>`, if they have one.
+fn strip_type_arguments(tokens: &[TokenTree]) -> Option<&[TokenTree]> {
+    let mut depth = 0;
+    let start = tokens.iter().rposition(|token| {
+        depth += i32::from(is_punctuation(token, '>')) - i32::from(is_punctuation(token, '<'));
+        depth <= 0
+    })?;
+    strip_path_separator(&tokens[..start]).filter(|_| is_punctuation(&tokens[start], '<'))
+}
+
+/// Returns the parameter count and index from [`FUNCTIONS`] if `tokens` end with `NAME` or `ssc_sdk::NAME`.
+fn find_function(tokens: &[TokenTree]) -> Option<(usize, usize)> {
+    let [prefix @ .., TokenTree::Ident(name)] = strip_type_arguments(tokens).unwrap_or(tokens) else { return None };
+    let is_sdk_path = match (strip_path_separator(prefix), prefix.last()) {
+        (Some(path), _) => path.last().is_some_and(|parent| parent.to_string() == "ssc_sdk"),
+        (None, previous) => previous.is_none_or(|token| !is_punctuation(token, '.') && token.to_string() != "fn"),
+    };
+    FUNCTIONS.iter().find(|function| name == function.0 && is_sdk_path).map(|&(_, count, index)| (count, index))
+}
+
+/// The elements of a tuple are checked one by one, because a tuple with a borrowed element cannot be decoded.
+fn wrap_value(value: &mut Expr, subject: &str) {
+    match value {
+        Expr::Tuple(tuple) => tuple.elems.iter_mut().for_each(|element| wrap_value(element, subject)),
+        Expr::Reference(reference) if matches!(*reference.expr, Expr::Tuple(_)) => {
+            wrap_value(&mut reference.expr, subject);
+        }
+        Expr::Lit(_) | Expr::Closure(_) => {}
+        _ => *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#subject, #value))),
+    }
+}
+
+/// Wraps the untyped argument of each call. It keeps its type, so a function of the service with such a name still
+/// compiles.
+pub fn insert_value_checks(tokens: TokenStream) -> TokenStream {
+    let mut output = Vec::new();
+    for mut token in tokens {
+        if let TokenTree::Group(group) = &mut token {
+            let (mut content, span) = (insert_value_checks(group.stream()), group.span());
+            if group.delimiter() == Delimiter::Parenthesis
+                && let Some((parameter_count, index)) = find_function(&output)
+                && let Ok(mut arguments) = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(content.clone())
+                && arguments.len() == parameter_count
+            {
+                wrap_value(
+                    &mut arguments[index],
+                    if parameter_count == 1 { "emit the event" } else { "send the argument" },
+                );
+                content = arguments.into_token_stream();
+            }
+            *group = Group::new(group.delimiter(), content);
+            group.set_span(span);
+        }
+        output.push(token);
+    }
+    output.into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_calls_of_the_function_are_checked() {
+        for (source, expected) in [
+            ("Ok(emit_event(&(a, b),))", true),
+            ("return ::ssc_sdk::emit_event(a)", true),
+            ("ssc_sdk::call::<Vec<u8>>(a, b, (&c, 1))", true),
+            ("set_timer(a, b, c)", true),
+            ("set_timer(a, (1,), c); other::call::<u8>(a, b, c); send(a)", false),
+            ("self.emit_event(a); Self::emit_event(a); emit_event(a, b); fn emit_event(&self) {}", false),
+        ] {
+            assert_eq!(insert_value_checks(source.parse().unwrap()).to_string().contains("check_value"), expected);
+        }
+    }
+}
