@@ -23,5 +23,5 @@ pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, 
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
     BlockInfo, BlockSummary, CheckpointBacklog, DiskUsage, RecordedWrite, StateEntry, StateTree, TreeJob,
-    TreeJobResult, TreeSettings, TreeStatistics, read_state_file,
+    TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier, WriteSet, read_state_file,
 };

@@ -1,17 +1,19 @@
 //! Reads and writes of the state. Between writes, several threads may read at once.
 
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard};
 use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Timestamp};
 
 use super::StateTree;
-use super::empty_ranges::{EmptyRange, compute_successor};
-use super::memtable::Memtable;
+use super::empty_ranges::{EmptyRange, EmptyRanges, compute_successor};
+use super::memtable::{Memtable, get_kind};
 use super::merging_cursor::{MergingCursor, Source};
-use super::partition::compute_entry_size;
 use super::record_arena::{Write, WrittenValue};
+use super::write_buffer::{WriteBuffer, borrow_applied_buffer};
+use super::write_set::WRITE_SET_KIND;
 use crate::StoreError;
 use crate::table::{NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
 
@@ -27,6 +29,55 @@ struct Gap {
     /// The key of the entry at the first lookup.
     first_key: Bytes,
     has_skipped_range: bool,
+}
+
+impl Gap {
+    /// Adds the entry of `key`, and returns a range to skip.
+    fn add_entry(&mut self, ranges: &RwLock<EmptyRanges>, key: &[u8]) -> Option<EmptyRange> {
+        self.entry_count += 1;
+        if !self.entry_count.is_multiple_of(GAP_LOOKUP_INTERVAL) {
+            return None;
+        }
+        if self.entry_count == GAP_LOOKUP_INTERVAL {
+            self.first_key = Bytes::copy_from_slice(key);
+        }
+        ranges.read().find_range(key).cloned().inspect(|_| self.has_skipped_range = true)
+    }
+
+    /// Resets the gap, and caches it if it is long. `compute_bound` returns its end, or in reverse its start.
+    #[inline]
+    fn cache_range(
+        &mut self,
+        ranges: &RwLock<EmptyRanges>,
+        direction: Direction,
+        compute_bound: impl FnOnce() -> Bytes,
+    ) {
+        let entry_count = std::mem::take(&mut self.entry_count);
+        if std::mem::take(&mut self.has_skipped_range) || entry_count >= MIN_CACHED_GAP_ENTRY_COUNT {
+            let (start, end) = match direction {
+                Direction::Forward => (self.first_key.clone(), compute_bound()),
+                Direction::Reverse => (compute_bound(), compute_successor(&self.first_key)),
+            };
+            ranges.write().add_range(EmptyRange { start, end, entry_count });
+        }
+    }
+}
+
+/// Yields the parts of the range from `start` to `end`, in increasing order, whose keys each belong to one buffer.
+pub(super) fn split_range<'a>(start: &'a [u8], end: &'a [u8]) -> impl DoubleEndedIterator<Item = (&'a [u8], &'a [u8])> {
+    let (lower, upper): (&[u8], &[u8]) = (&[WRITE_SET_KIND], &[WRITE_SET_KIND + 1]);
+    let clamp = |bound: &'a [u8]| match (get_kind(start) >= bound[0], get_kind(end) < bound[0]) {
+        (true, _) => start,
+        (false, is_above_end) => {
+            if is_above_end {
+                end
+            } else {
+                bound
+            }
+        }
+    };
+    let parts = [(start, clamp(lower)), (clamp(lower), clamp(upper)), (clamp(upper), end)];
+    parts.into_iter().filter(|(start, end)| compare_keys(start, end).is_lt())
 }
 
 impl StateTree {
@@ -46,18 +97,12 @@ impl StateTree {
         self.reader.finish_prefetch();
     }
 
-    /// Returns the current memtable with all writes applied. No write can occur while the result exists.
-    pub(super) fn borrow_memtable(&self) -> MappedRwLockReadGuard<'_, Memtable> {
-        loop {
-            let buffer = self.write_buffer.read();
-            if !buffer.has_queued_writes() {
-                return RwLockReadGuard::map(buffer, |buffer| &buffer.memtable);
-            }
-            drop(buffer);
-            // A waiting writer would block a read within the scan of another thread, which has applied the queue.
-            if let Some(mut buffer) = self.write_buffer.try_write() {
-                buffer.apply_queued_writes();
-            }
+    /// Returns the buffer of `key` with all writes applied. No write can occur while the result exists.
+    pub(super) fn borrow_buffer(&self, key: &[u8]) -> RwLockReadGuard<'_, WriteBuffer> {
+        if get_kind(key) == WRITE_SET_KIND {
+            self.write_applier.borrow_buffer()
+        } else {
+            borrow_applied_buffer(&self.write_buffer, WriteBuffer::has_queued_writes, WriteBuffer::apply_queued_writes)
         }
     }
 
@@ -112,92 +157,78 @@ impl StateTree {
         if is_read_in_progress { Err(StoreError::ReadInProgress) } else { Ok(MergingCursor::new(sources, direction)) }
     }
 
-    /// Scans until `visit` breaks, the range ends, or a cached empty range begins. In the last case, returns the start
-    /// and the end of the keys that remain after it.
-    fn scan_until_empty_range(
+    /// Scans a part from [`split_range`], and seeks past the cached empty ranges in it.
+    fn scan_part(
         &self,
         start: &[u8],
         end: &[u8],
         direction: Direction,
-        gap: &mut Gap,
+        mut gap: Gap,
         visit: &mut ScanVisitor,
-    ) -> Result<Option<(Bytes, Bytes)>, StoreError> {
-        let is_forward = direction == Direction::Forward;
-        if start < end {
-            let memtable = self.borrow_memtable();
-            let mut cursor = self.seek_range(&memtable, start, end, direction)?;
-            while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
-                if let Some(value) = entry.get_live_value(self.chain.time) {
-                    self.finish_gap(gap, direction, || {
-                        if is_forward { Bytes::copy_from_slice(key) } else { compute_successor(key) }
-                    });
-                    if visit(key, value).is_break() {
-                        return Ok(None);
+    ) -> Result<ControlFlow<()>, StoreError> {
+        let WriteBuffer { memtable, empty_ranges, .. } = &*self.borrow_buffer(start);
+        let (is_forward, mut skipped_bound) = (direction == Direction::Forward, None::<Bytes>);
+        'seek: loop {
+            let bound = skipped_bound.take();
+            let (start, end) = match bound.as_deref() {
+                Some(bound) => {
+                    if is_forward {
+                        (bound, end)
+                    } else {
+                        (start, bound)
                     }
-                } else if let Some(range) = self.extend_gap(gap, key) {
-                    let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));
-                    return Ok(Some(if is_forward { (range.end, end) } else { (start, range.start) }));
                 }
-                cursor.advance()?;
-            }
-        }
-        self.finish_gap(gap, direction, || Bytes::copy_from_slice(if is_forward { end } else { start }));
-        Ok(None)
-    }
-
-    /// Adds the entry of `key` to `gap`, and returns a range to skip.
-    fn extend_gap(&self, gap: &mut Gap, key: &[u8]) -> Option<EmptyRange> {
-        self.skipped_entry_count.fetch_add(1, Ordering::Relaxed);
-        gap.entry_count += 1;
-        if !gap.entry_count.is_multiple_of(GAP_LOOKUP_INTERVAL) {
-            return None;
-        }
-        if gap.entry_count == GAP_LOOKUP_INTERVAL {
-            gap.first_key = Bytes::copy_from_slice(key);
-        }
-        self.empty_ranges.read().find_range(key).cloned().inspect(|_| gap.has_skipped_range = true)
-    }
-
-    /// Resets `gap`, and caches it if it is long. `compute_bound` returns its end, or in reverse its start.
-    #[inline]
-    fn finish_gap(&self, gap: &mut Gap, direction: Direction, compute_bound: impl FnOnce() -> Bytes) {
-        let entry_count = std::mem::take(&mut gap.entry_count);
-        if std::mem::take(&mut gap.has_skipped_range) || entry_count >= MIN_CACHED_GAP_ENTRY_COUNT {
-            let (start, end) = match direction {
-                Direction::Forward => (gap.first_key.clone(), compute_bound()),
-                Direction::Reverse => (compute_bound(), compute_successor(&gap.first_key)),
+                None => (start, end),
             };
-            self.empty_ranges.write().add_range(EmptyRange { start, end, entry_count });
+            if start < end {
+                let mut cursor = self.seek_range(memtable, start, end, direction)?;
+                while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
+                    if let Some(value) = entry.get_live_value(self.chain.time) {
+                        gap.cache_range(empty_ranges, direction, || {
+                            if is_forward { Bytes::copy_from_slice(key) } else { compute_successor(key) }
+                        });
+                        if visit(key, value).is_break() {
+                            return Ok(ControlFlow::Break(()));
+                        }
+                    } else {
+                        self.skipped_entry_count.fetch_add(1, Ordering::Relaxed);
+                        if let Some(range) = gap.add_entry(empty_ranges, key) {
+                            skipped_bound = Some(if is_forward { range.end } else { range.start });
+                            continue 'seek;
+                        }
+                    }
+                    cursor.advance()?;
+                }
+            }
+            gap.cache_range(empty_ranges, direction, || Bytes::copy_from_slice(if is_forward { end } else { start }));
+            return Ok(ControlFlow::Continue(()));
         }
     }
 
+    #[inline]
     fn apply_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) {
         assert!(self.open_block.is_some(), "write of key {key:?} outside a block");
-        self.write_hasher.add_write(key, write.to_entry(), write.is_new);
-        self.schedule.written_bytes += compute_entry_size(key, write.get_value_length());
-        if write.value.is_some() {
-            self.empty_ranges.get_mut().exclude_key(key);
-        }
-        self.write_buffer.get_mut().queue_write(key, write);
+        let mut shared_buffer = (get_kind(key) == WRITE_SET_KIND).then(|| self.write_applier.lock_buffer());
+        shared_buffer.as_deref_mut().unwrap_or(self.write_buffer.get_mut()).queue_write(key, write);
     }
 }
 
 impl StateRead for StateTree {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
-        match self
-            .iter_memtables(&self.borrow_memtable())
-            .find_map(|memtable| memtable.find_value(key, self.chain.time))
-        {
+        let buffer = self.borrow_buffer(key);
+        match self.iter_memtables(&buffer.memtable).find_map(|memtable| memtable.find_value(key, self.chain.time)) {
             Some(value) => Ok(value),
             None => Ok(self.find_in_tables(key)?),
         }
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
-        let mut gap = Gap::default();
-        let mut remainder = self.scan_until_empty_range(start, end, direction, &mut gap, visit)?;
-        while let Some((start, end)) = remainder {
-            remainder = self.scan_until_empty_range(&start, &end, direction, &mut gap, visit)?;
+        let (mut parts, mut gap) = (split_range(start, end), Gap::default());
+        while let Some((start, end)) = if direction == Direction::Forward { parts.next() } else { parts.next_back() }
+            && self.scan_part(start, end, direction, gap, visit)?.is_continue()
+        {
+            // A gap may continue in the next part, so its first entry is looked up.
+            gap = Gap { entry_count: GAP_LOOKUP_INTERVAL - 1, ..Gap::default() };
         }
         Ok(())
     }

@@ -1,13 +1,11 @@
 //! The writes since the last checkpoint.
 
 use std::collections::btree_map;
-use std::hash::BuildHasher;
 
 use bytes::Bytes;
-use foldhash::fast::RandomState;
-use ssc_types::{Direction, Timestamp};
+use ssc_types::{Direction, Height, Timestamp};
 
-use super::partition::{Partition, PartitionUndo};
+use super::partition::Partition;
 use super::record_arena::{RecordAddress, Write, WrittenValue};
 use crate::table::{Entry, InlineKey};
 
@@ -18,79 +16,114 @@ pub(super) struct StagedWrite {
     address: RecordAddress,
 }
 
-/// Restores what a key had before one write. It must return to the memtable that created it, if to any.
-pub(super) struct Undo(u8, PartitionUndo);
-
-#[derive(Default)]
 pub(super) struct Memtable {
-    /// By the first byte of their keys.
-    partitions: Vec<Option<Box<Partition>>>,
-    /// Randomly seeded because services choose the keys.
-    hasher: RandomState,
+    /// The kinds, which are the first bytes of the keys, in increasing order, each with its entries.
+    partitions: Vec<(u8, Partition)>,
+    /// The index in `partitions` of each kind that has one.
+    partition_indices: [u8; 256],
 }
 
-fn get_kind(key: &[u8]) -> u8 {
+impl Default for Memtable {
+    fn default() -> Self {
+        Self::from_partitions(Vec::new())
+    }
+}
+
+pub(super) fn get_kind(key: &[u8]) -> u8 {
     key.first().copied().unwrap_or(0)
 }
 
 impl Memtable {
-    /// Returns an empty memtable that is prepared for the same use as this one.
-    pub fn create_successor(&self) -> Self {
-        let partitions = self.partitions.iter().map(|slot| slot.as_ref().map(|old| Box::new(old.create_successor())));
-        Self { partitions: partitions.collect(), ..Self::default() }
+    fn from_partitions(mut partitions: Vec<(u8, Partition)>) -> Self {
+        partitions.sort_by_key(|(kind, _)| *kind);
+        let mut partition_indices = [0; _];
+        for (index, (kind, _)) in partitions.iter().enumerate() {
+            partition_indices[usize::from(*kind)] = index as u8;
+        }
+        Self { partitions, partition_indices }
+    }
+
+    /// Moves the entries of `parts`, which have different kinds, into one memtable. Each part stays prepared for the same use.
+    pub fn take_entries(parts: [&mut Self; 2]) -> Self {
+        let partitions = parts.into_iter().flat_map(|part| &mut part.partitions);
+        let taken =
+            partitions.map(|(kind, partition)| (*kind, std::mem::replace(partition, partition.create_successor())));
+        Self::from_partitions(taken.collect())
+    }
+
+    /// Returns the entries of the other kinds, and those of `kind`.
+    pub fn split_kind(self, kind: u8) -> [Self; 2] {
+        let (others, selected) = self.partitions.into_iter().partition(|(other, _)| *other != kind);
+        [others, selected].map(Self::from_partitions)
+    }
+
+    fn iter_partitions(&self) -> impl Iterator<Item = &Partition> {
+        self.partitions.iter().map(|(_, partition)| partition)
     }
 
     /// Returns a size that depends only on the contents.
     pub fn get_size(&self) -> u64 {
-        self.partitions.iter().flatten().map(|partition| partition.get_size()).sum()
+        self.iter_partitions().map(Partition::get_size).sum()
     }
 
     pub fn count_entries(&self) -> usize {
-        self.partitions.iter().flatten().map(|partition| partition.count_entries()).sum()
+        self.iter_partitions().map(Partition::count_entries).sum()
+    }
+
+    #[inline]
+    fn find_partition(&self, kind: u8) -> Option<&Partition> {
+        let (found_kind, partition) = self.partitions.get(usize::from(self.partition_indices[usize::from(kind)]))?;
+        (*found_kind == kind).then_some(partition)
+    }
+
+    /// Returns the partition of `kind`, which must exist.
+    #[inline]
+    fn get_partition(&mut self, kind: u8) -> &mut Partition {
+        &mut self.partitions[usize::from(self.partition_indices[usize::from(kind)])].1
+    }
+
+    #[cold]
+    fn add_partition(&mut self, kind: u8) {
+        self.partitions.push((kind, Partition::default()));
+        *self = Self::from_partitions(std::mem::take(&mut self.partitions));
     }
 
     /// Returns the value of `key` at block time `time`, or `None` if the memtable has no entry for it.
     pub fn find_value(&self, key: &[u8], time: Timestamp) -> Option<Option<Bytes>> {
-        let partition = self.partitions.get(usize::from(get_kind(key)))?.as_ref()?;
-        let address = partition.find_record(key, self.hasher.hash_one(key) as u32)?;
+        let partition = self.find_partition(get_kind(key))?;
+        let address = partition.find_record(key, partition.hash_key(key))?;
         Some(partition.arena.read_live_value(address, time))
     }
 
-    fn get_partition(&mut self, kind: u8) -> &mut Partition {
-        if self.partitions.len() <= kind.into() {
-            self.partitions.resize_with(usize::from(kind) + 1, || None);
-        }
-        self.partitions[usize::from(kind)].get_or_insert_default()
-    }
-
+    #[inline]
     pub fn stage_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) -> StagedWrite {
-        let (kind, hash) = (get_kind(key), self.hasher.hash_one(key) as u32);
-        StagedWrite { kind, hash, address: self.get_partition(kind).arena.append_record(key, hash, write) }
+        let kind = get_kind(key);
+        if self.find_partition(kind).is_none() {
+            self.add_partition(kind);
+        }
+        let (hash, address) = self.get_partition(kind).stage_write(key, write);
+        StagedWrite { kind, hash, address }
     }
 
-    /// Applies `writes`, which are all staged ones, in order. Their misses of the CPU cache overlap.
-    pub fn apply_writes(&mut self, writes: &[StagedWrite], undo_log: &mut impl Extend<Undo>) {
-        writes.iter().for_each(|write| self.get_partition(write.kind).prefetch_bucket(write.hash));
+    /// Applies `writes`, which are all staged ones of the block at `height`, in order. Their misses of the CPU cache overlap.
+    pub fn apply_writes(&mut self, writes: &[StagedWrite], height: Height) {
         writes.iter().for_each(|write| self.get_partition(write.kind).prefetch_record(write.hash));
-        undo_log.extend(
-            writes.iter().map(|write| Undo(write.kind, self.get_partition(write.kind).apply_write(write.address))),
-        );
-        writes.iter().for_each(|write| self.get_partition(write.kind).reclaim_memory());
+        writes.iter().for_each(|write| self.get_partition(write.kind).apply_write(write.address, height));
     }
 
-    /// Reverts the newest write.
-    pub fn apply_undo(&mut self, Undo(kind, undo): Undo) {
-        self.get_partition(kind).apply_undo(undo);
+    /// See [`Partition::reclaim_memory`].
+    pub fn reclaim_memory(&mut self, height: Height) {
+        self.partitions.iter_mut().for_each(|(_, partition)| partition.reclaim_memory(height));
     }
 
-    /// Returns the key of a write that is not final yet.
-    pub fn get_written_key(&mut self, Undo(kind, undo): &Undo) -> &[u8] {
-        self.get_partition(*kind).get_written_key(undo)
+    /// Reverts the writes of the blocks above `height`, and passes their keys to `visit_key`.
+    pub fn roll_back(&mut self, height: Height, visit_key: &mut impl FnMut(&[u8])) {
+        self.partitions.iter_mut().for_each(|(_, partition)| partition.roll_back(height, visit_key));
     }
 
-    /// Makes the oldest write final that is not yet.
-    pub fn discard_undo(&mut self, Undo(kind, undo): Undo) {
-        self.get_partition(kind).discard_undo(undo);
+    /// Makes the writes of the blocks up to `height` final.
+    pub fn commit_writes(&mut self, height: Height) {
+        self.partitions.iter_mut().for_each(|(_, partition)| partition.commit_writes(height));
     }
 
     /// Returns all entries in increasing key order. `report_work` gets the number of entries of each short step of the sort.
@@ -98,9 +131,8 @@ impl Memtable {
         &'a self,
         report_work: &mut dyn FnMut(usize),
     ) -> impl Iterator<Item = (&'a [u8], Entry<'a>)> + use<'a> {
-        let sorted = Vec::from_iter(
-            self.partitions.iter().flatten().map(|partition| (partition, partition.sort_records(report_work))),
-        );
+        let sorted =
+            Vec::from_iter(self.iter_partitions().map(|partition| (partition, partition.sort_records(report_work))));
         sorted.into_iter().flat_map(|(partition, records)| partition.iter_entries(records))
     }
 
@@ -113,8 +145,8 @@ impl Memtable {
     ) -> impl Iterator<Item = MemtableCursor<'a>> {
         // No key of a kind other than 0 is below the key that consists of that byte.
         let last_kind = if end.len() == 1 { end[0].saturating_sub(1) } else { get_kind(end) };
-        let partitions = self.partitions.iter().take(usize::from(last_kind) + 1).skip(get_kind(start).into());
-        partitions.flatten().filter_map(move |partition| {
+        let kinds = get_kind(start)..=last_kind;
+        self.partitions.iter().filter(move |(kind, _)| kinds.contains(kind)).filter_map(move |(_, partition)| {
             let range = partition.find_range(start, end);
             let mut cursor = MemtableCursor { partition, direction, range, key: &[], hash: 0 };
             cursor.advance().then_some(cursor)
@@ -183,8 +215,10 @@ mod tests {
     fn contents_survive_overwrites_and_undos_in_bounded_memory() {
         let random = &mut ChaCha8Rng::seed_from_u64(1);
         let (mut memtable, mut model, mut blocks) = (Memtable::default(), Model::new(), VecDeque::new());
+        let mut committed_height = 0;
         for block_index in 0..1500 {
-            let (previous_model, mut undo_log) = (model.clone(), Vec::new());
+            blocks.push_back(model.clone());
+            let height = committed_height + blocks.len() as Height;
             let writes = Vec::from_iter((0..random.random_range(0..100)).map(|_| {
                 let key = draw_key(random);
                 let value =
@@ -195,16 +229,18 @@ mod tests {
                 };
                 memtable.stage_write(&key, Write { value, expiry: NO_EXPIRY, is_new: true })
             }));
-            memtable.apply_writes(&writes, &mut undo_log);
-            blocks.push_back((previous_model, undo_log));
+            memtable.apply_writes(&writes, height);
+            memtable.reclaim_memory(height);
             while random.random_ratio(1, 4)
-                && let Some((previous_model, undo_log)) = blocks.pop_back()
+                && let Some(previous_model) = blocks.pop_back()
             {
-                undo_log.into_iter().rev().for_each(|undo| memtable.apply_undo(undo));
+                memtable.roll_back(committed_height + blocks.len() as Height, &mut |_| ());
                 model = previous_model;
             }
             if blocks.len() > 6 {
-                blocks.pop_front().unwrap().1.into_iter().for_each(|undo| memtable.discard_undo(undo));
+                blocks.pop_front();
+                committed_height += 1;
+                memtable.commit_writes(committed_height);
             }
             let key = draw_key(random);
             assert_eq!(memtable.find_value(&key, Timestamp(0)), model.get(&key).cloned().map(Some));
@@ -217,7 +253,7 @@ mod tests {
             if block_index > 500 {
                 assert_scan_matches(&memtable, &model, random);
             }
-            let partitions = memtable.partitions.iter().flatten();
+            let partitions = memtable.iter_partitions();
             let memory_bytes: usize = partitions.map(|partition| partition.arena.compute_memory_bytes()).sum();
             assert!(memory_bytes < 4 << 20, "{memory_bytes} bytes after block {block_index}");
         }

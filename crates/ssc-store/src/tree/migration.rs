@@ -80,22 +80,27 @@ impl StateTree {
 
     /// Returns the first entries with `start <= key < end`, up to the one that reaches `page_bytes`.
     pub fn read_entries(&self, start: &[u8], end: &[u8], mut page_bytes: usize) -> Result<Vec<StateEntry>, StoreError> {
-        let (memtable, mut entries) = (self.borrow_memtable(), Vec::new());
-        let mut cursor = self.seek_range(&memtable, start, end, Direction::Forward)?;
-        while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| *key < end && page_bytes > 0) {
-            if let Some(value) = entry.get_live_value(self.chain.time) {
-                page_bytes = page_bytes.saturating_sub(key.len() + value.len() + size_of::<StateEntry>());
-                let [key, value] = [key, value].map(Bytes::copy_from_slice);
-                entries.push(StateEntry { key, value, expiry: entry.expiry });
+        let mut entries = Vec::new();
+        for (start, end) in super::access::split_range(start, end) {
+            let buffer = self.borrow_buffer(start);
+            let mut cursor = self.seek_range(&buffer.memtable, start, end, Direction::Forward)?;
+            while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| *key < end && page_bytes > 0) {
+                if let Some(value) = entry.get_live_value(self.chain.time) {
+                    page_bytes = page_bytes.saturating_sub(key.len() + value.len() + size_of::<StateEntry>());
+                    let [key, value] = [key, value].map(Bytes::copy_from_slice);
+                    entries.push(StateEntry { key, value, expiry: entry.expiry });
+                }
+                cursor.advance()?;
             }
-            cursor.advance()?;
         }
         Ok(entries)
     }
 
     /// Moves the writes of the migration block into tables once they have `flush_bytes`, which bounds its memory.
     pub fn flush_migration_writes(&mut self) -> Result<(), StoreError> {
-        if self.schedule.written_bytes >= self.limits.flush_bytes {
+        let mut written_bytes = 0;
+        self.visit_buffers(|buffer| written_bytes += buffer.written_bytes);
+        if written_bytes >= self.limits.flush_bytes {
             self.seal_block(|_| Bytes::new())?;
             let Manifest { chain, step_bytes, levels, .. } = self.checkpointer.newest.manifest.clone();
             let chain = ChainState { height: chain.height - 1, named_checkpoint: CheckpointId::default(), ..chain };

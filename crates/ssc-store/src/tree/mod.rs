@@ -26,10 +26,12 @@ mod migration;
 mod partition;
 mod plan;
 mod record_arena;
+mod record_index;
 mod retention;
 mod schedule;
 mod write_buffer;
 mod write_digest;
+mod write_set;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,7 +43,6 @@ use bytes::Bytes;
 use checkpointer::Checkpointer;
 pub(crate) use compaction::run_merge_step;
 pub use disk_usage::DiskUsage;
-use empty_ranges::EmptyRanges;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
@@ -52,7 +53,7 @@ use schedule::Schedule;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
 use write_buffer::WriteBuffer;
 pub use write_digest::RecordedWrite;
-use write_digest::WriteHasher;
+pub use write_set::{WRITE_SET_KIND, WriteApplier, WriteSet};
 
 use crate::blob::{list_complete_blobs, remove_temporary_files, remove_unlisted_blobs};
 use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME, read_pointer};
@@ -145,8 +146,6 @@ pub struct TreeStatistics {
 struct UncommittedBlock {
     previous_chain: ChainState,
     previous_schedule: Schedule,
-    /// The number of writes that preceded the block since the start.
-    first_write_index: usize,
     has_frozen_memtable: bool,
 }
 
@@ -162,8 +161,9 @@ pub struct StateTree {
     job_scope: JobScope,
     open_error: Option<StoreError>,
     open_annotation: Option<Bytes>,
+    /// The recent writes, except those of [`WRITE_SET_KIND`], which `write_applier` holds.
     write_buffer: RwLock<WriteBuffer>,
-    empty_ranges: RwLock<EmptyRanges>,
+    write_applier: WriteApplier,
     skipped_entry_count: AtomicU64,
     chain: ChainState,
     schedule: Schedule,
@@ -174,10 +174,8 @@ pub struct StateTree {
     open_block: Option<BlockInfo>,
     /// The result of [`Self::decide_checkpoint`] for the open block.
     checkpoint_decision: Option<bool>,
-    write_hasher: WriteHasher,
     /// Oldest first. The last one is the open block, if there is one.
     uncommitted_blocks: VecDeque<UncommittedBlock>,
-    committed_write_count: usize,
 }
 
 impl StateTree {
@@ -211,7 +209,7 @@ impl StateTree {
             open_error,
             open_annotation: has_checkpoint.then(|| checkpoint.manifest.annotation.clone()),
             write_buffer: RwLock::default(),
-            empty_ranges: RwLock::default(),
+            write_applier: WriteApplier::default(),
             skipped_entry_count: AtomicU64::new(0),
             chain: migration::restore_chain(&checkpoint),
             schedule: if has_checkpoint {
@@ -224,9 +222,7 @@ impl StateTree {
             are_jobs_ahead: false,
             open_block: None,
             checkpoint_decision: None,
-            write_hasher: WriteHasher::default(),
             uncommitted_blocks: VecDeque::new(),
-            committed_write_count: 0,
         })
     }
 
@@ -283,7 +279,6 @@ impl StateTree {
         self.uncommitted_blocks.push_back(UncommittedBlock {
             previous_chain: self.chain,
             previous_schedule: self.schedule,
-            first_write_index: self.committed_write_count + self.write_buffer.get_mut().undo_log.len(),
             has_frozen_memtable: false,
         });
         if !block.executes_nothing && self.schedule.is_naming_due(&self.limits, self.chain.time) {
@@ -292,7 +287,7 @@ impl StateTree {
         }
         self.chain.height = block.height;
         self.chain.time = self.chain.time.max(block.time);
-        self.write_hasher.reset();
+        self.visit_buffers(|buffer| buffer.begin_block(block.height));
         self.reader.halve_recent_disk_read_count();
         (self.open_block, self.checkpoint_decision) = (Some(block), None);
     }
@@ -305,7 +300,7 @@ impl StateTree {
         let block = self.open_block.expect("a block has begun");
         self.schedule.deferred_bytes = deferred_bytes;
         let mut schedule = self.schedule;
-        schedule.add_block(&self.limits, block, &self.borrow_memtable());
+        schedule.add_block(&self.limits, block, [&self.borrow_buffer(&[]), &self.write_applier.borrow_buffer()]);
         let is_due = !block.executes_nothing && schedule.is_checkpoint_due(&self.limits, self.chain.time);
         if is_due {
             self.schedule.deferred_bytes = 0;
@@ -316,7 +311,7 @@ impl StateTree {
     /// Makes the state digest of the open block cover `data`, which is not stored.
     pub fn add_to_digest(&mut self, data: &[u8]) {
         assert!(self.open_block.is_some(), "{} bytes are digested outside a block", data.len());
-        self.write_hasher.add_unstored_data(data);
+        self.write_buffer.get_mut().hasher.add_unstored_data(data);
     }
 
     /// Adds to the fuel that a replay of the open block uses, which brings the next checkpoint forward.
@@ -327,21 +322,31 @@ impl StateTree {
 
     /// Keeps a copy of every later write, for [`Self::take_recorded_writes`].
     pub fn record_writes(&mut self) {
-        self.write_hasher.recorded_writes = Some(Vec::new());
+        self.visit_buffers(|buffer| buffer.hasher.recorded_writes = Some(Vec::new()));
     }
 
-    /// Returns the writes that the state digest has covered since the last call, in order.
+    /// Returns the writes that the state digest has covered since the last call. Those of one kind are in order.
     pub fn take_recorded_writes(&mut self) -> Vec<RecordedWrite> {
-        self.write_hasher.recorded_writes.as_mut().map(std::mem::take).unwrap_or_default()
+        let mut writes = Vec::new();
+        self.visit_buffers(|buffer| buffer.hasher.recorded_writes.iter_mut().for_each(|part| writes.append(part)));
+        writes
+    }
+
+    fn visit_buffers(&mut self, mut visit: impl FnMut(&mut WriteBuffer)) {
+        visit(self.write_buffer.get_mut());
+        visit(&mut self.write_applier.lock_buffer());
     }
 
     /// Finishes the block that has begun.
     pub fn finish_block(&mut self) -> BlockSummary {
         let block = self.open_block.take().expect("a block has begun");
-        self.chain.state_digest = self.write_hasher.extend_digest(self.chain.state_digest);
-        let buffer = self.write_buffer.get_mut();
-        buffer.apply_queued_writes();
-        self.schedule.add_block(&self.limits, block, &buffer.memtable);
+        let mut shared_buffer = self.write_applier.lock_buffer();
+        let mut buffers = [self.write_buffer.get_mut(), &mut shared_buffer];
+        for buffer in &mut buffers {
+            buffer.finish_writes();
+            self.chain.state_digest = buffer.hasher.extend_digest(self.chain.state_digest);
+        }
+        self.schedule.add_block(&self.limits, block, [buffers[0], buffers[1]]);
         if let Some(UncommittedBlock { previous_schedule, .. }) =
             self.uncommitted_blocks.back().filter(|_| !block.executes_nothing)
         {
@@ -350,13 +355,13 @@ impl StateTree {
         }
         let is_due = || !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time);
         if self.checkpoint_decision.unwrap_or_else(is_due) {
-            let next_memtable = buffer.memtable.create_successor();
-            let memtable = std::mem::replace(&mut buffer.memtable, next_memtable);
+            let memtable = Memtable::take_entries(buffers.map(|buffer| &mut buffer.memtable));
             let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);
             self.checkpointer.freeze(memtable, self.chain, forecast, self.schedule.log_bytes);
             self.schedule = Schedule::after_checkpoint(forecast);
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }
+        drop(shared_buffer);
         if let Some(last) = self.uncommitted_blocks.back().filter(|_| !block.executes_nothing) {
             self.pace_jobs(self.chain.time.get_ms_since(last.previous_chain.time));
         }
@@ -372,15 +377,9 @@ impl StateTree {
             height <= finished_height,
             "block {height} is committed, but only block {finished_height} has finished"
         );
-        let is_in_frozen_memtable = self.uncommitted_blocks.iter().any(|block| block.has_frozen_memtable);
         self.uncommitted_blocks.pop_front();
-        let (next_block, buffer) = (self.uncommitted_blocks.front(), self.write_buffer.get_mut());
-        let write_count =
-            next_block.map_or(buffer.undo_log.len(), |next| next.first_write_index - self.committed_write_count);
-        for undo in buffer.undo_log.drain(..write_count).filter(|_| !is_in_frozen_memtable) {
-            buffer.memtable.discard_undo(undo);
-        }
-        self.committed_write_count += write_count;
+        self.visit_buffers(|buffer| buffer.memtable.commit_writes(height));
+        let next_block = self.uncommitted_blocks.front();
         self.checkpointer.handle_commit(next_block.map_or(&self.chain, |next| &next.previous_chain), annotation);
     }
 
@@ -393,19 +392,13 @@ impl StateTree {
     pub fn roll_back_and_visit_keys(&mut self, height: Height, mut visit_key: impl FnMut(&[u8])) {
         let committed_height = self.get_committed_height();
         assert!(height >= committed_height, "rollback to {height} is below committed height {committed_height}");
-        let buffer = self.write_buffer.get_mut();
-        buffer.apply_queued_writes();
         while self.open_block.take().is_some() || self.chain.height > height {
             let block = self.uncommitted_blocks.pop_back().expect("blocks above the committed height are uncommitted");
-            // The rollback restores deleted values, and with the block time also expired ones.
-            self.empty_ranges = RwLock::default();
             if block.has_frozen_memtable {
-                buffer.memtable = self.checkpointer.unfreeze();
+                [self.write_buffer.get_mut().memtable, self.write_applier.lock_buffer().memtable] =
+                    self.checkpointer.unfreeze().split_kind(WRITE_SET_KIND);
             }
-            for undo in buffer.undo_log.drain(block.first_write_index - self.committed_write_count..).rev() {
-                visit_key(buffer.memtable.get_written_key(&undo));
-                buffer.memtable.apply_undo(undo);
-            }
+            self.visit_buffers(|buffer| buffer.roll_back(block.previous_chain.height, &mut visit_key));
             (self.chain, self.schedule) = (block.previous_chain, block.previous_schedule);
         }
     }

@@ -3,22 +3,26 @@
 //! Kinds differ in how often they are overwritten and in whether they are scanned, so each has its own arena and
 //! indexes. Gets and writes use a hash table. Only a scan builds the ordered index.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as TableEntry;
-use ssc_types::prefetch_value;
+use foldhash::quality::RandomState;
+use ssc_types::Height;
 
-use super::record_arena::{Record, RecordAddress, RecordArena};
+use super::record_arena::{Record, RecordAddress, RecordArena, Write, WrittenValue};
+use super::record_index::{RecordIndex, narrow_hash};
 use crate::table::{Entry, InlineKey, compare_keys};
 
 /// What an entry counts towards a flush beyond its key and value. It is part of the flush plan.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
-/// A flush prefetches this many records ahead.
-const FLUSH_LOOKAHEAD_COUNT: usize = 8;
+/// A write prefetches the header and a short key of the record that it replaces.
+const WRITE_PREFETCH_BYTES: usize = 48;
+/// A flush prefetches this many records ahead, and this much of each.
+const FLUSH_LOOKAHEAD_COUNT: usize = 12;
+const FLUSH_PREFETCH_BYTES: usize = 128;
 /// A sort compares this many bytes of the keys at a time.
 const WINDOW_BYTES: usize = 15;
 const MAX_SORT_STEP_COUNT: usize = 2048;
@@ -54,39 +58,38 @@ fn compute_record_size(record: Record) -> u64 {
     compute_entry_size(record.get_key(), record.get_value_length())
 }
 
-/// The hash table uses both the lowest and the highest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
 /// Restores what a key had before one write.
-pub(super) struct PartitionUndo {
+#[derive(Clone, Copy)]
+struct Undo {
+    height: Height,
     written: RecordAddress,
-    previous: Option<RecordAddress>,
-    /// That of `previous`, so that making the write final reads no record.
-    large_value_index: Option<u32>,
+    /// It equals `written` if the key had no record.
+    previous: RecordAddress,
 }
 
 #[derive(Default)]
 pub(super) struct Partition {
     pub arena: RecordArena,
-    /// The hash of each key, and its current record. It is never iterated.
-    hashed_keys: HashTable<(u32, RecordAddress)>,
+    /// Randomly seeded because services choose the keys.
+    hasher: RandomState,
+    /// The current record of each key. It is never iterated.
+    hashed_keys: RecordIndex,
     /// The hash of each key.
     ordered_keys: OnceLock<BTreeMap<InlineKey, u32>>,
     is_scanned: AtomicBool,
     size_bytes: u64,
-    /// The writes that are applied and not undone, and those among them that are final.
-    write_count: u64,
-    final_write_count: u64,
+    /// One element per applied write of the uncommitted blocks.
+    undo_log: VecDeque<Undo>,
+    /// The height and the index of the large values that those writes have replaced.
+    replaced_large_values: VecDeque<(Height, u32)>,
 }
 
 impl Partition {
-    /// Returns an empty partition with room for as many keys. It maintains an ordered index if this one was scanned.
+    /// Returns an empty partition with space for as many keys. It maintains an ordered index if this one was scanned.
     pub fn create_successor(&self) -> Self {
         let is_scanned = self.is_scanned.load(Ordering::Relaxed);
         let ordered_keys = if is_scanned { BTreeMap::new().into() } else { OnceLock::new() };
-        Self { hashed_keys: HashTable::with_capacity(self.hashed_keys.len()), ordered_keys, ..Self::default() }
+        Self { hashed_keys: RecordIndex::with_capacity(self.count_entries()), ordered_keys, ..Self::default() }
     }
 
     pub fn get_size(&self) -> u64 {
@@ -94,115 +97,134 @@ impl Partition {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.hashed_keys.len()
+        self.hashed_keys.count_entries()
+    }
+
+    #[inline]
+    pub fn hash_key(&self, key: &[u8]) -> u32 {
+        narrow_hash(self.hasher.hash_one(key))
+    }
+
+    #[inline]
+    fn find_slot(&self, key: &[u8], hash: u32) -> (usize, Option<RecordAddress>) {
+        self.hashed_keys.find_slot(hash, |address| compare_keys(self.arena.get_record(address).get_key(), key).is_eq())
     }
 
     /// Returns the current record of `key`.
-    pub fn find_record(&self, key: &[u8], hash: u32) -> Option<RecordAddress> {
-        self.hashed_keys.find(widen_hash(hash), |entry| is_match(&self.arena, entry, hash, key)).map(|entry| entry.1)
-    }
-
-    pub fn prefetch_bucket(&self, hash: u32) {
-        self.hashed_keys.iter_hash(widen_hash(hash)).next().into_iter().for_each(prefetch_value);
-    }
-
-    pub fn prefetch_record(&self, hash: u32) {
-        if let Some((_, address)) = self.hashed_keys.find(widen_hash(hash), |entry| entry.0 == hash) {
-            self.arena.prefetch_record(*address);
-        }
-    }
-
-    /// Applies the write in the record `written`.
-    pub fn apply_write(&mut self, written: RecordAddress) -> PartitionUndo {
-        let previous = self.replace_record(written, |arena, previous| {
-            let is_new = arena.get_record(previous.unwrap_or(written)).is_new();
-            arena.set_new(written, is_new);
-            (arena.get_record(written).has_value() || !is_new).then_some(written)
-        });
-        self.write_count += 1;
-        let large_value_index = previous.and_then(|address| self.arena.get_record(address).get_large_value_index());
-        PartitionUndo { written, previous, large_value_index }
-    }
-
-    /// Reverts the newest write. The previous record is copied, because its chunk may be retired.
-    pub fn apply_undo(&mut self, undo: PartitionUndo) {
-        self.replace_record(undo.written, |arena, _| undo.previous.map(|address| arena.copy_record(address)));
-        self.write_count -= 1;
-        if let Some(index) = self.arena.get_record(undo.written).get_large_value_index() {
-            self.arena.release_large_value(index);
-        }
-    }
-
-    pub fn get_written_key(&self, undo: &PartitionUndo) -> &[u8] {
-        self.arena.get_record(undo.written).get_key()
-    }
-
-    /// Makes the oldest write final that is not yet.
-    pub fn discard_undo(&mut self, undo: PartitionUndo) {
-        if let Some(index) = undo.large_value_index {
-            self.arena.release_large_value(index);
-        }
-        self.final_write_count += 1;
-        self.arena.free_chunks(self.final_write_count);
-    }
-
-    /// Moves the current records out of the oldest chunks until few records are obsolete. Every appended write must
-    /// have been applied.
-    pub fn reclaim_memory(&mut self) {
-        while self.arena.should_retire_chunk() {
-            let records = self.arena.iter_current_records(1).map(|(address, record)| (record.get_hash(), address));
-            for (hash, address) in Vec::from_iter(records) {
-                self.arena.set_current(address, false);
-                let copy = self.arena.copy_record(address);
-                self.arena.set_current(copy, true);
-                let entry = self.hashed_keys.find_mut(widen_hash(hash), |entry| entry.1 == address);
-                entry.expect("a current record is in the hash table").1 = copy;
-            }
-            self.arena.retire_chunk(self.write_count);
-        }
-    }
-
-    /// Replaces the current record of the key of `written` by the result of `replace`, and returns the old one.
     #[inline]
+    pub fn find_record(&self, key: &[u8], hash: u32) -> Option<RecordAddress> {
+        self.find_slot(key, hash).1
+    }
+
+    /// Stores a write that reads do not see yet. Returns the hash of `key`, and the record.
+    #[inline]
+    pub fn stage_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) -> (u32, RecordAddress) {
+        let hash = self.hash_key(key);
+        self.hashed_keys.prefetch_slot(hash);
+        (hash, self.arena.append_record(key, hash, write))
+    }
+
+    #[inline]
+    pub fn prefetch_record(&self, hash: u32) {
+        if let (_, Some(address)) = self.hashed_keys.find_slot(hash, |_| true) {
+            self.arena.prefetch_record(address, WRITE_PREFETCH_BYTES);
+        }
+    }
+
+    /// Applies the write in the record `written`, which belongs to the block at `height`.
+    #[inline]
+    pub fn apply_write(&mut self, written: RecordAddress, height: Height) {
+        let record = self.arena.get_record(written);
+        let (slot_index, previous) = self.find_slot(record.get_key(), record.get_hash());
+        let previous_record = previous.map(|address| self.arena.get_record(address));
+        if let Some(index) = previous_record.and_then(Record::get_large_value_index) {
+            self.replaced_large_values.push_back((height, index));
+        }
+        let is_new = previous_record.unwrap_or(record).is_new();
+        let next = (record.has_value() || !is_new).then_some((written, is_new));
+        self.replace_record(written, slot_index, previous, next);
+        self.undo_log.push_back(Undo { height, written, previous: previous.unwrap_or(written) });
+    }
+
+    /// Reverts the writes of the blocks above `height`, and passes their keys to `visit_key`.
+    pub fn roll_back(&mut self, height: Height, visit_key: &mut impl FnMut(&[u8])) {
+        while let Some(Undo { written, previous, .. }) = self.undo_log.pop_back_if(|undo| undo.height > height) {
+            let record = self.arena.get_record(written);
+            visit_key(record.get_key());
+            let (slot_index, current) = self.find_slot(record.get_key(), record.get_hash());
+            if let Some(index) = record.get_large_value_index() {
+                self.arena.release_large_value(index);
+            }
+            // The previous record is copied, because its chunk may be retired.
+            let restored = (previous != written)
+                .then(|| (self.arena.copy_record(previous), self.arena.get_record(previous).is_new()));
+            self.replace_record(written, slot_index, current, restored);
+        }
+        self.replaced_large_values.retain(|(write_height, _)| *write_height <= height);
+    }
+
+    /// Makes the writes of the blocks up to `height` final.
+    pub fn commit_writes(&mut self, height: Height) {
+        self.undo_log.drain(..self.undo_log.partition_point(|undo| undo.height <= height));
+        while let Some((_, index)) = self.replaced_large_values.pop_front_if(|replaced| replaced.0 <= height) {
+            self.arena.release_large_value(index);
+        }
+        self.arena.free_chunks(height);
+    }
+
+    /// Moves the current records out of the oldest chunks until all records take at most twice [`Self::get_size`].
+    /// Every staged write must have been applied, and no block may be above `height`.
+    pub fn reclaim_memory(&mut self, height: Height) {
+        while self.arena.should_retire_chunk(2 * self.size_bytes as usize) {
+            let records = self.arena.iter_current_records(1);
+            for (address, hash, is_new) in
+                Vec::from_iter(records.map(|(address, record)| (address, record.get_hash(), record.is_new())))
+            {
+                self.arena.mark_obsolete(address);
+                let copy = self.arena.copy_record(address);
+                self.arena.mark_current(copy, is_new);
+                let (slot_index, current) = self.hashed_keys.find_slot(hash, |other| other == address);
+                assert!(current.is_some(), "the current record with hash {hash} is not in the hash table");
+                self.hashed_keys.set_slot(slot_index, hash, copy);
+            }
+            self.arena.retire_chunk(height);
+        }
+    }
+
+    /// Replaces `previous`, the current record of the key of `written`, by `next`, which includes [`Record::is_new`].
+    #[inline(always)]
     fn replace_record(
         &mut self,
         written: RecordAddress,
-        replace: impl FnOnce(&mut RecordArena, Option<RecordAddress>) -> Option<RecordAddress>,
-    ) -> Option<RecordAddress> {
+        slot_index: usize,
+        previous: Option<RecordAddress>,
+        next: Option<(RecordAddress, bool)>,
+    ) {
         let Self { arena, hashed_keys, ordered_keys, size_bytes, .. } = self;
-        let record = arena.get_record(written);
-        let (key, hash) = (record.get_key(), record.get_hash());
-        let entry =
-            hashed_keys.entry(widen_hash(hash), |entry| is_match(arena, entry, hash, key), |entry| widen_hash(entry.0));
-        let previous = if let TableEntry::Occupied(occupied) = &entry { Some(occupied.get().1) } else { None };
-        let next = replace(arena, previous);
+        if previous.is_some() != next.is_some()
+            && let Some(keys) = ordered_keys.get_mut()
+        {
+            let record = arena.get_record(written);
+            let key = InlineKey::new(record.get_key());
+            _ = if next.is_some() { keys.insert(key, record.get_hash()) } else { keys.remove(&key) };
+        }
         if let Some(address) = previous {
             *size_bytes -= compute_record_size(arena.get_record(address));
-            arena.set_current(address, false);
+            arena.mark_obsolete(address);
         }
-        if let Some(address) = next {
-            *size_bytes += compute_record_size(arena.get_record(address));
-            arena.set_current(address, true);
+        if let Some((address, is_new)) = next {
+            let record = arena.get_record(address);
+            *size_bytes += compute_record_size(record);
+            hashed_keys.set_slot(slot_index, record.get_hash(), address);
+            arena.mark_current(address, is_new);
+        } else if previous.is_some() {
+            hashed_keys.clear_slot(slot_index);
         }
-        let copy_key = || InlineKey::new(arena.get_record(written).get_key());
-        match (entry, next) {
-            (TableEntry::Occupied(mut occupied), Some(address)) => occupied.get_mut().1 = address,
-            (TableEntry::Occupied(occupied), None) => {
-                occupied.remove();
-                ordered_keys.get_mut().map(|keys| keys.remove(&copy_key()));
-            }
-            (TableEntry::Vacant(vacant), Some(address)) => {
-                vacant.insert((hash, address));
-                ordered_keys.get_mut().map(|keys| keys.insert(copy_key(), hash));
-            }
-            (TableEntry::Vacant(_), None) => {}
-        }
-        previous
     }
 
     /// Returns the current records in key order. `report_work` gets the number of records of each short step.
     pub fn sort_records(&self, report_work: &mut dyn FnMut(usize)) -> Vec<SortedRecord> {
-        let mut records = Vec::with_capacity(self.hashed_keys.len());
+        let mut records = Vec::with_capacity(self.count_entries());
         for (address, record) in self.arena.iter_current_records(usize::MAX) {
             records.push((read_key_window(record.get_key(), 0), address));
             report_work(1);
@@ -229,7 +251,7 @@ impl Partition {
     pub fn iter_entries(&self, records: Vec<SortedRecord>) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
         (0..records.len()).map(move |index| {
             if let Some((_, address)) = records.get(index + FLUSH_LOOKAHEAD_COUNT) {
-                self.arena.prefetch_record(*address);
+                self.arena.prefetch_record(*address, FLUSH_PREFETCH_BYTES);
             }
             (self.arena.get_record(records[index].1).get_key(), self.arena.get_entry(records[index].1))
         })
@@ -244,9 +266,4 @@ impl Partition {
         });
         keys.range(InlineKey::new(start)..InlineKey::new(end))
     }
-}
-
-#[inline]
-fn is_match(arena: &RecordArena, (entry_hash, address): &(u32, RecordAddress), hash: u32, key: &[u8]) -> bool {
-    *entry_hash == hash && compare_keys(arena.get_record(*address).get_key(), key).is_eq()
 }

@@ -6,17 +6,15 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use ssc_types::{Timestamp, prefetch_value};
+use ssc_types::{Height, Timestamp, prefetch_value};
 
 use crate::table::Entry;
 
 /// A longer value keeps the allocation in which it arrived, and its record holds an index.
-const MAX_INLINE_VALUE_BYTES: usize = 2 << 10;
+pub(super) const MAX_INLINE_VALUE_BYTES: usize = 2 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 /// `flags:u8 hash:u32 key_length:u32 value_length:u32 expiry:u64`, which the key and the value follow.
 const HEADER_BYTES: usize = 21;
-/// The header and a short key.
-const PREFETCHED_BYTES: usize = 48;
 
 const HAS_VALUE_FLAG: u8 = 1;
 const NEW_FLAG: u8 = 2;
@@ -58,7 +56,7 @@ impl<Value: WrittenValue> Write<Value> {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct RecordAddress {
     chunk_sequence: u32,
     offset: u32,
@@ -69,6 +67,7 @@ pub(super) struct RecordAddress {
 pub(super) struct Record<'a>(&'a [u8]);
 
 impl<'a> Record<'a> {
+    #[inline]
     fn read_field<const LENGTH: usize>(self, offset: usize) -> [u8; LENGTH] {
         *self.0[offset..].first_chunk().expect("the field is within the record")
     }
@@ -87,44 +86,54 @@ impl<'a> Record<'a> {
         self.0[0] & CURRENT_FLAG != 0
     }
 
+    #[inline]
     pub fn get_hash(self) -> u32 {
         u32::from_le_bytes(self.read_field(1))
     }
 
+    #[inline]
     pub fn get_key(self) -> &'a [u8] {
         &self.0[HEADER_BYTES..][..u32::from_le_bytes(self.read_field(5)) as usize]
     }
 
+    #[inline]
     pub fn get_value_length(self) -> usize {
         u32::from_le_bytes(self.read_field(9)) as usize
     }
 
+    #[inline]
     pub fn get_large_value_index(self) -> Option<u32> {
         (self.get_value_length() > MAX_INLINE_VALUE_BYTES)
             .then(|| u32::from_le_bytes(self.read_field(HEADER_BYTES + self.get_key().len())))
     }
 
+    #[inline]
     fn compute_length(self) -> usize {
         let length = self.get_value_length();
         HEADER_BYTES + self.get_key().len() + if length > MAX_INLINE_VALUE_BYTES { size_of::<u32>() } else { length }
     }
 }
 
+struct Chunk {
+    bytes: Vec<u8>,
+    current_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct RecordArena {
-    chunks: VecDeque<Vec<u8>>,
+    chunks: Vec<Chunk>,
     first_sequence: u32,
     /// For each of the first chunks that has no current record, the argument of [`Self::retire_chunk`].
-    retirements: VecDeque<u64>,
-    /// The size of the records in the other chunks, and of those among them that are current.
+    retirements: VecDeque<Height>,
+    /// The size of the records in the other chunks.
     unretired_bytes: usize,
-    current_bytes: usize,
     large_values: Vec<Bytes>,
     free_large_value_indices: Vec<u32>,
 }
 
 impl RecordArena {
     /// Appends a record that is not current.
+    #[inline]
     pub fn append_record(&mut self, key: &[u8], hash: u32, write: Write<impl WrittenValue>) -> RecordAddress {
         let value_length = write.get_value_length();
         let mut header = [0; HEADER_BYTES];
@@ -154,11 +163,11 @@ impl RecordArena {
     #[inline]
     fn append_parts<const COUNT: usize>(&mut self, parts: [&[u8]; COUNT]) -> RecordAddress {
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        if self.chunks.back().is_none_or(|chunk| chunk.len() + length > chunk.capacity()) {
-            self.chunks.push_back(Vec::with_capacity(CHUNK_BYTES.max(length)));
+        if self.chunks.last().is_none_or(|chunk| chunk.bytes.len() + length > chunk.bytes.capacity()) {
+            self.chunks.push(Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(length)), current_count: 0 });
         }
         let chunk_sequence = self.first_sequence.wrapping_add(self.chunks.len() as u32 - 1);
-        let chunk = self.chunks.back_mut().expect("a chunk has room");
+        let chunk = &mut self.chunks.last_mut().expect("a chunk has space").bytes;
         let offset = chunk.len() as u32;
         parts.iter().for_each(|part| chunk.extend_from_slice(part));
         self.unretired_bytes += length;
@@ -171,31 +180,36 @@ impl RecordArena {
 
     #[inline]
     pub fn get_record(&self, address: RecordAddress) -> Record<'_> {
-        Record(&self.chunks[self.get_chunk_index(address)][address.offset as usize..])
+        Record(&self.chunks[self.get_chunk_index(address)].bytes[address.offset as usize..])
     }
 
-    pub fn prefetch_record(&self, address: RecordAddress) {
+    /// Starts to load the first `length` bytes of a record.
+    #[inline]
+    pub fn prefetch_record(&self, address: RecordAddress, length: usize) {
         let bytes = self.get_record(address).0;
-        prefetch_value(&bytes[..bytes.len().min(PREFETCHED_BYTES)]);
+        prefetch_value(&bytes[..bytes.len().min(length)]);
     }
 
-    fn set_flag(&mut self, address: RecordAddress, flag: u8, is_set: bool) {
+    /// Changes [`Record::is_current`] to true, and [`Record::is_new`] to `is_new`.
+    #[inline]
+    pub fn mark_current(&mut self, address: RecordAddress, is_new: bool) {
         let chunk_index = self.get_chunk_index(address);
-        let flags = &mut self.chunks[chunk_index][address.offset as usize];
-        *flags = if is_set { *flags | flag } else { *flags & !flag };
+        let Chunk { bytes, current_count } = &mut self.chunks[chunk_index];
+        let flags = &mut bytes[address.offset as usize];
+        *flags = *flags & !NEW_FLAG | CURRENT_FLAG | if is_new { NEW_FLAG } else { 0 };
+        *current_count += 1;
     }
 
-    pub fn set_new(&mut self, address: RecordAddress, is_new: bool) {
-        self.set_flag(address, NEW_FLAG, is_new);
+    /// Changes [`Record::is_current`] to false.
+    #[inline]
+    pub fn mark_obsolete(&mut self, address: RecordAddress) {
+        let chunk_index = self.get_chunk_index(address);
+        let Chunk { bytes, current_count } = &mut self.chunks[chunk_index];
+        bytes[address.offset as usize] &= !CURRENT_FLAG;
+        *current_count -= 1;
     }
 
-    /// Changes [`Record::is_current`] to `is_current`.
-    pub fn set_current(&mut self, address: RecordAddress, is_current: bool) {
-        let length = self.get_record(address).compute_length();
-        self.current_bytes = if is_current { self.current_bytes + length } else { self.current_bytes - length };
-        self.set_flag(address, CURRENT_FLAG, is_current);
-    }
-
+    #[inline]
     pub fn get_entry(&self, address: RecordAddress) -> Entry<'_> {
         let record = self.get_record(address);
         let value = record.has_value().then(|| match record.get_large_value_index() {
@@ -222,41 +236,52 @@ impl RecordArena {
 
     /// Yields the current records of the oldest `chunk_count` chunks that are not retired.
     pub fn iter_current_records(&self, chunk_count: usize) -> impl Iterator<Item = (RecordAddress, Record<'_>)> {
-        self.chunks.iter().enumerate().skip(self.retirements.len()).take(chunk_count).flat_map(|(index, chunk)| {
-            let (chunk_sequence, mut offset) = (self.first_sequence.wrapping_add(index as u32), 0);
-            let records = std::iter::from_fn(move || {
-                let address = RecordAddress { chunk_sequence, offset: offset as u32 };
-                let record = Record(Some(&chunk[offset..]).filter(|bytes| !bytes.is_empty())?);
-                offset += record.compute_length();
-                Some((address, record))
-            });
-            records.filter(|(_, record)| record.is_current())
-        })
+        self.chunks
+            .iter()
+            .enumerate()
+            .skip(self.retirements.len())
+            .take(chunk_count)
+            .filter(|(_, chunk)| chunk.current_count > 0)
+            .flat_map(|(index, chunk)| {
+                let (chunk_sequence, mut offset) = (self.first_sequence.wrapping_add(index as u32), 0);
+                let records = std::iter::from_fn(move || {
+                    let address = RecordAddress { chunk_sequence, offset: offset as u32 };
+                    let record = Record(Some(&chunk.bytes[offset..]).filter(|bytes| !bytes.is_empty())?);
+                    offset += record.compute_length();
+                    Some((address, record))
+                });
+                records.filter(|(_, record)| record.is_current()).take(chunk.current_count)
+            })
     }
 
-    /// Returns whether obsolete records take more memory than the current ones, beyond two chunks.
-    pub fn should_retire_chunk(&self) -> bool {
-        self.unretired_bytes > 2 * (self.current_bytes + CHUNK_BYTES) && self.chunks.len() > self.retirements.len() + 1
-    }
-
-    /// Retires the oldest chunk that is not retired, which must have no current record. The undos of the first
-    /// `write_count` writes may still refer to it.
-    pub fn retire_chunk(&mut self, write_count: u64) {
-        self.unretired_bytes -= self.chunks[self.retirements.len()].len();
-        self.retirements.push_back(write_count);
-    }
-
-    /// Frees the retired chunks to which only the undos of the first `final_write_count` writes refer.
-    #[inline]
-    pub fn free_chunks(&mut self, final_write_count: u64) {
-        while self.retirements.pop_front_if(|write_count| *write_count <= final_write_count).is_some() {
-            self.chunks.pop_front();
-            self.first_sequence = self.first_sequence.wrapping_add(1);
+    /// Returns whether the oldest chunk that is not retired has no current record, or those chunks exceed `max_bytes` by
+    /// more than two. In that case it starts to load the chunk, whose records are found by a chain of dependent reads.
+    pub fn should_retire_chunk(&self, max_bytes: usize) -> bool {
+        let [oldest, _, ..] = &self.chunks[self.retirements.len()..] else { return false };
+        let is_too_large = oldest.current_count > 0 && self.unretired_bytes > max_bytes + 2 * CHUNK_BYTES;
+        if is_too_large {
+            prefetch_value(&oldest.bytes[..]);
         }
+        is_too_large || oldest.current_count == 0
+    }
+
+    /// Retires the oldest chunk that is not retired, which must have no current record. The undos of the blocks up to
+    /// `height` may still refer to it.
+    pub fn retire_chunk(&mut self, height: Height) {
+        self.unretired_bytes -= self.chunks[self.retirements.len()].bytes.len();
+        self.retirements.push_back(height);
+    }
+
+    /// Frees the retired chunks to which only the undos of the blocks up to `committed_height` refer.
+    pub fn free_chunks(&mut self, committed_height: Height) {
+        let count = self.retirements.iter().take_while(|height| **height <= committed_height).count();
+        self.retirements.drain(..count);
+        self.chunks.drain(..count);
+        self.first_sequence = self.first_sequence.wrapping_add(count as u32);
     }
 
     #[cfg(test)]
     pub fn compute_memory_bytes(&self) -> usize {
-        self.chunks.iter().map(Vec::capacity).chain(self.large_values.iter().map(Bytes::len)).sum()
+        self.chunks.iter().map(|chunk| chunk.bytes.capacity()).chain(self.large_values.iter().map(Bytes::len)).sum()
     }
 }

@@ -5,8 +5,8 @@
 
 use ssc_types::{Limits, Timestamp};
 
-use super::memtable::Memtable;
 use super::plan::{NEVER, REVIEW_DELAY_MS, STEP_INTERVAL_MS, compute_min_garbage_bytes};
+use super::write_buffer::WriteBuffer;
 use crate::checkpoint::{Forecast, Manifest};
 use crate::table::Geometry;
 
@@ -42,7 +42,7 @@ pub(super) struct Schedule {
     pub deferred_bytes: u64,
     pub log_bytes: u64,
     pub replay_fuel: u64,
-    pub written_bytes: u64,
+    written_bytes: u64,
 }
 
 impl Schedule {
@@ -136,12 +136,15 @@ impl Schedule {
         !self.has_unnamed_checkpoint && (self.has_reached_fraction(limits, 1) || time >= self.checkpoint_time)
     }
 
-    /// Records that `block` has finished, and has left `memtable`.
-    pub fn add_block(&mut self, limits: &Limits, block: super::BlockInfo, memtable: &Memtable) {
+    /// Records that `block` has finished, and has left `buffers`.
+    pub fn add_block(&mut self, limits: &Limits, block: super::BlockInfo, buffers: [&WriteBuffer; 2]) {
         self.executing_block_count += u64::from(!block.executes_nothing);
         self.log_bytes = self.log_bytes.saturating_add(block.log_bytes);
-        self.memtable_bytes = memtable.get_size() + self.deferred_bytes;
-        if memtable.count_entries() >= MIN_REVIEWED_ENTRY_COUNT && can_hold_garbage(limits, self.table_bytes) {
+        self.written_bytes += buffers.iter().map(|buffer| buffer.written_bytes).sum::<u64>();
+        self.memtable_bytes =
+            buffers.iter().map(|buffer| buffer.memtable.get_size()).sum::<u64>() + self.deferred_bytes;
+        let entry_count: usize = buffers.iter().map(|buffer| buffer.memtable.count_entries()).sum();
+        if entry_count >= MIN_REVIEWED_ENTRY_COUNT && can_hold_garbage(limits, self.table_bytes) {
             self.checkpoint_time = self.checkpoint_time.min(block.time.add_ms(REVIEW_DELAY_MS));
         }
     }

@@ -32,15 +32,17 @@ pub(super) struct WriteHasher {
 }
 
 impl WriteHasher {
+    #[inline]
     pub fn add_write(&mut self, key: &[u8], entry: Entry, is_new: bool) {
         if let Some(writes) = &mut self.recorded_writes {
             let (key, value) = (Bytes::copy_from_slice(key), entry.value.map(Bytes::copy_from_slice));
             writes.push(RecordedWrite { key, value, expiry: entry.expiry, is_new });
         }
         let (value, is_expiring) = (entry.value.unwrap_or_default(), entry.expiry != NO_EXPIRY);
-        self.buffer.put_u8(u8::from(entry.value.is_some()) | u8::from(is_expiring) << 1 | u8::from(is_new) << 2);
-        self.buffer.put_u32_le(key.len() as u32);
-        self.buffer.put_u32_le(value.len() as u32);
+        let mut header = [u8::from(entry.value.is_some()) | u8::from(is_expiring) << 1 | u8::from(is_new) << 2; 9];
+        header[1..5].copy_from_slice(&(key.len() as u32).to_le_bytes());
+        header[5..].copy_from_slice(&(value.len() as u32).to_le_bytes());
+        self.buffer.extend_from_slice(&header);
         if is_expiring {
             self.buffer.put_u64_le(entry.expiry.0);
         }
@@ -54,6 +56,7 @@ impl WriteHasher {
         self.append_data(data);
     }
 
+    #[inline]
     fn append_data(&mut self, data: &[u8]) {
         self.buffer.extend_from_slice(data);
         if self.buffer.len() >= BUFFER_BYTES {

@@ -9,3 +9,4 @@ mod pacing;
 mod space;
 mod sync;
 mod tombstones;
+mod write_sets;
