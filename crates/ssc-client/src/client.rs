@@ -176,6 +176,20 @@ impl Client {
         }
     }
 
+    /// Sends `command` to `replica` once, with [`ClientSettings::admin_key`]. The caller must verify the result, and send
+    /// that replica no status request or admin command meanwhile.
+    pub async fn run_backup_command(
+        &self,
+        replica: ReplicaId,
+        command: ssc_types::BackupCommand,
+    ) -> Result<Bytes, ClientError> {
+        match self.ask_replica(replica, ClientMessage::Backup(command)).await? {
+            ServerMessage::Admin(Ok(AdminReply::Data(data))) => Ok(data),
+            ServerMessage::Admin(Err(error)) => Err(ClientError::Admin { replica, error }),
+            _ => Err(build_mismatch_error(replica)),
+        }
+    }
+
     async fn ask_replica(&self, replica: ReplicaId, message: ClientMessage) -> Result<ServerMessage, ClientError> {
         if self.0.registry.get_member(replica).is_none() {
             return Err(ClientError::Invalid(format!("replica {replica} is not in the registry")));

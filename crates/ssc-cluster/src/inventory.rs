@@ -43,6 +43,9 @@ pub struct Inventory {
     /// The keys that may read the details of every replica.
     #[serde(default)]
     pub monitor_keys: Vec<PublicKey>,
+    /// The keys that may read all data for a backup.
+    #[serde(default)]
+    pub backup_keys: Vec<PublicKey>,
     /// By host name: the key with which the host takes part in the key generation.
     #[serde(default)]
     pub host_keys: BTreeMap<String, PublicKey>,
@@ -235,6 +238,8 @@ impl Inventory {
             protocol_version: PROTOCOL_VERSION,
             operators: Operators::new(self.operator_keys.iter().copied()),
             monitors: self.monitor_keys.clone(),
+            backup_keys: self.backup_keys.clone(),
+            restored_from: None,
             namespaces: self.namespaces.iter().map(|name| (name.clone(), self.developer_keys.clone())).collect(),
             limits: self.limits.clone(),
             groups,
@@ -251,7 +256,8 @@ impl Inventory {
             return Err(InventoryError::GroupSize(self.replicas_per_group));
         }
         self.hosts.iter().try_for_each(Host::validate)?;
-        let user_keys = [&self.developer_keys, &self.operator_keys, &self.monitor_keys].into_iter().flatten();
+        let user_keys =
+            [&self.developer_keys, &self.operator_keys, &self.monitor_keys, &self.backup_keys].into_iter().flatten();
         user_keys.chain(self.host_keys.values()).try_for_each(PublicKey::check_order).map_err(RegistryError::from)?;
         // Host names are directory names, and some file systems ignore case.
         let mut names = BTreeSet::new();

@@ -257,7 +257,7 @@ impl RegistryHistory {
     fn is_authorized(&self, group: GroupId, certificate: &Certificate) -> bool {
         // An exported registry has lost the updates for the epochs at which it starts.
         let is_first_after_export =
-            self.origin.version > 1 && self.origin.get_scope(group).epoch == certificate.header.epoch;
+            !self.origin.is_genesis() && self.origin.get_scope(group).epoch == certificate.header.epoch;
         let members = &self.registry.groups[group.to_index()].members;
         is_first_after_export
             || self.records.iter().rev().any(|record| authorizes_handover(record, group, members, certificate))

@@ -144,6 +144,13 @@ impl BlockContext<'_> {
                     Some(_) => self.look_up_request(reference.expiry, &id)?,
                     None => self.explain_absence(reference.expiry),
                 };
+                // The record of a request that ran before a restore has the ID of the old cluster.
+                let outcome = match (outcome, self.registry.restored_from) {
+                    (RequestOutcome::Expired, Some(backup)) if reference.expiry <= backup.max_request_expiry => {
+                        RequestOutcome::Unknown(ssc_types::UnknownReason::RetentionPassed)
+                    }
+                    (outcome, _) => outcome,
+                };
                 self.output.replies.push_reply(origin, outcome);
             }
             _ => {

@@ -334,6 +334,11 @@ impl EventLoop {
                 let result = self.run_admin_command(now, connection, command);
                 self.endpoint.send(connection, codec::encode(&ServerMessage::Admin(result)), Priority::High);
             }
+            Ok(ClientMessage::Backup(command)) => {
+                let key = self.endpoint.get_proved_key(connection);
+                self.replica.handle_backup_command(now, ClientId(connection.0), key, command);
+                self.has_input = true;
+            }
             Ok(message) => {
                 self.replica.handle_client_message(now, ClientId(connection.0), message);
                 self.has_input = true;

@@ -53,7 +53,7 @@ fn answer_client(message: &[u8], status: &ReplicaStatus) -> Option<ServerMessage
     Some(match codec::decode(message).ok()? {
         ClientMessage::Submit { tag, .. } => ServerMessage::Declined { tag, reason: DeclineReason::Unavailable },
         ClientMessage::GetStatus => ServerMessage::Status(Box::new(status.clone())),
-        ClientMessage::Admin(_) => {
+        ClientMessage::Admin(_) | ClientMessage::Backup(_) => {
             ServerMessage::Admin(Err(AdminError::Failed(format!("it has halted in phase {}", status.phase))))
         }
     })

@@ -24,7 +24,7 @@ pub fn load_replica_history(
     key_path: &Path,
 ) -> Result<(Arc<Registry>, RegistryHistory), FileError> {
     let (genesis, mut history) = load_history(cluster_path)?;
-    if genesis.version != 1 || genesis.groups.iter().any(|group| group.epoch != 0 || group.next_members.is_some()) {
+    if !genesis.is_genesis() {
         let cause = "this is an exported registry; a replica needs the cluster file with which the cluster was created";
         return Err(FileError::new(cluster_path, cause));
     }

@@ -9,6 +9,7 @@ use ssc_store::{
 };
 use ssc_types::{Bytes, Digest, MemberIndex, ReplicaId, ServerMessage, codec};
 
+use crate::backup_pins::{BackupJob, BackupResult};
 use crate::member_keys::MemberKeys;
 use crate::message::PeerMessage;
 use crate::own_batch::{OwnBatchJob, OwnBatchResult};
@@ -110,6 +111,7 @@ pub(crate) enum Work {
     Compile(CompileJob),
     Sync(SyncJob),
     Serve(MemberIndex, ServeJob),
+    Backup(BackupJob),
     /// Measures the space of a directory that requires the given number of bytes.
     MeasureDisk(Arc<dyn FileSystem>, u64),
     Execute(ExecutionJob),
@@ -128,6 +130,7 @@ pub(crate) enum WorkResult {
     Compile(CompileResult),
     Sync(SyncJobResult),
     Serve(MemberIndex, SyncResponse),
+    Backup(BackupResult),
     MeasureDisk(u64, std::io::Result<Option<DiskSpace>>),
     Execute(Box<ExecutionResult>),
     VerifyBatches(Vec<(Digest, bool)>),
@@ -144,7 +147,9 @@ impl Job {
             Work::Tree(_) => JobLane::Background,
             Work::Compile(job) if job.is_preload() => JobLane::Background,
             Work::Compile(_) => JobLane::Compile,
-            Work::Sync(_) | Work::Serve(..) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => JobLane::Sync,
+            Work::Sync(_) | Work::Serve(..) | Work::Backup(_) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => {
+                JobLane::Sync
+            }
             Work::Execute(_) => JobLane::Execution,
             Work::VerifyBatches(_) => JobLane::Verification,
             Work::BuildBatch(_) | Work::BuildReplies(_) => JobLane::Clients,
@@ -185,6 +190,7 @@ impl Job {
             Work::Compile(job) => WorkResult::Compile(job.run()),
             Work::Sync(job) => WorkResult::Sync(job.run()),
             Work::Serve(peer, job) => WorkResult::Serve(peer, job.run()),
+            Work::Backup(job) => WorkResult::Backup(job.run()),
             Work::MeasureDisk(file_system, bytes) => WorkResult::MeasureDisk(bytes, file_system.measure_space(bytes)),
             Work::Execute(job) => WorkResult::Execute(job.run()),
             Work::VerifyBatches(job) => WorkResult::VerifyBatches(job.run()),

@@ -15,6 +15,7 @@ use ssc_types::{Bytes, Certificate, ClusterId, Digest, Header, Height, ReplicaId
 use crate::batch::Batch;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
+use crate::logged_block::LoggedBlock;
 
 const FORMAT_VERSION: u32 = 2;
 /// The size of the unwritten records at which no batches are appended.
@@ -262,6 +263,13 @@ impl BlockLog {
             .map(|encoded| Batch::decode(Batch::compute_digest(&encoded), encoded, cluster, group).map(Arc::new))
             .collect::<Result<_, _>>()
             .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))
+    }
+
+    /// Returns the certified block at `height`, unless it is trimmed. Its batches may be missing.
+    pub fn read_certified_block(&self, height: Height) -> Result<Option<LoggedBlock>, ReplicaError> {
+        let Some(key) = self.find_certified_key(height) else { return Ok(None) };
+        let batches = self.read_batches(key)?.unwrap_or_default();
+        Ok(Some(LoggedBlock { block: self.read_block(key)?, batches, certificate: self.read_certificate(key)? }))
     }
 
     pub fn read_certificate(&self, key: BlockKey) -> Result<Option<Certificate>, ReplicaError> {

@@ -1,17 +1,13 @@
 //! Executes the certified blocks of a data directory again, without keys, peers or clocks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ssc_execution::{ExecutionError, Executor, KeyOwner, find_key_owner};
 use ssc_store::{FileSystem, LogSettings, RecordedWrite, StateTree, TreeSettings};
-use ssc_types::{Header, Height, Registry, ReplicaId};
+use ssc_types::{GroupId, Header, Height, Registry, ReplicaId};
 
-use crate::batch::BatchList;
 use crate::block_log::BlockLog;
-use crate::block_window::WindowBlock;
 use crate::error::ReplicaError;
-use crate::pipeline::ExecutionRequest;
 
 /// The result of one block of a [`LogReplay`].
 pub struct ReplayedBlock {
@@ -26,6 +22,7 @@ pub struct ReplayedBlock {
 /// The execution of a log from its checkpoint.
 pub struct LogReplay {
     registry: Arc<Registry>,
+    group: GroupId,
     log: BlockLog,
     executor: Executor,
     highest_certified_height: Height,
@@ -47,7 +44,7 @@ impl LogReplay {
         let (log, recovered) =
             BlockLog::open(file_system, registry.cluster, replica, LogSettings::default(), executor.get_header())?;
         let highest_certified_height = recovered.highest_certificate.map_or(0, |certificate| certificate.header.height);
-        Ok(Self { registry, log, executor, highest_certified_height })
+        Ok(Self { registry, group: replica.group, log, executor, highest_certified_height })
     }
 
     /// Returns the height of the last executed block, or of the checkpoint.
@@ -62,28 +59,18 @@ impl LogReplay {
 
     /// Executes the next block, or returns `None` if it is not certified or the log lacks a part of it.
     pub fn execute_next_block(&mut self) -> Result<Option<ReplayedBlock>, ReplicaError> {
-        let Some(key) = self.log.find_certified_key(self.get_height() + 1) else { return Ok(None) };
-        let block = self.log.read_block(key)?;
-        let list = BatchList::decode(&block.payload, &self.registry.limits)
-            .map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))?;
-        let (mut entry, batches) = (WindowBlock::new(block, list, Duration::ZERO), self.log.decode_batches(key)?);
-        entry.fill(|digest| batches.iter().find(|batch| batch.digest == *digest));
-        if !entry.is_complete() {
+        let Some(logged) = self.log.read_certified_block(self.get_height() + 1)? else { return Ok(None) };
+        let block = logged.decode_batches(&self.registry, self.group);
+        let Some(block) = block.map_err(|error| ReplicaError::UnsupportedLog(error.to_string()))? else {
             return Ok(None);
+        };
+        while let Some(job) = self.executor.poll_compile_job() {
+            self.executor.handle_compile_result(job.run());
         }
-        let executor = &mut self.executor;
-        while !executor.is_ready_for_block() {
-            let job = executor.get_tree_mut().poll_job().expect("a committed checkpoint is sealed by jobs alone");
-            executor.get_tree_mut().handle_job_result(job.run())?;
-        }
-        while let Some(job) = executor.poll_compile_job() {
-            executor.handle_compile_result(job.run());
-        }
-        let header = ExecutionRequest::new(&entry).execute_block(executor)?.header;
-        executor.commit_block(&header);
+        let header = block.apply_block(&mut self.executor, None)?;
         Ok(Some(ReplayedBlock {
             header,
-            certified_header: self.log.read_certificate(key)?.map(|certificate| certificate.header),
+            certified_header: logged.certificate.map(|certificate| certificate.header),
             writes: self.executor.get_tree_mut().take_recorded_writes(),
         }))
     }

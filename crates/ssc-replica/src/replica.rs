@@ -4,6 +4,7 @@
 mod admin;
 mod advance;
 mod availability;
+mod backup;
 mod balancing;
 mod batching;
 mod disk_space;
@@ -94,6 +95,7 @@ pub struct Replica {
     log_writer: LogWriter,
     state: State,
     disk_monitor: disk_space::DiskMonitor,
+    backup_pins: crate::backup_pins::BackupPins,
     /// By member.
     serve_budgets: Vec<ServeBudget>,
 }
@@ -170,6 +172,7 @@ impl Replica {
             log_writer: LogWriter::default(),
             state,
             disk_monitor: Default::default(),
+            backup_pins: Default::default(),
             serve_budgets: vec![ServeBudget::default(); peer_count],
             config,
         };

@@ -135,6 +135,15 @@ fn decode_footer(footer: &[u8; FOOTER_BYTES]) -> Option<(u64, u64, usize)> {
         .then(|| (content_length, chunk_bytes, chunk_count as usize * HASH_BYTES + FOOTER_BYTES))
 }
 
+/// Returns the length of the content, if `bytes` are exactly blob `digest`.
+pub(crate) fn verify_blob(bytes: &Bytes, digest: Digest) -> Option<usize> {
+    let content_length = bytes.len().checked_sub(decode_footer(bytes.last_chunk()?)?.2)?;
+    let list = ChunkList::verify(bytes.slice(content_length..), digest)?;
+    let mut chunks = bytes[..content_length].chunks(list.chunk_bytes as usize).enumerate();
+    (list.content_length == content_length as u64 && chunks.all(|(index, chunk)| list.matches_chunk(index, chunk)))
+        .then_some(content_length)
+}
+
 /// Opens blob `digest`, and verifies its chunk list but not its chunks.
 pub(crate) fn open_blob(directory: &Directory, digest: Digest) -> Result<(NamedFile, ChunkList), StoreError> {
     let file = directory.open_file(&format_blob_name(digest))?.ok_or(StoreError::CorruptFile(digest))?;

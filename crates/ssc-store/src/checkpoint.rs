@@ -124,8 +124,12 @@ impl Checkpoint {
         if id == CheckpointId::default() {
             return Ok(Self::default());
         }
-        let content = read_blob(directory, id.root)?;
-        let body = strip_version(&format_blob_name(id.root), &content)?;
+        Self::decode(id, &read_blob(directory, id.root)?)
+    }
+
+    /// Decodes the verified `content` of the manifest of `id`.
+    pub fn decode(id: CheckpointId, content: &[u8]) -> Result<Self, StoreError> {
+        let body = strip_version(&format_blob_name(id.root), content)?;
         let manifest = codec::decode::<Manifest>(body).ok().filter(|manifest| manifest.chain.height == id.height);
         Ok(Self { id, manifest: manifest.ok_or(StoreError::CorruptFile(id.root))? })
     }

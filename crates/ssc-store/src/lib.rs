@@ -5,6 +5,7 @@
 //!
 #![doc = include_str!("storage.md")]
 
+mod archive;
 mod blob;
 mod checkpoint;
 mod error;
@@ -16,6 +17,7 @@ mod sync;
 mod table;
 mod tree;
 
+pub use archive::{OpenStateFile, StateFile, select_checkpoint};
 pub use checkpoint::SYNC_MARKER_NAME;
 pub use error::StoreError;
 pub use file_system::{DiskSpace, File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};

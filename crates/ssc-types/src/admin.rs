@@ -56,6 +56,8 @@ pub enum AdminReply {
         /// Whether the command has had its full effect.
         is_finished: bool,
     },
+    /// The result of a [`crate::BackupCommand`].
+    Data(crate::Bytes),
 }
 
 /// Why a replica did not run an [`AdminCommand`].
@@ -67,6 +69,9 @@ pub enum AdminError {
     /// The replica cannot run the command in its current state.
     #[error("{0}")]
     Failed(String),
+    /// The key of the connection may not create backups.
+    #[error("permission denied: a backup needs a key that `ssc registry set-backup-keys` has listed")]
+    BackupDenied,
 }
 
 /// An authorized sender of an [`AdminCommand`].

@@ -33,6 +33,8 @@ pub enum ClientMessage {
     GetStatus,
     /// Runs a command with the role of the key that the connection has proved.
     Admin(AdminCommand),
+    /// Reads data, if the connection has proved a key that may create backups. The answer is [`ServerMessage::Admin`].
+    Backup(crate::BackupCommand),
 }
 
 impl ClientMessage {

@@ -64,6 +64,8 @@ pub enum Domain {
     DiskReport = 28,
     /// The session, the transcript or a message of a key generation.
     KeyGeneration = 32,
+    /// The index of a backup.
+    Backup = 120,
 }
 
 impl Digest {

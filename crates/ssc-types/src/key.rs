@@ -77,6 +77,8 @@ pub enum Purpose {
     KeyGeneration = 16,
     /// A member reports its disk space.
     DiskReport = 24,
+    /// A backup key states that the parts of a backup are one consistent cut.
+    Backup = 40,
 }
 
 /// The cluster, group and epoch in which a statement is valid.

@@ -3,6 +3,7 @@
 pub mod codec;
 
 mod admin;
+mod backup;
 mod client_protocol;
 mod diagnostics;
 mod digest;
@@ -25,6 +26,7 @@ mod stream;
 mod time;
 
 pub use admin::*;
+pub use backup::*;
 pub use bytes::Bytes;
 pub use client_protocol::*;
 pub use diagnostics::*;

@@ -121,7 +121,7 @@ impl Group {
 pub struct Registry {
     /// The cluster.
     pub cluster: ClusterId,
-    /// It is 1 at the genesis, and increases with every update. A handover increases the epoch of its group instead.
+    /// It is 1 in a new cluster, and increases with every update. A handover increases the epoch of its group instead.
     pub version: u64,
     /// The digest of the update that created `version`, or zero at the genesis.
     #[serde(default)]
@@ -135,6 +135,11 @@ pub struct Registry {
     /// The keys that may read the details of replicas, and change nothing.
     #[serde(default)]
     pub monitors: Vec<PublicKey>,
+    /// The keys that may read all data for a backup, and change nothing.
+    #[serde(default)]
+    pub backup_keys: Vec<PublicKey>,
+    /// Set if the groups started from a backup of another cluster.
+    pub restored_from: Option<crate::Restoration>,
     /// The keys that may deploy in each namespace.
     pub namespaces: BTreeMap<String, Vec<PublicKey>>,
     /// The limits that determine execution.
@@ -365,6 +370,8 @@ mod tests {
             update_digest: Digest::default(),
             operators: Operators::new([PublicKey([9; 32])]),
             monitors: Vec::new(),
+            backup_keys: Vec::new(),
+            restored_from: None,
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups: groups.collect(),

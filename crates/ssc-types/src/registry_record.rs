@@ -81,13 +81,18 @@ pub enum RegistryChange {
         /// The other ends.
         peers: Vec<GroupId>,
     },
+    /// Sets [`Registry::backup_keys`].
+    SetBackupKeys {
+        /// All backup keys.
+        keys: Vec<PublicKey>,
+    },
 }
 
 impl RegistryChange {
     /// Returns the keys to which the change gives a role.
     fn list_granted_keys(&self) -> Vec<PublicKey> {
         match self {
-            Self::SetNamespace { keys, .. } | Self::SetMonitors { keys } => keys.clone(),
+            Self::SetNamespace { keys, .. } | Self::SetMonitors { keys } | Self::SetBackupKeys { keys } => keys.clone(),
             Self::SetOperators(operators) => operators.keys.iter().copied().collect(),
             Self::ReplaceMembers { replacements, .. } => replacements.iter().map(|entry| entry.member.key).collect(),
             _ => Vec::new(),
@@ -269,6 +274,7 @@ impl Registry {
                 }
             }
             RegistryChange::SetMonitors { keys } => self.monitors.clone_from(keys),
+            RegistryChange::SetBackupKeys { keys } => self.backup_keys.clone_from(keys),
             RegistryChange::SetAddress { group, key, address, .. } => {
                 self.find_peer(key).filter(|id| id.group == *group).ok_or(RegistryError::UnknownMember(*key))?;
                 let Group { members, next_members, .. } = &mut self.groups[group.to_index()];

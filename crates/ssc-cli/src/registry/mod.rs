@@ -62,6 +62,13 @@ pub enum RegistryCommand {
         #[command(flatten)]
         options: UpdateOptions,
     },
+    /// Set the keys that may read all data of all services, for `ssc backup create`
+    SetBackupKeys {
+        /// All public keys
+        keys: Vec<PublicKey>,
+        #[command(flatten)]
+        options: UpdateOptions,
+    },
     /// Print the current limits, and how each can change
     Limits(ClusterArguments),
     /// Change limits of the running cluster
@@ -158,6 +165,12 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
             };
             options.run_update(printer, build_changes).await
         }
+        RegistryCommand::SetBackupKeys { keys, options } => {
+            let build_changes = |registry: &Registry| {
+                Ok(Vec::from_iter((registry.backup_keys != keys).then_some(RegistryChange::SetBackupKeys { keys })))
+            };
+            options.run_update(printer, build_changes).await
+        }
         RegistryCommand::Limits(cluster) => limits::show_limits(&cluster, printer).await,
         RegistryCommand::SetLimits { assignments, options } => {
             options.run_update(printer, |registry| limits::build_changes(&registry.limits, assignments)).await
@@ -215,6 +228,7 @@ async fn show_registry(cluster: &ClusterArguments, printer: Printer) -> Result<E
     for key in &operators.keys {
         printer.print_text(format_args!("operator {key} ({} of {})", operators.threshold, operators.keys.len()));
     }
+    registry.backup_keys.iter().for_each(|key| printer.print_text(format_args!("backup key {key}")));
     registry.monitors.iter().for_each(|key| printer.print_text(format_args!("monitor {key}")));
     for (namespace, keys) in &registry.namespaces {
         keys.iter().for_each(|key| printer.print_text(format_args!("namespace {namespace} {key}")));

@@ -87,6 +87,9 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
                  unknown outcome"
             )
         }
+        RegistryChange::SetBackupKeys { keys } => {
+            format!("let these keys read all data for backups: {}", join_keys(&mut keys.iter()))
+        }
         RegistryChange::SetMonitors { keys } => format!("set the monitors to {}", join_keys(&mut keys.iter())),
         RegistryChange::SetAddress { group, key, address, .. } => {
             format!("set the address of member {key} of group {group} to {address:?}")

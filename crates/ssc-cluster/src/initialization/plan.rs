@@ -82,9 +82,25 @@ impl ClusterPlan {
 
 /// Returns the digest by which an operator compares the cluster files of two machines.
 pub fn compute_fingerprint(registry: &Registry) -> Digest {
-    let Registry { cluster, version, update_digest, protocol_version, operators, monitors, namespaces, limits, groups } =
-        registry;
+    let Registry {
+        cluster,
+        version,
+        update_digest,
+        protocol_version,
+        operators,
+        monitors,
+        namespaces,
+        limits,
+        groups,
+        backup_keys,
+        restored_from,
+    } = registry;
     let limits = limits.build_digest_input();
     let content = (cluster, version, update_digest, protocol_version, operators, monitors, namespaces, limits, groups);
-    Digest::hash_value(Domain::KeyGeneration, &("fingerprint", content))
+    // A cluster file of version 1 keeps its fingerprint.
+    let digest = Digest::hash_value(Domain::KeyGeneration, &("fingerprint", content));
+    match (&backup_keys[..], restored_from) {
+        ([], None) => digest,
+        extension => Digest::hash_value(Domain::KeyGeneration, &("extended fingerprint", digest, extension)),
+    }
 }

@@ -93,6 +93,8 @@ pub fn deal_cluster(
             update_digest: Default::default(),
             operators: Default::default(),
             monitors: Vec::new(),
+            backup_keys: Vec::new(),
+            restored_from: None,
             namespaces: BTreeMap::new(),
             limits: Limits::default(),
             groups,

@@ -110,6 +110,8 @@ mod tests {
             update_digest: Default::default(),
             operators: Default::default(),
             monitors: Vec::new(),
+            backup_keys: Vec::new(),
+            restored_from: None,
             namespaces: Default::default(),
             limits: Default::default(),
             groups: group_sizes.iter().map(build_group).collect(),

@@ -43,6 +43,7 @@ impl Replica {
         self.run_key_generation(now);
         self.run_share_recovery(now)?;
         self.monitor_disk(now);
+        self.close_ended_pins(now);
 
         self.release_eager_batch(now);
         self.send_own_batch(now);

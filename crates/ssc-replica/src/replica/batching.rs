@@ -28,6 +28,7 @@ impl Replica {
             ClientMessage::GetStatus => {
                 return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
             }
+            ClientMessage::Backup(command) => return self.handle_backup_command(now, client, None, command),
             ClientMessage::Admin(command) => {
                 let result = self.handle_admin_command(now, None, command);
                 return self.outbox.send_client(client, &ServerMessage::Admin(result));

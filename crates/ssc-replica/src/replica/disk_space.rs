@@ -38,6 +38,13 @@ pub(super) struct DiskMonitor {
     is_group_full: bool,
 }
 
+impl DiskMonitor {
+    /// Returns whether the capacity exceeds the required space by less than a sixteenth.
+    pub fn is_space_short(&self) -> bool {
+        self.measurement.is_some_and(|space| space.capacity_bytes < space.required_bytes + space.required_bytes / 16)
+    }
+}
+
 fn is_significant(change_bytes: u64, capacity_bytes: u64, required_bytes: u64) -> bool {
     change_bytes > (capacity_bytes.abs_diff(required_bytes) / MARGIN_DIVISOR).max(required_bytes / RESOLUTION_DIVISOR)
 }

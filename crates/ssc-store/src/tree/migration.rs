@@ -1,9 +1,9 @@
-//! Builds the first checkpoint of a protocol version on top of the tables of the previous one.
+//! Builds the first checkpoint of a protocol version or of a restored cluster, on top of the existing tables.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ssc_types::{CheckpointId, Digest, Direction, Header, Limits, Timestamp, codec};
+use ssc_types::{CheckpointId, Digest, Direction, Header, Height, Limits, Timestamp, codec};
 
 use super::{BlockInfo, BlockSummary, StateTree, TreeSettings};
 use crate::blob::read_blob;
@@ -59,6 +59,22 @@ impl StateTree {
         Self::begin_block_after(&Directory(file_system), limits, manifest)
     }
 
+    /// Begins a migration block after the last block, if that has a sealed checkpoint. The result replaces this tree.
+    pub fn begin_migration_at_checkpoint(&self) -> Result<Option<Self>, StoreError> {
+        (self.checkpointer.newest.id.height == self.chain.height).then(|| self.reopen_at(self.chain.height)).transpose()
+    }
+
+    /// Begins a migration block on the newest checkpoint, as if that were at `height`.
+    fn reopen_at(&self, height: Height) -> Result<Self, StoreError> {
+        let Manifest { chain, step_bytes, levels, .. } = self.checkpointer.newest.manifest.clone();
+        let chain = ChainState { height, named_checkpoint: CheckpointId::default(), ..chain };
+        Self::begin_block_after(
+            &self.directory,
+            &self.limits,
+            Manifest { chain, step_bytes, levels, ..Manifest::default() },
+        )
+    }
+
     /// Opens the tables of `manifest`, deletes all others, and begins a migration block.
     fn begin_block_after(directory: &Directory, limits: &Limits, manifest: Manifest) -> Result<Self, StoreError> {
         let ChainState { height, time, .. } = manifest.chain;
@@ -102,10 +118,7 @@ impl StateTree {
         self.visit_buffers(|buffer| written_bytes += buffer.written_bytes);
         if written_bytes >= self.limits.flush_bytes {
             self.seal_block(|_| Bytes::new())?;
-            let Manifest { chain, step_bytes, levels, .. } = self.checkpointer.newest.manifest.clone();
-            let chain = ChainState { height: chain.height - 1, named_checkpoint: CheckpointId::default(), ..chain };
-            let manifest = Manifest { chain, step_bytes, levels, ..Manifest::default() };
-            *self = Self::begin_block_after(&self.directory, &self.limits, manifest)?;
+            *self = self.reopen_at(self.chain.height - 1)?;
         }
         Ok(())
     }

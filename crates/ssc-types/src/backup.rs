@@ -1,0 +1,58 @@
+//! How a backup reads a replica, and how a restored cluster names its backup.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckpointId, Digest, Height, PublicKey, Registry, Timestamp};
+
+/// The size of the parts in which a backup reads a file.
+pub const BACKUP_PART_BYTES: usize = 512 << 10;
+
+/// A read of the data of one replica. It is answered with [`crate::AdminReply::Data`], which is not trusted.
+///
+/// The answers to these commands keep their order, but those to other admin commands can overtake them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupCommand {
+    /// Keeps the files of the newest named checkpoint readable. The data is an encoded certificate that names it.
+    PinCheckpoint,
+    /// Ends a pin before its timeout.
+    ReleaseCheckpoint(CheckpointId),
+    /// Reads [`BACKUP_PART_BYTES`] of a state file, or fewer at its end.
+    ReadFile {
+        /// The digest of the file.
+        digest: Digest,
+        /// The first byte.
+        offset: u64,
+    },
+    /// Reads an encoded list of consecutive certified blocks. It is empty if the replica has not applied the first yet.
+    ReadLog {
+        /// The height of the first block.
+        start_height: Height,
+        /// The number of its batches to omit. An answer can end within the batches of a large block.
+        skipped_batch_count: usize,
+    },
+}
+
+/// The backup from which a cluster was restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restoration {
+    /// The digest of the index of the backup.
+    pub backup: Digest,
+    /// The registry version of the backup, at which the restored cluster starts.
+    pub version: u64,
+    /// No request that ran before the backup has a later expiry.
+    pub max_request_expiry: Timestamp,
+}
+
+impl Registry {
+    /// Returns whether `key` may read all data. An operator may if it could make itself a backup key.
+    pub fn may_create_backup(&self, key: &PublicKey) -> bool {
+        self.backup_keys.contains(key) || (self.operators.threshold == 1 && self.operators.keys.contains(key))
+    }
+
+    /// Returns whether this is the registry with which its cluster was created, and not an exported one.
+    pub fn is_genesis(&self) -> bool {
+        self.version == self.restored_from.map_or(1, |restoration| restoration.version)
+            && self.groups.iter().all(|group| group.epoch == 0 && group.next_members.is_none())
+    }
+}
