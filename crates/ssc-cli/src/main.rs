@@ -6,6 +6,8 @@ mod delegate;
 mod demo;
 mod demo_app;
 mod dev;
+#[cfg(test)]
+mod documented_commands;
 mod drain;
 mod fleet;
 mod gateway;

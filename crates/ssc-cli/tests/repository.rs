@@ -1,32 +1,18 @@
 //! The documentation and the manifests of the repository stay consistent.
 
+#[path = "support/markdown.rs"]
+mod markdown;
+
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use ssc_types::Limits;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-
-/// Lists the files below `directory` whose names end with `suffix`, except hidden and generated ones.
-fn list_files(directory: &Path, suffix: &str) -> Vec<PathBuf> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with('.') || name == "target" || name == "node_modules" {
-            continue;
-        }
-        if entry.file_type().unwrap().is_dir() {
-            paths.extend(list_files(&entry.path(), suffix));
-        } else if name.ends_with(suffix) {
-            paths.push(entry.path());
-        }
-    }
-    paths
-}
+use crate::markdown::{ROOT, extract_prose, list_files};
 
 /// Returns the Markdown of `path` without its fenced code blocks.
 fn read_prose(path: &Path) -> String {
-    fs::read_to_string(path).unwrap().split("```").step_by(2).collect()
+    extract_prose(&fs::read_to_string(path).unwrap())
 }
 
 /// Returns the anchors that GitHub derives from the headings of `path`.

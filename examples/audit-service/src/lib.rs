@@ -1,4 +1,4 @@
-//! The service of the black-box audit (docs/audit.md): an account that logs everything that it does.
+//! The service of the black-box audit (clients/typescript/audit): an account that logs everything that it does.
 //!
 //! It deduplicates nothing and authorizes no caller, so every guarantee in its log is the platform's.
 

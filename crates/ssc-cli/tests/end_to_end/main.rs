@@ -14,6 +14,8 @@ mod identity;
 mod key_generation;
 mod lifecycle;
 mod lost_work;
+#[path = "../support/markdown.rs"]
+mod markdown;
 mod migration;
 mod monitoring;
 mod projects;
@@ -23,6 +25,7 @@ mod replacement;
 mod replay;
 mod restart;
 mod rollback;
+mod shell_blocks;
 mod small_disk;
 mod storage;
 mod stored_cluster;

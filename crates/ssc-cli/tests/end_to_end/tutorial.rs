@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 
 use crate::harness::{Output, Process, ROOT, SSC, build_command};
+use crate::markdown::{list_code_blocks, read_page};
 
 /// The address in the pages. The test uses a free port instead.
 const GATEWAY_ADDRESS: &str = "127.0.0.1:8470";
@@ -102,7 +103,7 @@ impl Session {
 
     fn follow_page(&mut self, page: &str, min_command_count: usize) {
         let mut command_count = 0;
-        for (language, block) in list_code_blocks(page) {
+        for (language, block) in read_code_blocks(page) {
             if language == "console" {
                 for step in format!("\n{block}").split("\n$ ").skip(1) {
                     self.run_step(step);
@@ -116,11 +117,8 @@ impl Session {
     }
 }
 
-/// Returns the language and the content of each code block of `docs/PAGE`.
-fn list_code_blocks(page: &str) -> Vec<(String, String)> {
-    let text = fs::read_to_string(format!("{ROOT}/docs/{page}")).unwrap();
-    let blocks = text.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap());
-    blocks.map(|(language, block)| (language.into(), block.into())).collect()
+fn read_code_blocks(page: &str) -> Vec<(String, String)> {
+    list_code_blocks(&read_page(&format!("docs/{page}")))
 }
 
 fn split_file_block(block: &str) -> Option<(&str, &str)> {
@@ -172,7 +170,7 @@ fn rust_excerpts_are_those_of_the_template() {
     let remove_indentation = |code: &str| Vec::from_iter(code.lines().map(str::trim_start)).join("\n");
     let template =
         remove_indentation(concat!(include_str!("../../template/lib.rs"), include_str!("../../template/tests.rs")));
-    let mut blocks = ["tutorial.md", "awaits.md", "testing.md"].map(list_code_blocks).concat();
+    let mut blocks = ["tutorial.md", "awaits.md", "testing.md"].map(read_code_blocks).concat();
     blocks.retain(|(language, block)| language == "rust" && split_file_block(block).is_none());
     assert!(blocks.len() >= 4, "{blocks:#?}");
     blocks.retain(|(_, block)| !template.contains(&remove_indentation(block)));
