@@ -33,6 +33,23 @@ with rollbacks needed an import to follow a discarded creation without writes.
 | `WrongAccumulator` from an honest peer in the messaging tests | Tolerated only after a group is restored, which no earlier test does |
 | A key that runs again on the successor of a deleted service | Right: keys end with their service |
 
+### A second reading
+
+Another model checked the reviewer's own edits in `a60501f`, and the edit of `verify_traced_calls` in `afbe57a`.
+
+| Edit | Verdict |
+|---|---|
+| The consensus simulation bounds the lead of block time | Stricter. The old check could not fail, and the new bound is exactly `max_clock_skew` plus the largest honest offset. The simulator still checks that block time does not decrease |
+| A replica test replaces seed 22157 | As strict, by reading: it plants the stale message, drops the offers that could get it ordered, and requires the handover |
+| The simulator forbids a decrease after its clock phase | Stricter |
+| The full disk takes 32 rows after the deletion of 64 | Stricter than the 16 before it; 64 was never committed. It was still weaker than needed: in seeds 0 to 3, 56 rows always fit, and of 64 only seed 1 refused 4. It now writes 56 |
+| A keyed retry may run on the successor of a deleted service | The rule is right, but the check was too loose. It allowed two further lines for any aborted call, although one that does not suspend commits none, and one that panics at most one. It now allows only those. A new test checks that four retries run exactly once on the successor |
+
+With that bound, the seeds 0 to 45 of the random workload pass; the test runs 0 to 5. Seed 46 is a false alarm that the bound does not cause.
+There a keyed update completes, its service is deleted, and a retry runs on the successor, as documented. The checker recognizes a
+deletion only if it aborted the first run. Accepting this case without a loss of strictness needs the order of all outcomes, which the test
+cluster does not record.
+
 ## Examined without a finding
 
 - The migration cuts at the highest lock of at least 2f + 1 frozen safety records, which covers every certified block.

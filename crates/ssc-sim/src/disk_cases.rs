@@ -123,7 +123,8 @@ impl Simulation {
             let has_space = |details: ReplicaDetails| details.disk_required_bytes < DISK_BYTES * 7 / 8;
             simulation.get_details(0).is_some_and(has_space)
         })?;
-        let refused_count = self.write_rows(32)?;
+        // The deleted service had 64 rows, and the outcomes of the new writes need space too.
+        let refused_count = self.write_rows(56)?;
         require!(refused_count == 0, Property::Liveness, "{refused_count} writes were refused after the deletion");
         Ok(())
     }

@@ -246,7 +246,9 @@ impl Workload {
             let successor_index = outcomes.iter().position(|other| was_deleted && has_run(other) && *other != outcome);
             let outcome = successor_index.map_or(outcome, |index| outcomes[index]);
             let outcomes = &outcomes[successor_index.unwrap_or(0)..];
-            let max_aborted_count = if successor_index.is_some() { 2 } else { 0 };
+            // The call of the aborted run commits one line at its suspension, and another unless it panics.
+            let has_aborted_lines = successor_index.is_some() && call.should_suspend;
+            let max_aborted_count = if has_aborted_lines { 2 - u32::from(call.should_panic) } else { 0 };
             // A full table does not keep a large outcome.
             let is_repeated = |other: &RequestOutcome| other == outcome || format!("{other:?}").contains("not kept");
             assert!(outcomes.iter().copied().filter(has_run).all(is_repeated), "{outcomes:?}");

@@ -76,6 +76,25 @@ fn deletion_erases_the_keys_and_frees_their_capacity() {
 }
 
 #[test]
+fn retries_of_an_update_that_a_deletion_aborted_run_once_on_the_successor() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let call = build_call(&service, "append_after_sleep", ("x", 100));
+    let id = submit_keyed(&mut cluster, USER, "k", &call);
+    cluster.run_rounds(1);
+    cluster.submit_delete(&service);
+    cluster.drain_work();
+    assert_eq!(expect_failure(&cluster.outcomes[&id][0]), (FailureReason::Aborted, true));
+
+    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    for _ in 0..2 {
+        let ids = [(); 2].map(|()| submit_keyed(&mut cluster, USER, "k", &call));
+        assert_eq!(ids.map(|id| cluster.wait_for_reply::<u64>(id)), [1, 1]);
+    }
+    assert_eq!(cluster.list_lines(&service), ["x"]);
+    cluster.finish_test();
+}
+
+#[test]
 fn update_that_was_suspended_in_an_incomplete_export_does_not_run_again() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let id = submit_keyed(&mut cluster, USER, "k", &build_call(&service, "append_after_sleep", ("x", 100)));
