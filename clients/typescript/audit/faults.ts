@@ -81,13 +81,13 @@ export class FaultInjector {
     const { groupCount, replicaCount } = this.context.options;
     const group = this.random.drawInteger(groupCount);
     const extraCount = this.random.drawOneIn(2) ? this.random.drawInteger(replicaCount - this.faultTolerance) : 0;
-    const victims = (await this.shuffleMembers(group, interruption)).slice(0, this.faultTolerance + 1 + extraCount);
-    await this.interruptReplicas(victims, interruption, group);
+    const targets = (await this.shuffleMembers(group, interruption)).slice(0, this.faultTolerance + 1 + extraCount);
+    await this.interruptReplicas(targets, interruption, group);
   }
 
-  /** Interrupts `victims` until every group except `stoppedGroup` has completed an update. */
-  private async interruptReplicas(victims: Replica[], interruption: Interruption, stoppedGroup?: number) {
-    await Promise.all(victims.map((replica) => replica.startInterruption(interruption)));
+  /** Interrupts `targets` until every group except `stoppedGroup` has completed an update. */
+  private async interruptReplicas(targets: Replica[], interruption: Interruption, stoppedGroup?: number) {
+    await Promise.all(targets.map((replica) => replica.startInterruption(interruption)));
     const startMs = performance.now();
     if (stoppedGroup !== undefined) this.workload.startOutageRequests(stoppedGroup);
     await this.holdFault(1);
@@ -101,7 +101,7 @@ export class FaultInjector {
     }
     if (stoppedGroup !== undefined)
       this.record.outages.push({ group: stoppedGroup, startMs, endMs: performance.now() });
-    await Promise.all(victims.map((replica) => replica.endInterruption(interruption)));
+    await Promise.all(targets.map((replica) => replica.endInterruption(interruption)));
   }
 
   /** Starts and ends interruptions of any replicas in quick succession, so that they overlap with recoveries. */
@@ -125,21 +125,21 @@ export class FaultInjector {
   }
 
   private async injectDataLoss(isRollback: boolean): Promise<void> {
-    const victims = await this.chooseMinorities("Kill");
+    const targets = await this.chooseMinorities("Kill");
     if (isRollback) {
-      await Promise.all(victims.map((replica) => replica.createSnapshot()));
+      await Promise.all(targets.map((replica) => replica.createSnapshot()));
       await this.holdFault(1);
     }
     const acknowledgedHeights = await this.probeSettledHeights();
     // The data is lost with every process down, or with the rest of the group running.
-    const stopped = this.random.drawOneIn(3) ? this.listKillable() : victims;
+    const stopped = this.random.drawOneIn(3) ? this.listKillable() : targets;
     await Promise.all(stopped.map((replica) => replica.stopServer()));
-    await Promise.all(victims.map((replica) => replica.discardData(isRollback)));
+    await Promise.all(targets.map((replica) => replica.discardData(isRollback)));
     stopped.forEach((replica) => replica.startServer());
     await this.injectOverlappingFault();
-    await this.recordRecoveries(victims, acknowledgedHeights);
+    await this.recordRecoveries(targets, acknowledgedHeights);
     // With f other members down, every quorum needs the recovered replicas.
-    await this.injectMinority("Kill", victims);
+    await this.injectMinority("Kill", targets);
   }
 
   /** Replaces f members of every group, of which every other one is dead. */
@@ -246,12 +246,12 @@ export class FaultInjector {
 
   /** Returns `count` members of every group that are not in `excluded`. */
   private async chooseMinorities(interruption: Interruption, excluded: Replica[] = [], count = this.faultTolerance) {
-    const victims: Replica[] = [];
+    const targets: Replica[] = [];
     for (let group = 0; group < this.context.options.groupCount; group++) {
       const members = await this.shuffleMembers(group, interruption);
-      victims.push(...members.filter((replica) => !excluded.includes(replica)).slice(0, count));
+      targets.push(...members.filter((replica) => !excluded.includes(replica)).slice(0, count));
     }
-    return victims;
+    return targets;
   }
 
   /** Returns the members that may get `interruption` in random order, in half of the cases with the leader first. */

@@ -41,9 +41,9 @@ pub enum Behaviour {
     /// Ignores the batches of half of its peers, and so leaves them out of its blocks.
     Censor,
     /// Runs with a clock that is wrong by seconds to days.
-    TimeLiar,
+    ClockSkewer,
     /// Tells starting peers that nothing has happened, and lagging peers that its log is trimmed.
-    RecoveryLiar,
+    ProgressForger,
     /// Alters the outcomes that it sends to clients.
     ReplyForger,
     /// Starts its views from a stale parent, and proposes blocks with wrong times and oversized batches.
@@ -62,7 +62,7 @@ impl Behaviour {
     #[rustfmt::skip]
     pub const ALL: [Self; 18] = [
         Self::Twin, Self::Equivocator, Self::Mute, Self::ShareWithholder, Self::ShareCorrupter, Self::SliceWithholder,
-        Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::TimeLiar, Self::RecoveryLiar,
+        Self::SliceForger, Self::ChunkWithholder, Self::ChunkForger, Self::Censor, Self::ClockSkewer, Self::ProgressForger,
         Self::ReplyForger, Self::InvalidProposer, Self::Fuzzer, Self::Replayer, Self::FalseDealer, Self::FalseAttester,
     ];
 }
@@ -94,7 +94,7 @@ impl Adversary {
             key,
             scope,
             deviation_probability: random.draw_item(&[0.2, 0.7, 1.0, 1.0]),
-            clock_offset_ms: if behaviour == Behaviour::TimeLiar { clock_offset_ms } else { 0 },
+            clock_offset_ms: if behaviour == Behaviour::ClockSkewer { clock_offset_ms } else { 0 },
             visibility_mask: if behaviour == Behaviour::Twin { random.draw_u64() } else { u64::MAX },
             sent_messages: Vec::new(),
             stale_lock: Lock::Genesis,
@@ -181,11 +181,11 @@ impl Adversary {
                 let index = random.draw_index(blocks.len());
                 blocks[index] = alter_block(random, &blocks[index]);
             }
-            (RecoveryLiar, Consensus(Message::ProbeResponse { progress, vote, .. })) => {
+            (ProgressForger, Consensus(Message::ProbeResponse { progress, vote, .. })) => {
                 **progress = Progress { certificate: None, lock: Lock::Genesis, timeout_certificate: None };
                 *vote = None;
             }
-            (RecoveryLiar, Blocks { blocks, .. }) => message = PeerMessage::Trimmed { height: blocks[0].height },
+            (ProgressForger, Blocks { blocks, .. }) => message = PeerMessage::Trimmed { height: blocks[0].height },
             _ => {}
         }
         Some(codec::encode(&message))
@@ -284,8 +284,8 @@ impl Adversary {
         let Some(prefix) = dealing.and_then(|dealing| message.strip_suffix(&dealing[..])) else { return message };
         let mut altered = serde_json::to_value(transcript).expect("a transcript has a JSON form");
         let dealer = usize::from(config.id.member);
-        let victim = (dealer + 1) % transcript.get_members().len();
-        altered["announcements"][victim.to_string()][dealer] = serde_json::json!(vec![9; 32]);
+        let recipient = (dealer + 1) % transcript.get_members().len();
+        altered["announcements"][recipient.to_string()][dealer] = serde_json::json!(vec![9; 32]);
         let altered = serde_json::from_value(altered).expect("the altered key has the same form");
         [prefix, &build_dealing(&altered).expect("the dealer still owes its dealing")].concat().into()
     }

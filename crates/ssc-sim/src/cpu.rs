@@ -29,11 +29,11 @@ impl Default for Cpu {
 }
 
 impl Cpu {
-    pub fn generate(random: &mut Random, is_crowded: bool) -> Self {
+    pub fn generate(random: &mut Random, is_contended: bool) -> Self {
         Self {
             thread_count: NonZeroUsize::MIN.saturating_add(random.draw_item(&[0, 0, 1, 3])),
             slowdown: random.draw_item(&[1, 1, 1, 1, 1, 2, 2, 8]),
-            contention: f64::from(is_crowded),
+            contention: f64::from(is_contended),
         }
     }
 }

@@ -71,14 +71,14 @@ impl Simulation {
         settings.batch_cost_us /= SCALE_DIVISOR;
         self.replace_cluster(&[GROUP_SIZE], ROW_SERVICES.end, limits, &settings);
         self.scenario.permanent_service_count = ROW_SERVICES.start;
-        let liar_index = self.random.draw_index(GROUP_SIZE);
+        let faulty_index = self.random.draw_index(GROUP_SIZE);
         for (index, process) in self.processes.iter_mut().enumerate() {
             match case {
                 DiskCase::Full => {
                     process.disk.set_capacity(Some(DISK_BYTES));
-                    process.disk.set_reported_size((index != liar_index).then_some(DISK_BYTES));
+                    process.disk.set_reported_size((index != faulty_index).then_some(DISK_BYTES));
                 }
-                DiskCase::FalseReport if index == liar_index => process.disk.set_reported_size(Some(0)),
+                DiskCase::FalseReport if index == faulty_index => process.disk.set_reported_size(Some(0)),
                 DiskCase::FalseReport => {}
                 DiskCase::Slow => process.disk_bytes_per_s = Some(SLOW_DISK_BYTES_PER_S),
             }

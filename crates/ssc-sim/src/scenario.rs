@@ -139,8 +139,8 @@ impl Scenario {
                 processes.push(Process::initialize(config, adversary));
             }
         }
-        let is_crowded = random.draw_bool(0.2);
-        processes.iter_mut().for_each(|process| process.cpu = Cpu::generate(random, is_crowded));
+        let is_contended = random.draw_bool(0.2);
+        processes.iter_mut().for_each(|process| process.cpu = Cpu::generate(random, is_contended));
         processes
     }
 }

@@ -12,7 +12,7 @@ fn check_case(case: OverloadCase, expected_occurrence: &str) {
 }
 
 #[test]
-fn hot_service_is_shared_fairly_and_spares_its_neighbour() {
+fn hot_service_is_shared_fairly_and_does_not_starve_others() {
     check_case(OverloadCase::HotService, "call_refused");
 }
 
@@ -32,7 +32,7 @@ fn client_flood_is_declined_and_changes_no_view() {
 }
 
 #[test]
-fn fuel_burner_spares_its_neighbour() {
+fn fuel_exhaustion_does_not_starve_other_services() {
     check_case(OverloadCase::FuelBurner, "call_failed");
 }
 

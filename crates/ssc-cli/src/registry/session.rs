@@ -126,7 +126,7 @@ impl Session {
     }
 
     /// Returns why the handover of `goal` is not complete, or an error if it will not happen.
-    fn find_handover_obstacle(&self, goal: &HandoverGoal) -> Result<Option<String>> {
+    fn find_handover_wait_reason(&self, goal: &HandoverGoal) -> Result<Option<String>> {
         let (registry, id) = (self.get_registry(), goal.group);
         let group = &registry.groups[id.to_index()];
         let members = if group.epoch < goal.epoch { group.next_members.as_ref() } else { Some(&group.members) };
@@ -166,32 +166,32 @@ impl Session {
         timeout: Duration,
         printer: Printer,
     ) -> Result<ExitStatus> {
-        let (deadline, mut last_obstacle) = (Instant::now() + timeout, None);
+        let (deadline, mut last_wait_reason) = (Instant::now() + timeout, None);
         loop {
             let registry = self.get_registry();
             let groups = registry.iter_groups().map(|(group, _)| group);
             let pending = Vec::from_iter(groups.filter(|group| self.find_applied_version(*group) < Some(version)));
             let is_applied = pending.len() < registry.groups.len();
-            let mut obstacle = (!is_applied).then(|| format!("no group has applied version {version}"));
+            let mut wait_reason = (!is_applied).then(|| format!("no group has applied version {version}"));
             if is_applied {
                 self.store_history();
                 for goal in goals {
-                    obstacle = obstacle.or(self.find_handover_obstacle(goal)?);
+                    wait_reason = wait_reason.or(self.find_handover_wait_reason(goal)?);
                 }
-                if obstacle != last_obstacle {
-                    obstacle.iter().for_each(|obstacle| print_diagnostic(format_args!("waiting: {obstacle}")));
-                    last_obstacle.clone_from(&obstacle);
+                if wait_reason != last_wait_reason {
+                    wait_reason.iter().for_each(|wait_reason| print_diagnostic(format_args!("waiting: {wait_reason}")));
+                    last_wait_reason.clone_from(&wait_reason);
                 }
             }
             let is_late = Instant::now() >= deadline;
-            if let Some(obstacle) = obstacle.as_ref().filter(|_| is_late) {
+            if let Some(wait_reason) = wait_reason.as_ref().filter(|_| is_late) {
                 let message =
-                    format!("{obstacle} after {timeout:?}; the update stays valid, so repeat the command to wait");
+                    format!("{wait_reason} after {timeout:?}; the update stays valid, so repeat the command to wait");
                 print_diagnostic(format_args!("unknown: {message}"));
                 printer.print_json(&json!({ "error": message, "version": version }));
                 return Ok(ExitStatus::Unknown);
             }
-            if obstacle.is_none() && (is_late || !pending.iter().any(|group| self.has_answering_quorum(*group))) {
+            if wait_reason.is_none() && (is_late || !pending.iter().any(|group| self.has_answering_quorum(*group))) {
                 let group_count = registry.groups.len();
                 let applied_count = group_count - pending.len();
                 printer

@@ -68,7 +68,7 @@ async fn every_event_arrives_once_and_in_order_while_leases_end_the_key_rotates_
 }
 
 #[tokio::test]
-async fn revoked_subscriber_gets_no_later_event_and_a_new_service_is_noticed() {
+async fn revoked_subscriber_gets_no_later_event_and_a_new_service_is_detected() {
     // No lease ends by itself, so each event arrives live or after a revocation.
     let cluster = Cluster::start_with_limits(&[4], Limits { subscription_lease_ms: 3_600_000, ..Limits::default() });
     let service = cluster.deploy("a", 0, TEST_MODULE);

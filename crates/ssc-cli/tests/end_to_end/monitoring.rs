@@ -203,7 +203,7 @@ fn supervisor_passes_on_the_token_file_and_logs_only_json() {
 fn admin_keys_see_only_what_their_role_allows() {
     let mut cluster = Cluster::prepare();
     ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
-    let [monitor, operator, tenant, _] = ["monitor", "operator", "tenant", "stranger"].map(|name| {
+    let [monitor, operator, tenant, _] = ["monitor", "operator", "tenant", "unlisted"].map(|name| {
         let key = SigningKey::generate();
         save_signing_key(cluster.get_path(name), &key).unwrap();
         key.get_public_key()
@@ -226,10 +226,10 @@ fn admin_keys_see_only_what_their_role_allows() {
     }
     service.call("add", json!([1]));
     assert_eq!(fetch_replica(&["--key=tenant"])["details"]["hot_services"], json!([]));
-    let replica = fetch_replica(&["--key=stranger"]);
+    let replica = fetch_replica(&["--key=unlisted"]);
     assert!(replica["details"].is_null() && replica["status"]["phase"] == "serving", "{replica}");
     assert!(replica["error"].as_str().unwrap().starts_with("permission denied"), "{replica}");
-    let streams = cluster.run(&["stream", "list", "--key=stranger"]);
+    let streams = cluster.run(&["stream", "list", "--key=unlisted"]);
     assert!(streams.exit_code == Some(1) && streams.stdout.contains("permission denied"), "{streams:#?}");
 
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
@@ -241,7 +241,7 @@ fn admin_keys_see_only_what_their_role_allows() {
             result => result.map(|_| false).unwrap(),
         }
     };
-    let keys = [None, Some("stranger"), Some("tenant"), Some("monitor"), Some("operator")];
+    let keys = [None, Some("unlisted"), Some("tenant"), Some("monitor"), Some("operator")];
     assert_eq!(keys.map(|key| is_denied(key, AdminCommand::GetDetails)), [true, true, false, false, false]);
     assert_eq!(keys.map(|key| is_denied(key, AdminCommand::SetDraining(false))), [true, true, true, true, false]);
 

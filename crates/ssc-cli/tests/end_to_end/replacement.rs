@@ -115,7 +115,7 @@ fn a_dead_and_a_running_member_are_replaced_under_load() {
     let second = start_machine(&cluster, "second", "0.0", &addresses[1]);
     assert_eq!(cluster.run_line(&format!("node replace {}", second.member)).parse_json(0)["epochs"]["0"], 2);
     // No peer accepts the member that was dead, so only a probe tells it of its replacement.
-    let _revived = cluster.restart_replica("0.1");
+    let _restarted = cluster.restart_replica("0.1");
     for log_name in ["0.0", "0.1-restarted"] {
         let path = cluster.get_path(&format!(".ssc/logs/{log_name}.log"));
         wait_until("the replaced member stops", || std::fs::read_to_string(&path).unwrap().contains("it was replaced"));

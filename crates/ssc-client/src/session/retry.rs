@@ -89,12 +89,12 @@ impl Session {
             self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
             return true;
         }
-        let is_hopeless = self.members.iter().all(|member| member.has_mismatch)
+        let is_unreachable = self.members.iter().all(|member| member.has_mismatch)
             || self.settings.fail_fast && !self.members.iter().any(|member| member.is_connecting());
-        if is_hopeless {
+        if is_unreachable {
             self.finish_as_unavailable(id);
         }
-        is_hopeless
+        is_unreachable
     }
 
     /// Sends a copy of operation `id` to a suspected member, if one is due. The operation waits for `chosen_member`.
