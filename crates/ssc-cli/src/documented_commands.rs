@@ -18,8 +18,8 @@ fn substitute_placeholder(word: &str) -> String {
     match word {
         "N" | "G" | "VERSION" | "RATE" | "SECONDS/60" | "<invocation>" => "1".into(),
         "COMMAND" => "call".into(),
-"OPTIONS" => "--json".into(),
-"G.M" => "0.1".into(),
+        "OPTIONS" => "--json".into(),
+        "G.M" => "0.1".into(),
         "I/16" => "0/16".into(),
         "NAME" | "SERVICE" => "dev/counter".into(),
         "<request-id>" => KEY.into(),

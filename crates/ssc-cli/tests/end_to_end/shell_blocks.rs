@@ -109,7 +109,10 @@ fn the_documented_deployment_serves_and_its_log_replays() {
 
     let node = Process::spawn(&mut build_shell(&host, find_command("node run")));
     wait_until("the group serves", || host.run(&["status", "--cluster=cluster/cluster.toml"]).exit_code == Some(0));
-    run_command(&host, &format!("ssc deploy dev/counter '{COUNTER_MODULE}' --cluster=cluster/cluster.toml --key=admin.key"));
+    run_command(
+        &host,
+        &format!("ssc deploy dev/counter '{COUNTER_MODULE}' --cluster=cluster/cluster.toml --key=admin.key"),
+    );
     drop(node);
 
     run_command(&host, find_command("cluster units"));
