@@ -277,7 +277,8 @@ impl StreamExchange {
         }
     }
 
-    /// Sends what is due. `state` is that of the newest certified block or of a descendant, or a part of it.
+    /// Sends what is due. `state` is that of the newest certified block or of a descendant. With an empty
+    /// one, only the messages of the newest blocks are served.
     ///
     /// After an error, call it again once the state is readable; the affected streams are then served.
     pub fn advance(&mut self, now: Now, state: &impl StateRead) -> Result<(), StateError> {

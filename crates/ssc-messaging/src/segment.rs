@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Digest, Direction, GroupId, StateError, StateRead, StateWrite, Timestamp};
+use ssc_types::{Bytes, Digest, Direction, GroupId, StateError, StateRead, StateWrite, Timestamp};
 
 use crate::StreamIndex;
 use crate::accumulator::{Frontier, Subtree, count_right_children};
@@ -134,9 +134,11 @@ impl SegmentBuilder {
         self.summary.response_bytes += response_bytes;
     }
 
-    pub fn write_segment(&self, state: &mut impl StateWrite, destination: GroupId) {
+    /// Stores the segment, and returns its start index and its messages.
+    pub fn write_segment(self, state: &mut impl StateWrite, destination: GroupId) -> (StreamIndex, Bytes) {
         let segment = Segment { summary: self.summary, messages: &self.messages, right_children: &self.right_children };
         let key = build_segment_key(destination, self.summary.start_index);
         write_entry(state, &key, (&segment, &self.summary.digest), true);
+        (self.summary.start_index, self.messages.into())
     }
 }

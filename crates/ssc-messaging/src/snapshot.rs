@@ -5,14 +5,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use ssc_crypto::MerkleTree;
 use ssc_types::{
-    BrokenStream, Certificate, Digest, Epoch, GroupId, MemoryState, PublicKey, Registry, Signature, StateError,
-    StateRead, StateWrite, Timestamp,
+    BrokenStream, Bytes, Certificate, Digest, Epoch, GroupId, PublicKey, Registry, Signature, StateError, StateRead,
+    Timestamp,
 };
 
 use crate::accumulator::{Frontier, iter_subtrees};
 use crate::continuity::IncomingHistory;
 use crate::message_list::take_message;
-use crate::segment::{Segment, build_segment_key, decode_segment, read_segment};
+use crate::segment::{Segment, read_segment};
+use crate::streams::read_generation;
 use crate::{Continuity, MAX_SLICE_MESSAGE_BYTES, MessageList, Slice, StreamHead, StreamIndex};
 
 /// The replicated state of the stream to one peer group.
@@ -59,11 +60,31 @@ pub(crate) struct PendingAck {
 }
 
 /// Both streams between this group and one peer group.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub(crate) struct PairSnapshot {
     pub outgoing: Arc<OutgoingState>,
     pub head: StreamHead,
     pub incoming: Arc<IncomingState>,
+    /// A cache of the newest unacknowledged segments, oldest first: the start index and the messages of each.
+    pub recent_segments: Vec<(StreamIndex, Bytes)>,
+}
+
+impl PartialEq for PairSnapshot {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.outgoing, &self.head, &self.incoming) == (&other.outgoing, &other.head, &other.incoming)
+    }
+}
+
+impl PairSnapshot {
+    /// Returns all messages from `start_index` on, if they are cached and have at most `max_bytes`.
+    fn find_recent_messages(&self, start_index: StreamIndex, max_bytes: usize) -> Option<MessageList> {
+        let position = self.recent_segments.iter().rposition(|(index, _)| *index == start_index)?;
+        let parts = self.recent_segments[position..].iter().map(|(_, messages)| &messages[..]);
+        (parts.clone().map(<[u8]>::len).sum::<usize>() <= max_bytes).then(|| match &self.recent_segments[position..] {
+            [(_, messages)] => MessageList(messages.clone()),
+            _ => MessageList(Vec::from_iter(parts).concat().into()),
+        })
+    }
 }
 
 /// The state of all streams of a group after one block. It shares unchanged streams with its predecessor.
@@ -103,22 +124,6 @@ impl StreamSnapshot {
             Some(BrokenStream { peer: GroupId(index), fault: fault?, generation })
         };
         (0..).zip(&self.pairs).filter_map(find_broken_stream).collect()
-    }
-
-    /// Returns the part of `state` from which the messages that were sent after `parent` can be served.
-    pub fn copy_new_segments(&self, parent: &Self, state: &impl StateRead) -> Result<MemoryState, StateError> {
-        let mut segments = MemoryState::default();
-        for destination in (0..self.pairs.len() as u16).map(GroupId) {
-            let mut index = parent.get_head(destination).end_index;
-            while index < self.get_head(destination).end_index
-                && let key = build_segment_key(destination, index)
-                && let Some(value) = state.get(&key)?
-            {
-                index = decode_segment(&key, &value)?.summary.end_index;
-                segments.put(&key, value);
-            }
-        }
-        Ok(segments)
     }
 
     /// Returns the number of sent messages that their destinations have not acknowledged.
@@ -168,7 +173,7 @@ impl CertifiedStreams {
     /// Returns the slice from `start_index` with at most `max_bytes` of messages, or with one larger message, and the
     /// index after its last message. `state` must be that of the certified block or of a descendant.
     ///
-    /// Returns `None` if `start_index` is beyond the head, or if that message is acknowledged and deleted.
+    /// Returns `None` if `start_index` is beyond the head, or if an acknowledgement or a repair has deleted that message.
     pub fn build_slice(
         &self,
         state: &impl StateRead,
@@ -179,6 +184,14 @@ impl CertifiedStreams {
         let mut slice = self.build_head_slice(destination);
         let end_index = slice.head.end_index;
         let max_bytes = max_bytes.min(MAX_SLICE_MESSAGE_BYTES);
+        let pair = &self.snapshot.pairs[destination.to_index()];
+        if let Some(messages) = pair.find_recent_messages(start_index, max_bytes) {
+            return Ok(Some((Slice { start_index, messages, ..slice }, end_index)));
+        }
+        // After a repair, a descendant has other messages at the same indices.
+        if start_index < end_index && read_generation(state, destination)? != slice.head.continuity.generation {
+            return Ok(None);
+        }
         let mut messages = Vec::new();
         let mut index = start_index;
         while index < end_index {
@@ -189,7 +202,7 @@ impl CertifiedStreams {
                 break;
             }
         }
-        let frontier = &self.snapshot.pairs[destination.to_index()].outgoing.frontier;
+        let frontier = &pair.outgoing.frontier;
         for subtree in iter_subtrees(index, end_index) {
             let root = if subtree.is_right_child() {
                 let last_index = subtree.get_end_index() - 1;

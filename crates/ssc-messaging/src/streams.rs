@@ -27,6 +27,8 @@ const OUTGOING_PREFIX: u8 = 0x10;
 const INCOMING_PREFIX: u8 = 0x11;
 /// The first key byte of the [`PendingAck`] of a peer group.
 const PENDING_ACK_PREFIX: u8 = 0x13;
+/// How many segments of earlier blocks a snapshot caches. A replica can apply three blocks before it serves the first.
+const MAX_INHERITED_SEGMENT_COUNT: usize = 2;
 
 /// Why a slice is not inducted.
 pub type InductionError = SliceError;
@@ -43,6 +45,12 @@ fn read_entry<B: DeserializeOwned, E: DeserializeOwned + Default>(
 ) -> Result<Option<(B, E)>, StateError> {
     let key = build_key(prefix, peer);
     state.get(&key)?.map(|value| decode_entry(&key, &value)).transpose()
+}
+
+/// Returns the generation of the streams with `peer` in `state`.
+pub(crate) fn read_generation(state: &impl StateRead, peer: GroupId) -> Result<StreamGeneration, StateError> {
+    let entry: Option<(OutgoingState, Continuity)> = read_entry(state, OUTGOING_PREFIX, peer)?;
+    Ok(entry.unwrap_or_default().1.generation)
 }
 
 /// Both streams between this group and one peer group, including the changes of the current block.
@@ -133,11 +141,14 @@ impl Pair {
             !has_new_messages && self.outgoing.continuity.generation == previous.head.continuity.generation;
         let accumulator =
             if keeps_accumulator { previous.head.accumulator } else { self.outgoing.frontier.compute_accumulator() };
+        let cached_count = previous.recent_segments.len().min(self.segments.len()).min(MAX_INHERITED_SEGMENT_COUNT);
+        let mut recent_segments = Vec::with_capacity(cached_count + self.new_segments.len());
+        recent_segments.extend_from_slice(&previous.recent_segments[previous.recent_segments.len() - cached_count..]);
         for mut segment in self.new_segments.drain(..) {
             segment.summary.digest.get_or_insert(truncate_accumulator(&accumulator));
             segment.summary.time = time;
-            segment.write_segment(state, peer);
             self.segments.push_back(segment.summary);
+            recent_segments.push(segment.write_segment(state, peer));
         }
         if self.pending_ack.take_if(|ack| has_new_messages || ack.deadline <= time).is_some() {
             let outgoing = Arc::make_mut(&mut self.outgoing);
@@ -159,7 +170,7 @@ impl Pair {
         }
         let head = self.outgoing.build_head(peer, accumulator, &self.incoming);
         self.is_changed = false;
-        PairSnapshot { outgoing: self.outgoing.clone(), head, incoming: self.incoming.clone() }
+        PairSnapshot { outgoing: self.outgoing.clone(), head, incoming: self.incoming.clone(), recent_segments }
     }
 }
 
@@ -183,7 +194,7 @@ impl Streams {
             ack_deadlines.extend(pair.pending_ack.map(|ack| (ack.deadline, peer)));
             let (outgoing, incoming) = (pair.outgoing.clone(), pair.incoming.clone());
             let head = outgoing.build_head(peer, outgoing.frontier.compute_accumulator(), &incoming);
-            snapshots.push(Arc::new(PairSnapshot { head, outgoing, incoming }));
+            snapshots.push(Arc::new(PairSnapshot { head, outgoing, incoming, recent_segments: Vec::new() }));
             pairs.push(pair);
         }
         let tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());

@@ -11,12 +11,12 @@ mod job;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ssc_execution::{ExecutionError, Executor, KeyGenerationAttempt};
+use ssc_execution::{ExecutedBlock, ExecutionError, Executor, KeyGenerationAttempt};
 use ssc_store::{LogPosition, StateTree};
-use ssc_types::{Digest, Epoch, GroupId, Header, Height, MemoryState, MonotonicTime, Now, Registry, View};
+use ssc_types::{Digest, Epoch, GroupId, Header, Height, MonotonicTime, Now, Registry, View};
 
 pub(crate) use self::handle::{Command, ExecutorHandle, ExecutorReport, SyncLease};
-pub(crate) use self::job::{BlockResult, ExecutionJob, ExecutionRequest, ExecutionResult};
+pub(crate) use self::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
 use crate::block_window::WindowBlock;
 
 /// The newest execution job.
@@ -33,10 +33,8 @@ pub(crate) struct Pipeline {
     applied_header: Header,
     /// The key generation that is in progress after that block.
     pub applied_key_generation: Option<Arc<KeyGenerationAttempt>>,
-    /// The stream messages of the newest block whose certificate the exchange has.
-    pub certified_segments: MemoryState,
     /// The executed descendants of the applied block. Nothing that depends on them leaves the replica, except shares.
-    executed_blocks: VecDeque<BlockResult>,
+    executed_blocks: VecDeque<ExecutedBlock>,
     /// The executed blocks above this height are speculative.
     locked_height: Height,
     /// The newest view of which a speculative block was discarded.
@@ -54,7 +52,6 @@ impl Pipeline {
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),
-            certified_segments: MemoryState::default(),
             executed_blocks: VecDeque::new(),
             locked_height: executor.get_header().height,
             mispredicted_view: None,
@@ -77,7 +74,7 @@ impl Pipeline {
     /// Discards the executed blocks from the first one whose height `get_digest` assigns to another block. It does
     /// nothing while a block is executing.
     pub fn discard_fork(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Result<(), ExecutionError> {
-        let is_replaced = |BlockResult { block, .. }: &BlockResult| {
+        let is_replaced = |block: &ExecutedBlock| {
             get_digest(block.header.height).is_some_and(|digest| digest != block.header.block_digest)
         };
         let index = self.executed_blocks.iter().position(is_replaced);
@@ -87,7 +84,7 @@ impl Pipeline {
             self.mispredicted_view = Some((newest.epoch, newest.view));
         }
         self.executed_blocks.truncate(index);
-        let header = self.executed_blocks.back().map_or(&self.applied_header, |result| &result.block.header);
+        let header = self.executed_blocks.back().map_or(&self.applied_header, |block| &block.header);
         self.locked_height = self.locked_height.min(header.height);
         self.executor.roll_back(header)
     }
@@ -114,7 +111,7 @@ impl Pipeline {
 
     /// Returns the header of the oldest speculative block if `get_digest`, the locked chain, now contains that block.
     pub fn poll_locked_header(&mut self, get_digest: impl Fn(Height) -> Option<Digest>) -> Option<&Header> {
-        let mut headers = self.executed_blocks.iter().map(|result| &result.block.header);
+        let mut headers = self.executed_blocks.iter().map(|block| &block.header);
         let header = headers.find(|header| header.height > self.locked_height)?;
         (get_digest(header.height) == Some(header.block_digest)).then(|| {
             self.locked_height = header.height;
@@ -129,15 +126,15 @@ impl Pipeline {
 
     /// Returns the header of the oldest executed block that is not applied.
     pub fn peek_executed(&self) -> Option<&Header> {
-        self.executed_blocks.front().map(|result| &result.block.header)
+        self.executed_blocks.front().map(|block| &block.header)
     }
 
     /// Applies the block of [`Self::peek_executed`], which must be certified.
-    pub fn apply_block(&mut self) -> BlockResult {
-        let result = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
-        self.applied_header = result.block.header.clone();
-        self.applied_key_generation = result.block.key_generation.clone();
+    pub fn apply_block(&mut self) -> ExecutedBlock {
+        let block = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
+        self.applied_header = block.header.clone();
+        self.applied_key_generation = block.key_generation.clone();
         self.executor.send_command(Command::Commit(Box::new(self.applied_header.clone())));
-        result
+        block
     }
 }

@@ -1,7 +1,7 @@
 //! Groups that continue from an older state.
 
-use ssc_messaging::{ExchangeSettings, SliceError, Streams};
-use ssc_types::{GroupId, StreamFault};
+use ssc_messaging::{CertifiedStreams, ExchangeSettings, SliceError, Streams};
+use ssc_types::{Bytes, GroupId, StreamFault};
 
 use crate::group::{TestGroup, create_groups};
 use crate::network::Network;
@@ -92,5 +92,22 @@ fn an_overtaken_slice_is_inducted_only_if_it_acknowledges_the_own_history() {
         let expected =
             if is_forked { Err(SliceError::Broken(StreamFault::OwnRollback)) } else { Ok(vec!["first".into()]) };
         assert_eq!(caller.induct_slice(&overtaken, 0), expected);
+    }
+}
+
+#[test]
+fn an_uncertified_repair_does_not_change_the_messages_under_the_certified_head() {
+    let (mut source, peer) = (create_groups(&[1; 2]).remove(0), GroupId(1));
+    source.streams.push_message(peer, "old", false);
+    source.certify_block(0);
+    let loaded = Streams::load(&source.registry, source.id, &source.state).unwrap();
+    let snapshots = [source.streams.get_snapshot(), loaded.get_snapshot()];
+    source.streams.start_generation(&mut source.state, peer, 2);
+    source.streams.push_message(peer, "new", false);
+    source.streams.finish_block(&mut source.state, Default::default()).unwrap();
+    for (snapshot, expected) in snapshots.into_iter().zip([Some(vec!["old".into()]), None]) {
+        let streams = CertifiedStreams::new(&source.registry, source.id, &source.certificate, snapshot);
+        let slice = streams.build_slice(&source.state, peer, 0, 100).unwrap();
+        assert_eq!(slice.map(|(slice, _)| Vec::<Bytes>::from_iter(slice.messages)), expected);
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ssc_execution::{CompileResult, ExecutionError, Executor, ExecutorStatus};
+use ssc_execution::{CompileResult, ExecutedBlock, ExecutionError, Executor, ExecutorStatus};
 use ssc_store::{CheckpointBacklog, StoreError, SyncRequest, TreeJobResult};
 use ssc_types::{Header, Height, MemberIndex, MonotonicTime, Now, QueueStatus, ServiceLoad, StateRead, StreamStatus};
 
-use super::job::{BlockResult, ExecutionJob, ExecutionRequest, ExecutionResult};
+use super::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
 use crate::action::Work;
 
 /// The age at which the [`ExecutorReport`] is renewed before a job.
@@ -174,7 +174,7 @@ impl ExecutorHandle {
         ExecutionJob { executor, request, thread_count }
     }
 
-    pub(super) fn finish_job(&mut self, result: ExecutionResult) -> Result<BlockResult, ExecutionError> {
+    pub(super) fn finish_job(&mut self, result: ExecutionResult) -> Result<ExecutedBlock, ExecutionError> {
         (self.executor, self.status) = (Some(result.executor), result.status);
         result.result
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ssc_consensus::Block;
 use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, ExecutorStatus, Payload, TimeQuality};
-use ssc_types::{Digest, MemoryState};
+use ssc_types::Digest;
 
 use crate::batch::Batch;
 use crate::block_window::WindowBlock;
@@ -62,17 +62,10 @@ pub(crate) struct ExecutionJob {
     pub(super) thread_count: usize,
 }
 
-/// What an executed block hands over to the replica.
-pub(crate) struct BlockResult {
-    pub block: ExecutedBlock,
-    /// Its stream messages, from which slices are served while a later block executes. Empty with one thread.
-    pub segments: MemoryState,
-}
-
 pub(crate) struct ExecutionResult {
     pub(super) executor: Box<Executor>,
     pub(super) status: ExecutorStatus,
-    pub(super) result: Result<BlockResult, ExecutionError>,
+    pub(super) result: Result<ExecutedBlock, ExecutionError>,
 }
 
 impl ExecutionJob {
@@ -87,15 +80,7 @@ impl ExecutionJob {
     pub fn run(self) -> Box<ExecutionResult> {
         let Self { mut executor, request, thread_count } = self;
         executor.set_thread_count(thread_count);
-        let parent_streams = executor.get_stream_snapshot();
-        let result = request.execute_block(&mut executor).and_then(|block| {
-            let segments = if thread_count > 1 && request.reply_root.is_none() {
-                block.streams.copy_new_segments(&parent_streams, executor.get_tree())?
-            } else {
-                MemoryState::default()
-            };
-            Ok(BlockResult { block, segments })
-        });
+        let result = request.execute_block(&mut executor);
         Box::new(ExecutionResult { status: executor.build_status(), executor, result })
     }
 }

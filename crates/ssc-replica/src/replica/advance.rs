@@ -86,12 +86,9 @@ impl Replica {
     }
 
     pub(super) fn run_exchange(&mut self, now: Now) -> Result<(), ReplicaError> {
-        // While the state is closed there are no messages to serve, but the timers of the exchange still run.
-        let result = match self.state.get_pipeline() {
-            Some(pipeline) => match pipeline.executor.get_state() {
-                Some(state) => self.exchange.advance(now, state),
-                None => self.exchange.advance(now, &pipeline.certified_segments),
-            },
+        // Without the state, the exchange still runs its timers and serves the messages of the newest blocks.
+        let result = match self.state.get_pipeline().and_then(|pipeline| pipeline.executor.get_state()) {
+            Some(state) => self.exchange.advance(now, state),
             None => self.exchange.advance(now, &ssc_types::MemoryState::default()),
         };
         self.handle_execution_result(now, result.map_err(Into::into))?;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use ssc_execution::ExecutedBlock;
 use ssc_types::{Certificate, ClockStatus, DeclineReason, Height, MIN_CLOCK_STEP_MS, Now};
 
 use super::Replica;
 use crate::action::Work;
 use crate::block_log::{BlockKey, get_block_key};
 use crate::error::ReplicaError;
-use crate::pipeline::{BlockResult, ExecutionResult, Pipeline};
+use crate::pipeline::{ExecutionResult, Pipeline};
 use crate::reply_job::ReplyJob;
 use crate::waiters::Waiter;
 
@@ -144,20 +145,18 @@ impl Replica {
             if header.checkpoint != pipeline.get_applied_header().checkpoint {
                 self.log_writer.observe_checkpoint_certificate(&self.log.log);
             }
-            let result = pipeline.apply_block();
-            let block = &result.block;
+            let block = pipeline.apply_block();
             self.follow_applied_history(now, block.header.height, &block.history);
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();
             self.availability.last_progress_time = now.monotonic;
-            self.release_results(now, result, certificate);
+            self.release_results(now, block, certificate);
         }
         Ok(())
     }
 
-    fn release_results(&mut self, now: Now, result: BlockResult, certificate: Option<Certificate>) {
-        let BlockResult { mut block, segments } = result;
+    fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
         let fuel = block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.pacer.observe_execution(fuel, block.statistics.backlogged_service_count > 0);
         // A replay or a catch-up would show as a burst of load.
@@ -188,7 +187,6 @@ impl Replica {
             return;
         };
         self.exchange.handle_certified(now, &certificate, block.streams.clone());
-        self.state.get_pipeline_mut().expect("a block was just applied").certified_segments = segments;
         let is_standby = self.is_standby(self.config.id.member);
         let job = ReplyJob { block, signature: certificate.signature, replies_by_client, is_standby };
         if leases.is_empty() {
