@@ -68,3 +68,25 @@ already survives.
 
 All messages are signed for their epoch and recipient. The connection alone is not enough: a message of a replaced member
 can still be queued when the helper enters the next epoch.
+
+An old key file can recover the current share, which weakens no promise. Its identity key signs the member's votes and
+timeouts in every epoch, and would receive the member's share in the next key generation. Whoever holds it is therefore one of
+the f faults with or without the recovery. A replacement changes that key, and helpers check requests against the members of
+the current epoch. A rotation only makes leaked shares useless. A new identity key per rotation would not help: the thief
+could announce it as well as the owner.
+
+## A member that holds the lost blocks
+
+The others adopted its certificate if that was higher, and could never fetch a chain to it. Its lock could also prove a forgotten
+vote of every restored member, which made more than f of them recover at once.
+
+| Option | Result |
+|---|---|
+| A new epoch that excludes the old history | Rejected. A key generation needs all members, and an operator who knows of the member before it starts |
+| Adopt a certificate only with its chain | Rejected. A replica behind a trimmed log never sees the chain |
+| Compare the newest certified blocks before a connection is used | Chosen. It adds one message delay to each connection between members |
+
+The log of the higher side decides. If it is trimmed, a lower block with a later view or a later time shows the fork. A lower
+block without either looks like a lagging member, and a state sync repairs it. Its votes are why a late proof of a rollback no
+longer counts once the group has certified past it. A member that connects while the restored members prepare their first block
+can still split them, and a lost handover is not covered.

@@ -57,6 +57,8 @@ impl Driver {
         let mut replica = Replica::open(config, file_system, RandomSource::from_seed([member; 32]), now).unwrap();
         for kind in (0..=FOREIGN_REPLICA).filter(|kind| *kind != member) {
             replica.handle_peer_connected(now, get_sender_id(kind));
+            let tip = codec::encode(&ssc_replica::PeerMessage::HistoryTip(Default::default()));
+            assert_eq!(replica.handle_peer_message(now, get_sender_id(kind), tip).is_ok(), kind != FOREIGN_REPLICA);
         }
         Self { replica, member, now, peer_messages: Vec::new(), server_messages: Vec::new() }
     }

@@ -89,6 +89,24 @@ pub fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
     Ok(file_system)
 }
 
+/// Moves the checkpoint, the log and the state files at `path` to a new subdirectory. They hold acknowledged updates up
+/// to `height` that exist nowhere else.
+pub(crate) fn archive_abandoned_history(path: &Path, height: ssc_types::Height) -> io::Result<()> {
+    let file_system = OsFileSystem::open(path)?;
+    let mut names = (1..).map(|number| format!("abandoned-{number}"));
+    let archive_name = names.find(|name| !path.join(name).exists()).expect("the range is unbounded");
+    let archive = open_data_directory(&path.join(&archive_name))?;
+    // The names are sorted, so a crash leaves either the newest certificate, which repeats this step, or unused files.
+    for name in file_system.list_files()? {
+        if name == "checkpoint" || name.starts_with("log-") || name.starts_with("state-") {
+            fs::rename(path.join(&name), path.join(&archive_name).join(&name))?;
+        }
+    }
+    archive.sync_directory()?;
+    tracing::error!("the blocks up to height {height} are now in {}", path.join(archive_name).display());
+    file_system.sync_directory()
+}
+
 /// The files of version 1 in a migrated directory, until their deletion has started.
 pub(crate) struct MigrationBackup(Option<PathBuf>);
 

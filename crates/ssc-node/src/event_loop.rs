@@ -132,7 +132,7 @@ impl EventLoop {
     }
 
     /// Runs until `is_stopping` is set, the waker of the endpoint fires and the replica is drained, or until an error.
-    /// Returns the halted node if the disk is full.
+    /// Returns the halted node if the replica must be opened again: its disk is full, or its history is abandoned.
     pub(crate) fn run(mut self, is_stopping: &AtomicBool) -> Result<Option<HaltedNode>, NodeError> {
         if has_diverged(&self.data_path) {
             return self.report_divergence(is_stopping).map(|()| None);
@@ -145,6 +145,13 @@ impl EventLoop {
             Err(NodeError::Replica(error @ ReplicaError::Diverged { .. })) => {
                 record_divergence(&self.data_path, &error);
                 self.report_divergence(is_stopping).map(|()| None)
+            }
+            Err(NodeError::Replica(error @ ReplicaError::AbandonedHistory(height))) => {
+                tracing::error!("{error}");
+                let (data_path, node) = (self.data_path.clone(), self.halt_replica(ReplicaPhase::Starting));
+                crate::data_directory::archive_abandoned_history(&data_path, height)
+                    .map_err(|cause| NodeError::from_system("archive the abandoned history", cause))?;
+                Ok(Some(node))
             }
             Err(error @ NodeError::DiskFull(_)) => {
                 tracing::error!("{error}");

@@ -133,7 +133,7 @@ fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
         .map_err(NodeError::Transport)
 }
 
-/// Runs the replica until `is_stopping` is set, and opens it again whenever its disk has been full.
+/// Runs the replica until `is_stopping` is set, and opens it again whenever it has halted.
 fn run_replica(
     arguments: &NodeArguments,
     config: &ReplicaConfig,
@@ -178,7 +178,9 @@ fn run_replica(
         } else {
             HaltedNode { endpoint, details_requests, status: build_unopened_status(id, history.get_registry()) }
         };
-        space_waiter.wait_for_space(&mut node, &data_path, is_stopping)?;
+        if node.status.phase == ssc_types::ReplicaPhase::DiskFull {
+            space_waiter.wait_for_space(&mut node, &data_path, is_stopping)?;
+        }
         if is_stopping.load(Ordering::Relaxed) {
             return Ok(());
         }

@@ -42,6 +42,12 @@ pub enum ReplicaError {
     /// A log record with a valid checksum has another format.
     #[error("the log has a record that this release cannot read ({0}); run the release that wrote it")]
     UnsupportedLog(String),
+    /// 2f + 1 members have certified blocks that conflict with those of the replica.
+    #[error(
+        "the group was rolled back and has continued without blocks that this replica holds up to height {0}, so the \
+         replica needs the state of its peers"
+    )]
+    AbandonedHistory(ssc_types::Height),
     /// The replica computed another header than its group certified.
     #[error("execution diverged at height {}: computed {computed:?}, certified {certified:?}", .certified.height)]
     Diverged {

@@ -11,6 +11,7 @@ use ssc_types::{Bytes, Certificate, Digest, Epoch, Height};
 
 use crate::action::Priority;
 use crate::load_balancer::LoadReport;
+use crate::replica::HistoryTip;
 
 /// A message between two replicas. All but [`Self::Stream`] stay within a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +77,10 @@ pub enum PeerMessage {
     ShareContribution(ShareContribution),
     /// The sender has verified the batches with these digests.
     Attestation(Vec<Digest>),
+    /// The first message of a connection between two members.
+    HistoryTip(HistoryTip),
+    /// The [`Self::HistoryTip`] of the recipient is not on the certified chain of the sender.
+    Forked,
 }
 
 impl PeerMessage {

@@ -11,6 +11,7 @@ mod disk_space;
 mod drain;
 mod epochs;
 mod fetching;
+mod forks;
 mod jobs;
 mod key_generation;
 mod ordering;
@@ -53,6 +54,7 @@ use crate::serve_budget::ServeBudget;
 use crate::unverified_batches::UnverifiedBatches;
 use crate::write_throttle::WriteThrottle;
 pub use balancing::ControllerStatus;
+pub(crate) use forks::HistoryTip;
 use syncing::State;
 
 /// The period of the checks that run only while the replica has work or waiters.

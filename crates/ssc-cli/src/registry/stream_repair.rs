@@ -55,15 +55,6 @@ async fn list_unrepaired_pairs(options: &UpdateOptions, printer: Printer) -> Res
     if report.broken_streams.is_empty() {
         printer.print_text("no group reports a broken stream");
     }
-    for group in BTreeSet::from_iter(report.broken_streams.iter().map(|pair| pair.rolled_back_group)) {
-        let replicas = report.groups[group.to_index()].replicas.iter().enumerate();
-        for (member, _) in replicas.filter(|(_, replica)| replica.status.is_none()) {
-            print_diagnostic(format_args!(
-                "warning: replica {group}.{member} is unreachable. If it holds the lost blocks, it can stop its group; \
-                 move its data directory away before it starts"
-            ));
-        }
-    }
     let history = client.get_history();
     let pairs = report.broken_streams.iter().filter(|pair| !has_pending_repair(&history, pair));
     Ok(pairs.map(|pair| (pair.rolled_back_group, pair.peer)).collect())

@@ -98,7 +98,6 @@ fn a_call_after_a_rollback_waits_for_the_repair_and_gets_an_unknown_outcome() {
         cluster.run_line("stream repair --operator-key .ssc/developer.key").assert_error(1, "is not an operator key");
         cluster.run_line("stream repair --between 0 2").assert_error(1, "no stream between group 0 and group 2");
         let outputs = [(); 2].map(|()| cluster.run_line("stream repair"));
-        assert!(outputs[0].stderr.contains("replica 0.2 is unreachable"), "{outputs:#?}");
         for output in outputs {
             assert_eq!(output.parse_json(0)["version"], 2);
         }
@@ -110,6 +109,31 @@ fn a_call_after_a_rollback_waits_for_the_repair_and_gets_an_unknown_outcome() {
     assert_eq!(local.call("move_to", json!([remote.name, 3])), json!({ "Ok": 1013 }));
     assert_eq!(remote.call("move_to", json!([local.name, 1])), json!({ "Ok": 991 }));
     wait_until("the status has no critical problem", || cluster.run(&["status"]).exit_code == Some(0));
+}
+
+#[test]
+fn a_member_that_holds_the_lost_blocks_archives_them_and_rejoins() {
+    for (lost_count, new_count) in [(20, 1), (3, 20)] {
+        let hosts = Hosts::create();
+        let (mut processes, cluster) = (hosts.start_all_hosts(), &hosts.cluster);
+        let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+        let restored_paths = ["h0/data/0.0", "h1/data/0.1"];
+        stop_all_hosts(&hosts, &mut processes, Signal::KILL);
+        restored_paths.iter().for_each(|path| save_copy(&hosts, path));
+        start_hosts(&hosts, &mut processes, &[0, 1, 2]);
+        (0..lost_count).for_each(|_| drop(counter.call("add", json!([1000]))));
+        stop_all_hosts(&hosts, &mut processes, Signal::KILL);
+        restored_paths.iter().for_each(|path| restore_copy(&hosts, path));
+        start_hosts(&hosts, &mut processes, &[0, 1, 3]);
+        (1..=new_count).for_each(|count| assert_eq!(counter.call("add", json!([1])), count));
+
+        start_hosts(&hosts, &mut processes, &[2]);
+        // Every certificate now needs member 2.
+        processes[0] = None;
+        assert_eq!(counter.call("add", json!([1])), new_count + 1);
+        let options = "--cluster .ssc/hosts/h2/cluster.toml --replica 0.2";
+        cluster.run_line(&format!("replay {options} --data-dir .ssc/hosts/h2/data/0.2/abandoned-1")).parse_json(0);
+    }
 }
 
 #[test]

@@ -208,7 +208,11 @@ impl Consensus {
         let Recovery { restored_vote, first_vote, .. } = self.recovery;
         let precedes_first_vote = first_vote.is_some_and(|first| block.rank <= first.rank && block != first);
         let is_forgotten = block.rank > self.safety.highest_vote || (block.rank > restored_vote && precedes_first_vote);
-        if is_forgotten && !self.safety.is_recovering {
+        // The group has certified past the vote since this replica started to vote again. After more than f rollbacks,
+        // one late answer would otherwise make all those replicas recover at once, which halts the group.
+        let certified_rank = self.highest_certificate.as_ref().map(|highest| BlockId::from(&highest.header).rank);
+        let is_superseded = first_vote.is_some_and(|first| Some(first.rank.max(block.rank)) <= certified_rank);
+        if is_forgotten && !is_superseded && !self.safety.is_recovering {
             self.safety.is_recovering = true;
             self.is_safety_dirty = true;
             // The probe only serves to make the flag durable at once.

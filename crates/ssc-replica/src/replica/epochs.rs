@@ -11,6 +11,7 @@ use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
 
 use super::Replica;
+use super::forks::ForkGuard;
 use super::key_generation::Participation;
 use super::share_recovery::LostShare;
 use crate::action::Action;
@@ -24,6 +25,7 @@ pub(super) struct Membership {
     pub peer_epochs: BTreeMap<MemberIndex, Epoch>,
     pub participation: Participation,
     pub lost_share: LostShare,
+    pub fork_guard: ForkGuard,
 }
 
 impl Membership {
@@ -32,6 +34,7 @@ impl Membership {
             peer_epochs: BTreeMap::new(),
             participation: Participation::new(secret_source),
             lost_share: LostShare::default(),
+            fork_guard: ForkGuard::default(),
         }
     }
 }

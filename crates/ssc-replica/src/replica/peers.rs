@@ -13,12 +13,20 @@ impl Replica {
             // A joining member has no use for the member that it replaces.
             return;
         } else if peer.member >= JOINING_MEMBER_OFFSET {
+            self.send_history_tip(peer.member);
             return self.add_group_peer(now, peer.member);
         }
-        self.exchange.handle_peer_connected(now, peer);
-        if peer.group != self.config.id.group {
-            return;
+        if peer.group == self.config.id.group {
+            self.send_history_tip(peer.member);
+            self.membership.fork_guard.add_member(peer.member);
+        } else {
+            self.exchange.handle_peer_connected(now, peer);
         }
+    }
+
+    /// Starts to use the connection to the member `peer`, whose history is compatible with the own one.
+    pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
+        self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
         self.add_group_peer(now, peer.member);
         self.outbox.send_member(peer.member, &self.build_load_report());
@@ -36,6 +44,7 @@ impl Replica {
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
         if peer.group == self.config.id.group {
             self.membership.peer_epochs.remove(&peer.member);
+            self.membership.fork_guard.remove_member(peer.member);
         }
         if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
             return;
@@ -63,6 +72,9 @@ impl Replica {
             // The sender may already be a member in an epoch that this replica has yet to enter.
             message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
             _ if peer == self.config.id => {}
+            PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
+            _ if self.membership.fork_guard.is_ignored(member) => {}
+            PeerMessage::Forked => self.handle_fork(now, peer),
             PeerMessage::OfferBatch { .. }
             | PeerMessage::KeyGeneration(_)
             | PeerMessage::ShareRequest(_)
