@@ -75,7 +75,7 @@ impl GroupState {
     /// Returns the capacity that the group needs to accept `growth_bytes` from a new invocation.
     pub fn compute_required_disk_bytes(&self, tree: &StateTree, growth_bytes: u64) -> u64 {
         let file_bytes = (tree.get_disk_usage().file_bytes + growth_bytes) * 9 / 8;
-        let overwritten_bytes = (self.counters.storage_bytes + growth_bytes) * 11 / 8 + self.outcomes.get_bytes();
+        let overwritten_bytes = (self.counters.storage_bytes + growth_bytes) * 11 / 8 + self.requests.usage.get_bytes();
         compute_peak_bytes(&self.history.get_registry().limits, file_bytes.max(overwritten_bytes))
     }
 }
@@ -90,9 +90,10 @@ impl BlockContext<'_> {
         }
         disk.capacity_bytes = disk.capacities.compute_group_bytes(group);
         let is_exhausted = self.check_reserve(0).is_err();
-        let GroupState { disk, counters, outcomes, .. } = &mut *self.state;
+        let GroupState { disk, counters, requests, .. } = &mut *self.state;
         if is_exhausted != disk.exhaustion.is_some() {
-            let exhaustion = Exhaustion { storage_bytes: counters.storage_bytes, outcome_bytes: outcomes.get_bytes() };
+            let exhaustion =
+                Exhaustion { storage_bytes: counters.storage_bytes, outcome_bytes: requests.usage.get_bytes() };
             (disk.exhaustion, has_changed) = (is_exhausted.then_some(exhaustion), true);
         }
         if has_changed {

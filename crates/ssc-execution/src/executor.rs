@@ -329,8 +329,9 @@ impl Executor {
         state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;
         let registry = &state.history.get_registry().clone();
-        BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, speculator, output }
-            .execute_payloads(input.payloads, needs_replies)?;
+        let mut context =
+            BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
+        crate::phases::execute_payloads(&mut context, speculator, input.payloads, needs_replies)?;
         self.streams = state.streams.finish_block(tree, clock.timer_time)?;
         self.clock = clock;
         self.history = state.history.clone();

@@ -179,7 +179,11 @@ impl BlockContext<'_> {
                 build_withheld_outcome()
             }
             Some(mut record) => match record.state {
-                KeyState::Completed { outcome, .. } if self.has_retry_capacity(measure_outcome(&outcome)) => outcome,
+                KeyState::Completed { outcome, .. }
+                    if self.state.requests.usage.has_retry_capacity(measure_outcome(&outcome)) =>
+                {
+                    outcome
+                }
                 KeyState::Completed { .. } => {
                     self.withdraw_request(&origin);
                     return Ok(());

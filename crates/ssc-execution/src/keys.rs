@@ -23,11 +23,11 @@ pub enum Table {
     ModuleDigest = 0x04,
     /// Module ID → Wasm.
     ModuleCode = 0x05,
-    /// Expiry, request ID → request record.
+    /// Expiry, request ID → a request record that is in no chunk.
     Request = 0x06,
     /// Expiry, request ID → an outcome that is too large for its request record.
     LargeOutcome = 0x07,
-    /// Expiry, request ID → nothing, for a signed query or lookup that was answered.
+    /// Expiry, request ID → nothing, for a signed query or lookup that was answered and is in no chunk.
     AnsweredRead = 0x08,
     /// Expiry, request ID → the idempotency key that the request holds, until it completes.
     IdempotentRequest = 0x0b,
@@ -43,6 +43,10 @@ pub enum Table {
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
     OutcomeUsage = 0x7b,
+    /// Bucket, index → a chunk of request records. Nothing → the last expiry of a migrated record.
+    RequestChunk = 0x7c,
+    /// The same for signed reads that were answered.
+    AnsweredReadChunk = 0x7d,
     /// The clock of the scheduler, while it has queues.
     SchedulerClock = 0x30,
     /// Name → the queue of a service.

@@ -20,6 +20,7 @@
 #![doc = include_str!("execution.md")]
 
 mod abort;
+mod admission;
 mod block;
 mod capacity;
 mod clock;
@@ -50,7 +51,7 @@ mod keys;
 mod lane;
 mod management;
 mod modules;
-mod outcome_usage;
+mod phases;
 mod prefetch;
 mod preload;
 mod query_cache;
@@ -70,6 +71,7 @@ mod stream_repair;
 mod task;
 mod timers;
 mod transaction;
+mod turns;
 mod waits;
 mod waves;
 mod wire;

@@ -52,68 +52,64 @@ impl Probe {
     }
 }
 
-impl BlockContext<'_> {
-    /// Loads what the new tasks and `reads` will need from the disk, if recent blocks have waited for it.
-    pub fn prefetch_state<'a>(&mut self, reads: impl Iterator<Item = &'a Request>) {
-        let disk_read_count = self.tree.get_recent_disk_read_count();
-        if disk_read_count < MIN_DISK_READ_COUNT {
-            return;
-        }
-        let tasks = self.state.scheduler.iter_new_tasks().filter_map(|(service, task)| Probe::from_task(service, task));
-        let mut probes = Vec::from_iter(tasks.chain(reads.filter_map(Probe::from_read)).take(MAX_PROBE_COUNT));
-        if probes.len() as u64 > disk_read_count * MAX_PROBES_PER_DISK_READ {
-            return;
-        }
-        let mut remaining_fuel = self.limits.max_block_fuel;
-        for _ in 0..MAX_ROUND_COUNT {
-            self.tree.begin_prefetch();
-            let mut next_probes = Vec::new();
-            for probe in probes {
-                // The transaction itself reports an error that is not a started read.
-                if remaining_fuel > 0 && !self.run_probe(&probe, &mut remaining_fuel, &mut next_probes).unwrap_or(false)
-                {
-                    next_probes.push(probe);
-                }
-            }
-            self.tree.finish_prefetch();
-            next_probes.retain(|probe| self.registry.route_service(&probe.call.service) == self.group);
-            probes = next_probes;
-        }
+/// Loads what the new tasks and `reads` will need from the disk, if recent blocks have waited for it.
+pub fn prefetch_state<'a>(context: &mut BlockContext, reads: impl Iterator<Item = &'a Request>) {
+    let disk_read_count = context.tree.get_recent_disk_read_count();
+    if disk_read_count < MIN_DISK_READ_COUNT {
+        return;
     }
+    let tasks = context.state.scheduler.iter_new_tasks().filter_map(|(service, task)| Probe::from_task(service, task));
+    let mut probes = Vec::from_iter(tasks.chain(reads.filter_map(Probe::from_read)).take(MAX_PROBE_COUNT));
+    if probes.len() as u64 > disk_read_count * MAX_PROBES_PER_DISK_READ {
+        return;
+    }
+    let mut remaining_fuel = context.limits.max_block_fuel;
+    for _ in 0..MAX_ROUND_COUNT {
+        context.tree.begin_prefetch();
+        let mut next_probes = Vec::new();
+        for probe in probes {
+            // The transaction itself reports an error that is not a started read.
+            if remaining_fuel > 0 && !run_probe(context, &probe, &mut remaining_fuel, &mut next_probes).unwrap_or(false)
+            {
+                next_probes.push(probe);
+            }
+        }
+        context.tree.finish_prefetch();
+        next_probes.retain(|probe| context.registry.route_service(&probe.call.service) == context.group);
+        probes = next_probes;
+    }
+}
 
-    /// Appends the calls of `probe` to `calls` and returns `true`, or returns `false` if it stopped at a read.
-    fn run_probe(
-        &mut self,
-        probe: &Probe,
-        remaining_fuel: &mut u64,
-        calls: &mut Vec<Probe>,
-    ) -> Result<bool, ExecutionError> {
-        let Self { registry, tree, state, modules, time, .. } = self;
-        let service = state.services.find_service(*tree, &probe.call.service)?;
-        let Some(service) = service.filter(|service| state.counters.resident_modules.is_resident(service.module_id))
-        else {
-            return Ok(true);
-        };
-        let (runtime, module) = modules.load_module(*tree, service.module_id)?;
-        let Some(method) = module.find_method(probe.call.method.as_str()) else { return Ok(true) };
-        let block =
-            BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree: TreeAccess(Some(tree)) };
-        let (MethodCall { service: name, argument, .. }, mut slots) = (&probe.call, Slots::default());
-        let transaction = &mut TransactionState::new(name, service, &probe.caller, argument, &mut slots);
-        let result = state.service_states.probe_storage(&block.tree, &service, |storage| {
-            let mut host = TransactionHost { block, storage, ledgers: None, transaction };
-            host.run_entry((runtime, module), Entry::Method(method), MAX_PROBE_FUEL)
-        });
-        *remaining_fuel = remaining_fuel.saturating_sub(result?.fuel_used);
-        if transaction.effects.has_failed_read {
-            return Ok(false);
-        }
-        for NewCall { service, payload, .. } in transaction.effects.calls.drain(..) {
-            if payload.argument.len() <= MAX_CALL_ARGUMENT_BYTES && calls.len() < MAX_PROBE_COUNT {
-                let call = MethodCall { service, method: payload.method, argument: payload.argument };
-                calls.push(Probe { caller: Caller::Service(name.clone()), call });
-            }
-        }
-        Ok(true)
+/// Appends the calls of `probe` to `calls` and returns `true`, or returns `false` if it stopped at a read.
+fn run_probe(
+    context: &mut BlockContext,
+    probe: &Probe,
+    remaining_fuel: &mut u64,
+    calls: &mut Vec<Probe>,
+) -> Result<bool, ExecutionError> {
+    let BlockContext { registry, tree, state, modules, time, .. } = context;
+    let service = state.services.find_service(*tree, &probe.call.service)?;
+    let Some(service) = service.filter(|service| state.counters.resident_modules.is_resident(service.module_id)) else {
+        return Ok(true);
+    };
+    let (runtime, module) = modules.load_module(*tree, service.module_id)?;
+    let Some(method) = module.find_method(probe.call.method.as_str()) else { return Ok(true) };
+    let block = BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree: TreeAccess(Some(tree)) };
+    let (MethodCall { service: name, argument, .. }, mut slots) = (&probe.call, Slots::default());
+    let transaction = &mut TransactionState::new(name, service, &probe.caller, argument, &mut slots);
+    let result = state.service_states.probe_storage(&block.tree, &service, |storage| {
+        let mut host = TransactionHost { block, storage, ledgers: None, transaction };
+        host.run_entry((runtime, module), Entry::Method(method), MAX_PROBE_FUEL)
+    });
+    *remaining_fuel = remaining_fuel.saturating_sub(result?.fuel_used);
+    if transaction.effects.has_failed_read {
+        return Ok(false);
     }
+    for NewCall { service, payload, .. } in transaction.effects.calls.drain(..) {
+        if payload.argument.len() <= MAX_CALL_ARGUMENT_BYTES && calls.len() < MAX_PROBE_COUNT {
+            let call = MethodCall { service, method: payload.method, argument: payload.argument };
+            calls.push(Probe { caller: Caller::Service(name.clone()), call });
+        }
+    }
+    Ok(true)
 }

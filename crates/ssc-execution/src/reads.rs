@@ -8,11 +8,11 @@
 mod plan;
 
 use plan::QueriedService;
-pub use plan::{Read, ReadPlan};
+pub use plan::{Read, ReadPlan, plan_reads};
 use ssc_runtime::{End, Entry, Method, MethodKind, Module};
 use ssc_types::{
-    Action, Bytes, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
-    StateError, StateRead, StateWrite, SubscriptionRequest, UnknownReason,
+    Action, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
+    StateError, SubscriptionRequest, UnknownReason,
 };
 
 use crate::ExecutionError;
@@ -21,10 +21,10 @@ use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::delegation::build_caller;
 use crate::host::TransactionState;
 use crate::invocation::Slots;
-use crate::keys::Table;
 use crate::query_cache::QueryResult;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::services::Service;
+use crate::speculation::Speculator;
 use crate::task::RequestOrigin;
 use crate::transaction::{build_failure, reject_missing_service};
 
@@ -56,269 +56,263 @@ pub fn find_query_method(module: &Module, call: &MethodCall) -> Option<Method> {
     module.find_method(call.method.as_str()).filter(|method| method.kind == MethodKind::Query)
 }
 
-impl BlockContext<'_> {
-    pub fn answer_reads(&mut self, mut plan: ReadPlan) -> Result<(), ExecutionError> {
-        plan.group_by_service();
-        plan.link_identical_queries();
-        let short_query_fuel = self.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
-        if !self.speculate_queries(&mut plan, short_query_fuel, self.limits.max_block_fuel) {
-            let ids = Vec::from_iter(plan.services.iter().filter_map(|service| Some(service.record?.id)));
-            self.state.service_states.prefetch_services(&ids);
-        }
-        // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
-        let half_bytes = self.limits.max_block_reply_bytes.div_ceil(2);
-        let max_bytes =
-            self.limits.max_block_reply_bytes.max(self.output.replies.get_bytes() + half_bytes.min(1 << 20));
-        let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
-        let mut pass = QueryPass { is_first: true, services, shared_outcomes, ..QueryPass::default() };
-        let mut remaining = Vec::new();
-        for read in &mut reads {
-            if let Some(outcome) = self.check_freshness(&read.origin, read.request)? {
-                self.output.replies.push_reply(&read.origin, outcome);
-            } else if !self.answer_read(read, &mut pass, max_bytes)? {
-                remaining.push(read);
-            }
-        }
-        pass.is_first = false;
-        for read in remaining {
-            if !self.answer_read(read, &mut pass, max_bytes)? {
-                self.answer_overloaded(&read.origin);
-            }
-        }
-        Ok(self.state.service_states.flush_writes(self.tree)?)
+pub fn answer_reads(
+    context: &mut BlockContext,
+    speculator: &mut Speculator,
+    mut plan: ReadPlan,
+) -> Result<(), ExecutionError> {
+    plan.group_by_service();
+    plan.link_identical_queries();
+    let short_query_fuel = context.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
+    if !speculator.speculate_queries(context, &mut plan, short_query_fuel, context.limits.max_block_fuel) {
+        let ids = Vec::from_iter(plan.services.iter().filter_map(|service| Some(service.record?.id)));
+        context.state.service_states.prefetch_services(&ids);
     }
-
-    /// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.
-    pub fn check_freshness(
-        &self,
-        origin: &RequestOrigin,
-        request: &Request,
-    ) -> Result<Option<RequestOutcome>, StateError> {
-        let expired_outcome = match request.action {
-            Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) | Action::Diagnose(_) => {
-                RequestOutcome::Expired
-            }
-            Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
-            _ => return Ok(None),
-        };
-        if self.time > origin.expiry {
-            return Ok(Some(expired_outcome));
+    // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
+    let half_bytes = context.limits.max_block_reply_bytes.div_ceil(2);
+    let max_bytes =
+        context.limits.max_block_reply_bytes.max(context.output.replies.get_bytes() + half_bytes.min(1 << 20));
+    let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
+    let mut pass = QueryPass { is_first: true, services, shared_outcomes, ..QueryPass::default() };
+    let mut remaining = Vec::new();
+    for read in &mut reads {
+        if let Some(outcome) = check_freshness(context, &read.origin, read.request)? {
+            context.output.replies.push_reply(&read.origin, outcome);
+        } else if !answer_read(context, read, &mut pass, max_bytes)? {
+            remaining.push(read);
         }
-        if request.authentication.is_some() && !self.has_outcome_capacity(true) {
-            return Ok(Some(RequestOutcome::Unknown(UnknownReason::Overloaded)));
-        }
-        let is_replayed = request.authentication.is_some()
-            && self.tree.get(&Table::AnsweredRead.build_request_key(origin.expiry, &origin.id))?.is_some();
-        Ok(is_replayed.then_some(RequestOutcome::Unknown(UnknownReason::Replayed)))
     }
+    pass.is_first = false;
+    for read in remaining {
+        if !answer_read(context, read, &mut pass, max_bytes)? {
+            context.answer_overloaded(&read.origin);
+        }
+    }
+    Ok(context.state.service_states.flush_writes(context.tree)?)
+}
 
-    /// Answers one read and returns `true`, unless the pass has no budget for it.
-    fn answer_read(&mut self, read: &mut Read, pass: &mut QueryPass, max_bytes: u64) -> Result<bool, ExecutionError> {
-        let (origin, request) = (&read.origin.clone(), read.request);
-        if self.output.replies.get_bytes() >= max_bytes {
+/// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.
+pub fn check_freshness(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    request: &Request,
+) -> Result<Option<RequestOutcome>, StateError> {
+    let expired_outcome = match request.action {
+        Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) | Action::Diagnose(_) => RequestOutcome::Expired,
+        Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
+        _ => return Ok(None),
+    };
+    if context.time > origin.expiry {
+        return Ok(Some(expired_outcome));
+    }
+    if request.authentication.is_some() && !context.state.requests.usage.has_capacity(true) {
+        return Ok(Some(RequestOutcome::Unknown(UnknownReason::Overloaded)));
+    }
+    let is_replayed =
+        request.authentication.is_some() && context.state.requests.has_answered_read(context.tree, origin)?;
+    Ok(is_replayed.then_some(RequestOutcome::Unknown(UnknownReason::Replayed)))
+}
+
+/// Answers one read and returns `true`, unless the pass has no budget for it.
+fn answer_read(
+    context: &mut BlockContext,
+    read: &mut Read,
+    pass: &mut QueryPass,
+    max_bytes: u64,
+) -> Result<bool, ExecutionError> {
+    let (origin, request) = (&read.origin.clone(), read.request);
+    if context.output.replies.get_bytes() >= max_bytes {
+        return Ok(false);
+    }
+    match &request.action {
+        Action::Query(call) => {
+            let Some((outcome, digest)) = evaluate_query(context, read, call, pass)? else { return Ok(false) };
+            context.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
+        }
+        Action::Subscribe(subscription) => {
+            let Some(outcome) = evaluate_subscription(context, read, subscription, pass)? else {
+                return Ok(false);
+            };
+            context.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
+        }
+        _ if pass.is_first => return Ok(false),
+        Action::Inspect(_) if context.output.statistics.query_fuel_used >= context.limits.max_block_fuel => {
             return Ok(false);
         }
-        match &request.action {
-            Action::Query(call) => {
-                let Some((outcome, digest)) = self.evaluate_query(read, call, pass)? else { return Ok(false) };
-                self.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
-            }
-            Action::Subscribe(subscription) => {
-                let Some(outcome) = self.evaluate_subscription(read, subscription, pass)? else {
-                    return Ok(false);
-                };
-                self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
-            }
-            _ if pass.is_first => return Ok(false),
-            Action::Inspect(_) if self.output.statistics.query_fuel_used >= self.limits.max_block_fuel => {
-                return Ok(false);
-            }
-            Action::Inspect(inspection) => {
-                let outcome = self.run_inspection(request.get_sender().expect("it is signed"), inspection)?;
-                self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
-            }
-            Action::Lookup(reference) => {
-                let id = reference.compute_id(self.registry.cluster, self.group, request.get_sender());
-                // A request without a sender is never accepted, and a replay skips its lookup.
-                let outcome = match request.get_sender() {
-                    Some(_) => self.look_up_request(reference.expiry, &id)?,
-                    None => self.explain_absence(reference.expiry),
-                };
-                // The record of a request that ran before a restore has the ID of the old cluster.
-                let outcome = match (outcome, self.registry.restored_from) {
-                    (RequestOutcome::Expired, Some(backup)) if reference.expiry <= backup.max_request_expiry => {
-                        RequestOutcome::Unknown(ssc_types::UnknownReason::RetentionPassed)
-                    }
-                    (outcome, _) => outcome,
-                };
-                self.output.replies.push_reply(origin, outcome);
-            }
-            _ => {
-                let outcome = self.look_up_request(origin.expiry, &origin.id)?;
-                self.output.replies.push_reply(origin, outcome);
-                return Ok(true);
-            }
+        Action::Inspect(inspection) => {
+            let outcome = context.run_inspection(request.get_sender().expect("it is signed"), inspection)?;
+            context.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
         }
-        if request.authentication.is_some() {
-            self.record_answered_read(origin);
+        Action::Lookup(reference) => {
+            let id = reference.compute_id(context.registry.cluster, context.group, request.get_sender());
+            // A request without a sender is never accepted, and a replay skips its lookup.
+            let outcome = match request.get_sender() {
+                Some(_) => context.state.requests.look_up_request(context.tree, reference.expiry, &id)?,
+                None => context.state.requests.explain_absence(reference.expiry),
+            };
+            // The record of a request that ran before a restore has the ID of the old cluster.
+            let outcome = match (outcome, context.registry.restored_from) {
+                (RequestOutcome::Expired, Some(backup)) if reference.expiry <= backup.max_request_expiry => {
+                    RequestOutcome::Unknown(UnknownReason::RetentionPassed)
+                }
+                (outcome, _) => outcome,
+            };
+            context.output.replies.push_reply(origin, outcome);
         }
-        Ok(true)
+        _ => {
+            let outcome = context.state.requests.look_up_request(context.tree, origin.expiry, &origin.id)?;
+            context.output.replies.push_reply(origin, outcome);
+            return Ok(true);
+        }
     }
+    if request.authentication.is_some() {
+        context.state.requests.record_answered_read(origin);
+    }
+    Ok(true)
+}
 
-    /// Makes [`Self::check_freshness`] refuse a replay of the signed read `origin`.
-    pub fn record_answered_read(&mut self, origin: &RequestOrigin) {
-        let key = Table::AnsweredRead.build_request_key(origin.expiry, &origin.id);
-        let expiry = self.state.clock.compute_served_expiry(origin.expiry);
-        self.tree.put_expiring(&key, Bytes::new(), expiry);
-        self.count_outcome(0, expiry);
+/// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the
+/// fuel in the second.
+fn evaluate_subscription(
+    context: &mut BlockContext,
+    read: &mut Read,
+    subscription: &SubscriptionRequest,
+    pass: &mut QueryPass,
+) -> Result<Option<CallOutcome>, ExecutionError> {
+    let (limits, usage) = (context.limits, &pass.grant_usage);
+    if usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
+        || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR)
+    {
+        return Ok(None);
     }
+    let Some((authorization, _)) = evaluate_query(context, read, &subscription.authorization, pass)? else {
+        return Ok(None);
+    };
+    let start_fuel = context.output.statistics.query_fuel_used;
+    let outcome = context.decide_subscription(read.origin.id, read.request, subscription, authorization)?;
+    pass.services[read.service_index.expect("a subscription has a service")].record =
+        context.state.services.find_service(context.tree, &subscription.authorization.service)?;
+    context.output.statistics.query_fuel_used += measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
+    pass.grant_usage.fuel += context.output.statistics.query_fuel_used - start_fuel;
+    pass.grant_usage.reply_bytes += measure_outcome(&outcome);
+    Ok(Some(outcome))
+}
 
-    /// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the
-    /// fuel in the second.
-    fn evaluate_subscription(
-        &mut self,
-        read: &mut Read,
-        subscription: &SubscriptionRequest,
-        pass: &mut QueryPass,
-    ) -> Result<Option<CallOutcome>, ExecutionError> {
-        let (limits, usage) = (self.limits, &pass.grant_usage);
-        if usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
-            || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR)
-        {
-            return Ok(None);
-        }
-        let Some((authorization, _)) = self.evaluate_query(read, &subscription.authorization, pass)? else {
-            return Ok(None);
-        };
-        let start_fuel = self.output.statistics.query_fuel_used;
-        let outcome = self.decide_subscription(read.origin.id, read.request, subscription, authorization)?;
-        pass.services[read.service_index.expect("a subscription has a service")].record =
-            self.state.services.find_service(self.tree, &subscription.authorization.service)?;
-        self.output.statistics.query_fuel_used += measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
-        pass.grant_usage.fuel += self.output.statistics.query_fuel_used - start_fuel;
-        pass.grant_usage.reply_bytes += measure_outcome(&outcome);
-        Ok(Some(outcome))
+fn evaluate_query(
+    context: &mut BlockContext,
+    read: &mut Read,
+    call: &MethodCall,
+    pass: &mut QueryPass,
+) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
+    let limits = context.limits;
+    let (short_query_fuel, share_fuel) =
+        (limits.max_query_fuel / SHORT_QUERY_DIVISOR, limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
+    let QueriedService { record, usage } = &mut pass.services[read.service_index.expect("a query has a service")];
+    if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
+        return Ok(None);
     }
+    if let Some(shared) = read.shared_index.and_then(|index| pass.shared_outcomes[index].as_ref()) {
+        usage.reply_bytes += measure_outcome(&shared.0);
+        return Ok(Some(shared.clone()));
+    }
+    let used_fuel = context.output.statistics.query_fuel_used;
+    let has_budget = if pass.is_first {
+        used_fuel < limits.max_block_fuel.div_ceil(2) && usage.fuel <= share_fuel
+    } else {
+        // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
+        (used_fuel < limits.max_block_fuel || !pass.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
+    };
+    if !has_budget {
+        return Ok(None);
+    }
+    pass.has_run_deferred_query = !pass.is_first;
+    let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
+    let Some(QueryResult { outcome, digest, fuel: guest_fuel }) =
+        run_query(context, (read, call), record.as_ref(), fuel_limit, !pass.is_first)?
+    else {
+        return Ok(None);
+    };
+    let outcome_bytes = measure_outcome(&outcome);
+    let fuel = guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
+    context.output.statistics.query_fuel_used += fuel;
+    context.output.load_sample.observe_entry(context.time, &call.service, fuel);
+    usage.fuel += fuel;
+    usage.reply_bytes += outcome_bytes;
+    usage.long_query_fuel += if guest_fuel > short_query_fuel { fuel } else { 0 };
+    if pass.is_first && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel) {
+        return Ok(None);
+    }
+    if let Some(index) = read.shared_index {
+        pass.shared_outcomes[index] = Some((outcome.clone(), digest));
+    }
+    Ok(Some((outcome, digest)))
+}
 
-    fn evaluate_query(
-        &mut self,
-        read: &mut Read,
-        call: &MethodCall,
-        pass: &mut QueryPass,
-    ) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
-        let limits = self.limits;
-        let (short_query_fuel, share_fuel) =
-            (limits.max_query_fuel / SHORT_QUERY_DIVISOR, limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
-        let QueriedService { record, usage } = &mut pass.services[read.service_index.expect("a query has a service")];
-        if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
-            return Ok(None);
-        }
-        if let Some(shared) = read.shared_index.and_then(|index| pass.shared_outcomes[index].as_ref()) {
-            usage.reply_bytes += measure_outcome(&shared.0);
-            return Ok(Some(shared.clone()));
-        }
-        let used_fuel = self.output.statistics.query_fuel_used;
-        let has_budget = if pass.is_first {
-            used_fuel < limits.max_block_fuel.div_ceil(2) && usage.fuel <= share_fuel
-        } else {
-            // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
-            (used_fuel < limits.max_block_fuel || !pass.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
-        };
-        if !has_budget {
-            return Ok(None);
-        }
-        pass.has_run_deferred_query = !pass.is_first;
-        let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
-        let Some(QueryResult { outcome, digest, fuel: guest_fuel }) =
-            self.run_query((read, call), record.as_ref(), fuel_limit, !pass.is_first)?
-        else {
-            return Ok(None);
-        };
-        let outcome_bytes = measure_outcome(&outcome);
-        let fuel =
-            guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
-        self.output.statistics.query_fuel_used += fuel;
-        self.output.load_sample.observe_entry(self.time, &call.service, fuel);
-        usage.fuel += fuel;
-        usage.reply_bytes += outcome_bytes;
-        usage.long_query_fuel += if guest_fuel > short_query_fuel { fuel } else { 0 };
-        if pass.is_first
-            && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
-        {
-            return Ok(None);
-        }
-        if let Some(index) = read.shared_index {
-            pass.shared_outcomes[index] = Some((outcome.clone(), digest));
-        }
-        Ok(Some((outcome, digest)))
-    }
+/// Returns the outcome of a query and the fuel of its guest and module, or `None` if it needs a load.
+fn run_query(
+    context: &mut BlockContext,
+    (read, call): (&mut Read, &MethodCall),
+    service: Option<&Service>,
+    fuel_limit: u64,
+    may_load: bool,
+) -> Result<Option<QueryResult>, ExecutionError> {
+    let Some(service) = service else {
+        return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0)));
+    };
+    let load_fuel = match context.state.counters.resident_modules.is_resident(service.module_id) {
+        true => 0,
+        false if may_load => context.make_module_resident(service.module_id)?,
+        false => return Ok(None),
+    };
+    let result = match read.speculation.take() {
+        // A reply within the limit of the first pass is also that of a higher limit.
+        Some(speculation) => speculation.adopt_result(context, call, service),
+        None => run_resident_query(context, call, &build_caller(read.request), *service, fuel_limit)?,
+    };
+    Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+}
 
-    /// Returns the outcome of a query and the fuel of its guest and module, or `None` if it needs a load.
-    fn run_query(
-        &mut self,
-        (read, call): (&mut Read, &MethodCall),
-        service: Option<&Service>,
-        fuel_limit: u64,
-        may_load: bool,
-    ) -> Result<Option<QueryResult>, ExecutionError> {
-        let Some(service) = service else {
-            return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0)));
-        };
-        let load_fuel = match self.state.counters.resident_modules.is_resident(service.module_id) {
-            true => 0,
-            false if may_load => self.make_module_resident(service.module_id)?,
-            false => return Ok(None),
-        };
-        let result = match read.speculation.take() {
-            // A reply within the limit of the first pass is also that of a higher limit.
-            Some(speculation) => self.adopt_query(call, service, speculation)?,
-            None => self.run_resident_query(call, &build_caller(read.request), *service, fuel_limit)?,
-        };
-        Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+/// Runs a query of `service`, unless the query cache has its result.
+pub fn run_resident_query(
+    context: &mut BlockContext,
+    call: &MethodCall,
+    caller: &Caller,
+    service: Service,
+    fuel_limit: u64,
+) -> Result<QueryResult, ExecutionError> {
+    let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
+    if is_public && let Some(result) = context.state.service_states.queries.find_result(call, &service, fuel_limit) {
+        context.output.statistics.transaction_count += 1;
+        return Ok(result);
     }
-
-    /// Runs a query of `service`, unless the query cache has its result.
-    pub fn run_resident_query(
-        &mut self,
-        call: &MethodCall,
-        caller: &Caller,
-        service: Service,
-        fuel_limit: u64,
-    ) -> Result<QueryResult, ExecutionError> {
-        let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
-        if is_public && let Some(result) = self.state.service_states.queries.find_result(call, &service, fuel_limit) {
-            self.output.statistics.transaction_count += 1;
-            return Ok(result);
+    let (_, module) = context.modules.load_module(context.tree, service.module_id)?;
+    let Some(query) = module.find_method(method.as_str()).filter(|method| method.kind == MethodKind::Query) else {
+        let message = format!("service {name} has no query method {method}");
+        return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), 0));
+    };
+    let mut slots = Slots::default();
+    let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
+    let result = context.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
+    // A replay skips public queries, and a query that runs out of the fuel of the first pass runs again.
+    let is_deferred = fuel_limit < context.limits.max_query_fuel
+        && matches!(result.end, End::Failed { reason: FailureReason::OutOfFuel, .. });
+    let mut log = std::mem::take(&mut transaction.effects.log);
+    if !is_public && !is_deferred {
+        if let End::Failed { message, .. } = &result.end {
+            log.push_line(message.clone(), true);
         }
-        let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
-        let Some(query) = module.find_method(method.as_str()).filter(|method| method.kind == MethodKind::Query) else {
-            let message = format!("service {name} has no query method {method}");
-            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), 0));
-        };
-        let mut slots = Slots::default();
-        let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
-        let result = self.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
-        // A replay skips public queries, and a query that runs out of the fuel of the first pass runs again.
-        let is_deferred = fuel_limit < self.limits.max_query_fuel
-            && matches!(result.end, End::Failed { reason: FailureReason::OutOfFuel, .. });
-        let mut log = std::mem::take(&mut transaction.effects.log);
-        if !is_public && !is_deferred {
-            if let End::Failed { message, .. } = &result.end {
-                log.push_line(message.clone(), true);
-            }
-            if !log.is_empty() {
-                self.output.statistics.query_fuel_used += self.append_log(service.id, log)?;
-            }
+        if !log.is_empty() {
+            context.output.statistics.query_fuel_used += context.append_log(service.id, log)?;
         }
-        let outcome = match result.end {
-            End::Replied { value, .. } => CallOutcome::Replied(value),
-            End::Failed { reason, message } => build_failure(reason, false, message),
-            End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
-        };
-        let result = QueryResult::new(outcome, result.fuel_used);
-        if is_public && !transaction.effects.depends_on_block.get() {
-            self.state.service_states.queries.insert_result(call, &service, &result);
-        }
-        Ok(result)
     }
+    let outcome = match result.end {
+        End::Replied { value, .. } => CallOutcome::Replied(value),
+        End::Failed { reason, message } => build_failure(reason, false, message),
+        End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
+    };
+    let result = QueryResult::new(outcome, result.fuel_used);
+    if is_public && !transaction.effects.depends_on_block.get() {
+        context.state.service_states.queries.insert_result(call, &service, &result);
+    }
+    Ok(result)
 }

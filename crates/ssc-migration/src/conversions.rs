@@ -5,6 +5,7 @@
 
 mod counters;
 mod idempotency;
+mod requests;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -20,8 +21,12 @@ const PAGE_BYTES: usize = 256 << 10;
 type Conversion = fn(&mut StateTree, &Registry) -> Result<()>;
 
 /// They run in this order, and each reads the writes of those before it.
-const CONVERSIONS: &[Conversion] =
-    &[counters::convert_counters, idempotency::convert_idempotency_keys, snapshots::convert_snapshots];
+const CONVERSIONS: &[Conversion] = &[
+    counters::convert_counters,
+    idempotency::convert_idempotency_keys,
+    requests::mark_request_records,
+    snapshots::convert_snapshots,
+];
 
 /// Converts the state after the last block of version 1.
 pub fn convert_state(tree: &mut StateTree, genesis: &Registry) -> Result<()> {

@@ -154,6 +154,12 @@ impl RequestOutcome {
 
     /// Returns the leaf for an outcome whose [`Self::compute_digest`] is `outcome_digest`.
     pub fn compute_leaf_from_digest(outcome_digest: &Digest, id: &RequestId, nonce: &Nonce) -> Digest {
-        Digest::hash_parts(Domain::Reply, &[&id.0, &nonce.0, &outcome_digest.0])
+        Digest::hash_parts(Domain::Reply, &Self::list_leaf_parts(outcome_digest, id, nonce))
+    }
+
+    /// Returns what a leaf hashes after [`Domain::Reply`].
+    #[inline]
+    pub fn list_leaf_parts<'a>(outcome_digest: &'a Digest, id: &'a RequestId, nonce: &'a Nonce) -> [&'a [u8]; 3] {
+        [&id.0, &nonce.0, &outcome_digest.0]
     }
 }

@@ -8,7 +8,7 @@ use crate::group_state::GroupState;
 impl Executor {
     /// Measures the queues.
     pub fn list_queues(&self) -> Vec<QueueStatus> {
-        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, outcomes, .. }) =
+        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, requests, .. }) =
             &self.state
         else {
             return Vec::new();
@@ -26,7 +26,7 @@ impl Executor {
             QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
             QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
             QueueStatus::from_count("deleted_services", counters.deleted_service_count),
-            QueueStatus::from_bytes("retained_outcomes", outcomes.get_bytes()),
+            QueueStatus::from_bytes("retained_outcomes", requests.usage.get_bytes()),
             QueueStatus::from_bytes("memtables", self.tree.get_statistics().memtable_bytes),
             QueueStatus::from_bytes("state_cache", self.tree.get_statistics().cached_bytes),
         ]

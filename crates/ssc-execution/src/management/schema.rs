@@ -21,6 +21,7 @@ use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::{Key, Table, build_storage_prefix, join_key, read_record, scan_records};
+use crate::reads::run_resident_query;
 use crate::services::Service;
 
 /// The fuel limit of the query that returns a schema.
@@ -131,7 +132,7 @@ impl BlockContext<'_> {
         let call = MethodCall { service: name.clone(), method, argument: Bytes::from_static(&[0x80]) };
         // No service has the ID 0, so the query sees no storage.
         let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
-        let result = self.run_resident_query(&call, &caller, service, SCHEMA_QUERY_FUEL)?;
+        let result = run_resident_query(self, &call, &caller, service, SCHEMA_QUERY_FUEL)?;
         self.charge_fuel(load_fuel + result.fuel);
         let schema = parse_schema(result.outcome).map_err(|cause| {
             build_command_error(

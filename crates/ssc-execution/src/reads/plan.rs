@@ -71,35 +71,35 @@ impl ReadPlan<'_> {
     }
 }
 
-impl BlockContext<'_> {
-    /// Resolves the services of `reads`, and marks their resident modules as used.
-    pub fn plan_reads<'a>(&mut self, reads: Vec<(RequestOrigin, &'a Request)>) -> Result<ReadPlan<'a>, StateError> {
-        let mut plan = ReadPlan { reads: Vec::with_capacity(reads.len()), ..ReadPlan::default() };
-        let mut service_indices = HashMap::with_capacity(reads.len());
-        for (origin, request) in reads {
-            plan.can_change_state |= request.authentication.is_some();
-            let mut service_index = None;
-            if let Some(call) = request.action.get_query() {
-                let index = *service_index.insert(*service_indices.entry(&call.service).or_insert(plan.services.len()));
-                if index == plan.services.len() {
-                    let record = self.state.services.find_service(self.tree, &call.service)?;
-                    let resident_modules = &mut self.state.counters.resident_modules;
-                    plan.can_change_state |=
-                        record.is_some_and(|service| !resident_modules.mark_used(service.module_id));
-                    plan.services.push(QueriedService { record, usage: QueryUsage::default() });
-                }
-                plan.can_change_state |= matches!(request.action, Action::Subscribe(_))
-                    && plan.services[index].record.is_some_and(|service| !service.events.has_been_subscribed);
+/// Resolves the services of `reads`, and marks their resident modules as used.
+pub fn plan_reads<'a>(
+    context: &mut BlockContext,
+    reads: Vec<(RequestOrigin, &'a Request)>,
+) -> Result<ReadPlan<'a>, StateError> {
+    let mut plan = ReadPlan { reads: Vec::with_capacity(reads.len()), ..ReadPlan::default() };
+    let mut service_indices = HashMap::with_capacity(reads.len());
+    for (origin, request) in reads {
+        plan.can_change_state |= request.authentication.is_some();
+        let mut service_index = None;
+        if let Some(call) = request.action.get_query() {
+            let index = *service_index.insert(*service_indices.entry(&call.service).or_insert(plan.services.len()));
+            if index == plan.services.len() {
+                let record = context.state.services.find_service(context.tree, &call.service)?;
+                let resident_modules = &mut context.state.counters.resident_modules;
+                plan.can_change_state |= record.is_some_and(|service| !resident_modules.mark_used(service.module_id));
+                plan.services.push(QueriedService { record, usage: QueryUsage::default() });
             }
-            plan.reads.push(Read {
-                origin,
-                request,
-                service_index,
-                shared_index: None,
-                is_repetition: false,
-                speculation: None,
-            });
+            plan.can_change_state |= matches!(request.action, Action::Subscribe(_))
+                && plan.services[index].record.is_some_and(|service| !service.events.has_been_subscribed);
         }
-        Ok(plan)
+        plan.reads.push(Read {
+            origin,
+            request,
+            service_index,
+            shared_index: None,
+            is_repetition: false,
+            speculation: None,
+        });
     }
+    Ok(plan)
 }

@@ -154,13 +154,3 @@ fn share_tree<'a>(mut workers: Vec<Worker<'a>>, tree: &'a StateTree) -> Vec<Work
     workers.iter_mut().for_each(|worker| worker.block.tree = TreeAccess(Some(tree)));
     workers
 }
-
-impl BlockContext<'_> {
-    /// Calls `speculate` with the speculator, which the context lacks in the meantime.
-    fn with_speculator<T>(&mut self, speculate: impl FnOnce(&mut Speculator, &mut Self) -> T) -> T {
-        let mut speculator = std::mem::take(self.speculator);
-        let result = speculate(&mut speculator, self);
-        *self.speculator = speculator;
-        result
-    }
-}

@@ -14,48 +14,47 @@ use crate::services::Service;
 use crate::task::{InvocationKey, Task};
 use crate::timers::MethodTimer;
 
-impl BlockContext<'_> {
-    /// Returns whether the turns of `queues` have at least `min_count` tasks.
-    pub(super) fn has_turn_tasks(&self, queues: &[QueueIndex], min_count: usize) -> bool {
-        let tasks = queues.iter().flat_map(|queue| self.state.scheduler.iter_turn_tasks(*queue, self.tree, |_| false));
-        queues.len() >= min_count || tasks.take(min_count).count() == min_count
-    }
+/// Returns whether the turns of `queues` have at least `min_count` tasks.
+pub(super) fn has_turn_tasks(context: &BlockContext, queues: &[QueueIndex], min_count: usize) -> bool {
+    let tasks =
+        queues.iter().flat_map(|queue| context.state.scheduler.iter_turn_tasks(*queue, context.tree, |_| false));
+    queues.len() >= min_count || tasks.take(min_count).count() == min_count
+}
 
-    /// Appends at most `max_count` transactions of the turn of `queue` to `inputs`, and returns their service.
-    pub(super) fn predict_turn(
-        &mut self,
-        queue: QueueIndex,
-        max_count: usize,
-        inputs: &mut Vec<Input>,
-    ) -> Option<(ServiceName, Service)> {
-        let (GroupState { scheduler, services, invocations, streams, .. }, tree) = (&mut *self.state, &*self.tree);
-        let name = scheduler.get_service(queue);
-        let service = services.find_service(tree, name).ok()??;
-        let tasks =
-            scheduler.iter_turn_tasks(queue, tree, |group| is_group_blocked(streams, self.limits, self.group, group));
-        inputs.extend(tasks.take(max_count).map_while(|task| {
-            let (method, caller, depth, argument) = match &*task {
-                Task::Resume(key) => return predict_resumption(invocations, tree, *key),
-                Task::Request(request) => {
-                    (request.operation.get_method()?.clone(), request.caller.clone(), 0, request.argument.clone())
-                }
-                Task::Call(call) => (
-                    call.payload.method.clone(),
-                    Caller::Service(call.caller.clone()),
-                    call.depth,
-                    call.payload.argument.clone(),
-                ),
-                Task::Timer(service_id, key) => {
-                    let key = key.build_method_key(*service_id);
-                    let timer = MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?;
-                    (timer.method, Caller::Service(name.clone()), 0, timer.argument)
-                }
-            };
-            let entry_point = EntryPoint::Method(method, None);
-            Some(Input { module_id: service.module_id, entry_point, caller, depth, argument })
-        }));
-        (!inputs.is_empty()).then(|| (name.clone(), service))
-    }
+/// Appends at most `max_count` transactions of the turn of `queue` to `inputs`, and returns their service.
+pub(super) fn predict_turn(
+    context: &mut BlockContext,
+    queue: QueueIndex,
+    max_count: usize,
+    inputs: &mut Vec<Input>,
+) -> Option<(ServiceName, Service)> {
+    let (GroupState { scheduler, services, invocations, streams, .. }, tree) = (&mut *context.state, &*context.tree);
+    let name = scheduler.get_service(queue);
+    let service = services.find_service(tree, name).ok()??;
+    let tasks =
+        scheduler.iter_turn_tasks(queue, tree, |group| is_group_blocked(streams, context.limits, context.group, group));
+    inputs.extend(tasks.take(max_count).map_while(|task| {
+        let (method, caller, depth, argument) = match &*task {
+            Task::Resume(key) => return predict_resumption(invocations, tree, *key),
+            Task::Request(request) => {
+                (request.operation.get_method()?.clone(), request.caller.clone(), 0, request.argument.clone())
+            }
+            Task::Call(call) => (
+                call.payload.method.clone(),
+                Caller::Service(call.caller.clone()),
+                call.depth,
+                call.payload.argument.clone(),
+            ),
+            Task::Timer(service_id, key) => {
+                let key = key.build_method_key(*service_id);
+                let timer = MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?;
+                (timer.method, Caller::Service(name.clone()), 0, timer.argument)
+            }
+        };
+        let entry_point = EntryPoint::Method(method, None);
+        Some(Input { module_id: service.module_id, entry_point, caller, depth, argument })
+    }));
+    (!inputs.is_empty()).then(|| (name.clone(), service))
 }
 
 /// Returns `None` for an invocation with reserved credit, which only the ledgers can release.

@@ -3,8 +3,7 @@
 use ssc_runtime::{End, Entry};
 use ssc_types::{CallOutcome, Caller, MethodCall};
 
-use super::{Worker, share_tree};
-use crate::ExecutionError;
+use super::{Speculator, Worker, share_tree};
 use crate::context::BlockContext;
 use crate::delegation::build_caller;
 use crate::host::TransactionState;
@@ -21,56 +20,56 @@ pub struct SpeculativeQuery {
     pub is_cacheable: bool,
 }
 
-impl BlockContext<'_> {
+impl Speculator {
     /// Runs the distinct queries of `plan` with `fuel_limit`, until they have used `max_fuel`. Returns `false` if that
     /// would save no time.
-    pub fn speculate_queries(&mut self, plan: &mut ReadPlan, fuel_limit: u64, max_fuel: u64) -> bool {
-        let Some(min_count) = self.speculator.compute_min_transaction_count() else { return false };
+    pub fn speculate_queries(
+        &mut self,
+        context: &mut BlockContext,
+        plan: &mut ReadPlan,
+        fuel_limit: u64,
+        max_fuel: u64,
+    ) -> bool {
+        let Some(min_count) = self.compute_min_transaction_count() else { return false };
         let distinct_reads = plan.reads.iter_mut().filter(|read| !read.is_repetition);
         let mut reads = Vec::from_iter(distinct_reads.filter_map(|read| Some((read.service_index?, read))));
-        if reads.len() < min_count || plan.services.len() < self.speculator.get_min_service_count() {
+        if reads.len() < min_count || plan.services.len() < self.get_min_service_count() {
             return false;
         }
         reads.sort_unstable_by_key(|(service_index, _)| *service_index);
-        let caches = &mut self.state.service_states.rows;
+        let caches = &mut context.state.service_states.rows;
         let mut jobs = Vec::from_iter(reads.chunk_by_mut(|left, right| left.0 == right.0).filter_map(|reads| {
             let service = plan.services[reads[0].0].record.as_ref()?;
             Some((service, caches.take_rows(service.id), reads))
         }));
-        self.with_speculator(|speculator, context| {
-            speculator.use_workers(context, max_fuel, |context, pool, workers| {
-                let cache = &context.state.service_states.queries;
-                pool.run_jobs(
-                    share_tree(workers, context.tree),
-                    jobs.iter_mut().map(|job| (job.0.id, job)),
-                    |worker, (service, rows, reads)| {
-                        let log = &mut WriteLog::default();
-                        for (_, read) in reads.iter_mut() {
-                            read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
-                        }
-                    },
-                    |_| (),
-                );
-            })
+        self.use_workers(context, max_fuel, |context, pool, workers| {
+            let cache = &context.state.service_states.queries;
+            pool.run_jobs(
+                share_tree(workers, context.tree),
+                jobs.iter_mut().map(|job| (job.0.id, job)),
+                |worker, (service, rows, reads)| {
+                    let log = &mut WriteLog::default();
+                    for (_, read) in reads.iter_mut() {
+                        read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
+                    }
+                },
+                |_| (),
+            );
         });
-        jobs.into_iter().for_each(|(service, rows, _)| self.state.service_states.rows.return_rows(service.id, rows));
+        jobs.into_iter().for_each(|(service, rows, _)| context.state.service_states.rows.return_rows(service.id, rows));
         true
     }
+}
 
-    /// Returns the result of `speculation`, and accounts for it like for a run of `call`.
-    pub fn adopt_query(
-        &mut self,
-        call: &MethodCall,
-        service: &Service,
-        speculation: SpeculativeQuery,
-    ) -> Result<QueryResult, ExecutionError> {
-        let SpeculativeQuery { result, is_cacheable } = speculation;
-        self.output.statistics.transaction_count += 1;
-        self.speculator.counts.adopted_count += 1;
-        if is_cacheable {
-            self.state.service_states.queries.insert_result(call, service, &result);
+impl SpeculativeQuery {
+    /// Returns the result, and accounts for it like for a run of `call`.
+    pub fn adopt_result(self, context: &mut BlockContext, call: &MethodCall, service: &Service) -> QueryResult {
+        context.output.statistics.transaction_count += 1;
+        context.output.speculation_counts.adopted_count += 1;
+        if self.is_cacheable {
+            context.state.service_states.queries.insert_result(call, service, &self.result);
         }
-        Ok(result)
+        self.result
     }
 }
 

@@ -15,7 +15,8 @@ use crate::context::BlockContext;
 use crate::scheduler::QueueIndex;
 use crate::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
 use crate::services::Service;
-use crate::waves::TaskBudget;
+use crate::speculation::prediction::{has_turn_tasks, predict_turn};
+use crate::turns::{TaskBudget, has_budget, run_turn, run_turns};
 
 /// A longer wave is speculated in parts, which bounds the memory of the results.
 const MAX_JOB_COUNT: usize = 1024;
@@ -78,62 +79,65 @@ impl Worker<'_> {
     }
 }
 
-impl BlockContext<'_> {
-    /// Runs the turns of `wave`, with the workers if they save time.
-    pub fn run_wave(&mut self, wave: &[QueueIndex], budget: TaskBudget) -> Result<(), ExecutionError> {
-        wave.chunks(MAX_JOB_COUNT).try_for_each(|queues| {
-            if self.has_budget(budget) && self.should_speculate(queues) {
-                self.with_speculator(|speculator, context| speculator.run_turns(context, queues, budget))
-            } else {
-                self.run_turns(queues, budget)
-            }
-        })
-    }
-
-    fn should_speculate(&self, queues: &[QueueIndex]) -> bool {
-        #[cfg(feature = "injection")]
-        if self.state.injections.is_some() {
-            return false;
+/// Runs the turns of `queues` in order, with what the workers have finished of their `jobs`. Returns whether the
+/// workers need the state tree.
+fn merge_turns(
+    context: &mut BlockContext,
+    queues: &[QueueIndex],
+    jobs: &[TurnJob],
+    budget: TaskBudget,
+    run_later_job: &mut dyn FnMut() -> bool,
+) -> Result<bool, ExecutionError> {
+    let (mut speculated_count, mut missed_count) = (0, 0);
+    for (index, job) in jobs.iter().enumerate() {
+        jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+        if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
+            next_turn.state.prefetch_results();
         }
-        self.speculator.compute_min_transaction_count().is_some_and(|min_count| {
-            queues.len() >= self.speculator.get_min_service_count()
-                && self.speculator.task_fuel < self.limits.max_block_fuel
-                && self.has_turn_tasks(queues, min_count)
-        })
+        // If the workers are the slower side, waiting for each turn would leave all guests to them.
+        while job.0.try_lock().is_err() && run_later_job() {}
+        let mut turn = job.lock_turn();
+        turn.service = None;
+        turn.inputs.clear();
+        speculated_count += usize::from(turn.has_missed.is_some());
+        missed_count += usize::from(turn.has_missed.take() == Some(true));
+        context.state.service_states.activate_state(&mut turn.state);
+        drop(turn);
+        run_turn(context, queues[index], budget)?;
     }
-
-    /// Runs the turns of `queues` in order, with what the workers have finished of their `jobs`. Returns whether the
-    /// workers need the state tree.
-    fn merge_turns(
-        &mut self,
-        queues: &[QueueIndex],
-        jobs: &[TurnJob],
-        budget: TaskBudget,
-        run_later_job: &mut dyn FnMut() -> bool,
-    ) -> Result<bool, ExecutionError> {
-        let (mut speculated_count, mut missed_count) = (0, 0);
-        for (index, job) in jobs.iter().enumerate() {
-            jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
-            if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
-                next_turn.state.prefetch_results();
-            }
-            // If the workers are the slower side, waiting for each turn would leave all guests to them.
-            while job.0.try_lock().is_err() && run_later_job() {}
-            let mut turn = job.lock_turn();
-            turn.service = None;
-            turn.inputs.clear();
-            speculated_count += usize::from(turn.has_missed.is_some());
-            missed_count += usize::from(turn.has_missed.take() == Some(true));
-            self.state.service_states.activate_state(&mut turn.state);
-            drop(turn);
-            self.run_turn(queues[index], budget)?;
-        }
-        Ok(missed_count * MISS_DIVISOR > speculated_count)
-    }
+    Ok(missed_count * MISS_DIVISOR > speculated_count)
 }
 
 impl Speculator {
-    fn run_turns(
+    /// Runs the turns of `wave`, with the workers if they save time.
+    pub fn run_wave(
+        &mut self,
+        context: &mut BlockContext,
+        wave: &[QueueIndex],
+        budget: TaskBudget,
+    ) -> Result<(), ExecutionError> {
+        wave.chunks(MAX_JOB_COUNT).try_for_each(|queues| {
+            if has_budget(context, budget) && self.should_speculate(context, queues) {
+                self.speculate_turns(context, queues, budget)
+            } else {
+                run_turns(context, queues, budget)
+            }
+        })
+    }
+
+    fn should_speculate(&self, context: &BlockContext, queues: &[QueueIndex]) -> bool {
+        #[cfg(feature = "injection")]
+        if context.state.injections.is_some() {
+            return false;
+        }
+        self.compute_min_transaction_count().is_some_and(|min_count| {
+            queues.len() >= self.get_min_service_count()
+                && self.task_fuel < context.limits.max_block_fuel
+                && has_turn_tasks(context, queues, min_count)
+        })
+    }
+
+    fn speculate_turns(
         &mut self,
         context: &mut BlockContext,
         queues: &[QueueIndex],
@@ -146,7 +150,7 @@ impl Speculator {
             let turn = job.0.get_mut().expect("no worker has panicked");
             turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
             let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
-            turn.service = context.predict_turn(*queue, max_count as usize, &mut turn.inputs);
+            turn.service = predict_turn(context, *queue, max_count as usize, &mut turn.inputs);
             turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
             if let Some(id) = turn.state.service_id {
                 turn.state.rows = context.state.service_states.rows.take_rows(id);
@@ -161,10 +165,10 @@ impl Speculator {
         self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
             if needs_tree {
                 pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, |_| ());
-                result = context.merge_turns(queues, jobs, budget, &mut || false);
+                result = merge_turns(context, queues, jobs, budget, &mut || false);
             } else {
                 pool.run_jobs(workers, keyed_jobs, Worker::run_turn, |run_later_job| {
-                    result = context.merge_turns(queues, jobs, budget, run_later_job);
+                    result = merge_turns(context, queues, jobs, budget, run_later_job);
                 });
             }
         });

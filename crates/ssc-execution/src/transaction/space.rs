@@ -38,8 +38,9 @@ impl BlockContext<'_> {
             return Ok(Verdict::Discard(fail(message)));
         }
         let Some((request, reply_bytes)) = large_reply else { return Ok(verdict) };
-        let retention_end = self.compute_retention_end(request.expiry);
-        Ok(match self.reserve_large_reply(transaction.name, reply_bytes, retention_end, has_committed)? {
+        let retention_end = self.state.requests.compute_retention_end(request.expiry);
+        let usage = &mut self.state.requests.usage;
+        Ok(match usage.reserve_large_reply(self.tree, transaction.name, reply_bytes, retention_end, has_committed)? {
             Ok(()) => verdict,
             // The last transaction may be a refund.
             Err(cause) if has_committed => {

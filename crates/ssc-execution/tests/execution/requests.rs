@@ -32,7 +32,8 @@ fn update_runs_once_and_its_outcome_is_kept_for_the_retention_period() {
     let retention_end = request.expiry.add_ms(cluster.registry.limits.outcome_retention_ms);
     skip_to(&mut cluster, retention_end);
     assert_eq!(cluster.run_request(GROUP, &request), outcome);
-    skip_to(&mut cluster, retention_end.add_ms(1));
+    // Expiries are rounded up to 8 ms.
+    skip_to(&mut cluster, retention_end.add_ms(8));
     assert_eq!(cluster.run_request(GROUP, &request), RequestOutcome::Unknown(UnknownReason::RetentionPassed));
     assert_eq!(cluster.list_lines(&service), ["once"]);
     cluster.finish_test();

@@ -5,12 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
-use ssc_types::{MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
+use ssc_types::{Limits, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
 
-use crate::context::BlockContext;
+use super::MAX_INLINE_OUTCOME_BYTES;
 use crate::expiring_usage::ExpiringUsage;
 use crate::keys::{Table, read_record};
-use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 
 /// What a record counts beside its outcome.
 const RECORD_OVERHEAD_BYTES: u64 = 64;
@@ -23,6 +22,17 @@ pub struct OutcomeUsage {
     large: ExpiringUsage,
     #[serde(skip)]
     has_changed: bool,
+    #[serde(skip)]
+    bounds: Bounds,
+}
+
+/// What the limits and the disks allow in the current block.
+#[derive(Debug, Default)]
+struct Bounds {
+    max_bytes: u64,
+    max_large_bytes: u64,
+    max_service_bytes: u64,
+    max_lifetime_ms: u64,
 }
 
 impl OutcomeUsage {
@@ -44,64 +54,63 @@ impl OutcomeUsage {
             tree.put_record(&Table::OutcomeUsage.build_key(&[]), self, false);
         }
     }
-}
 
-impl BlockContext<'_> {
-    /// Returns whether another request may leave a record. `has_headroom` raises the bound by an eighth.
-    pub fn has_outcome_capacity(&self, has_headroom: bool) -> bool {
-        let max_bytes = self.limits.max_outcome_bytes.min(self.find_outcome_allowance_bytes().unwrap_or(u64::MAX));
-        self.state.outcomes.get_bytes() < max_bytes + if has_headroom { max_bytes / 8 } else { 0 }
+    /// `allowance_bytes` is the size for which the disks have room, if their reserve has run out.
+    pub fn set_bounds(&mut self, limits: &Limits, disk_capacity_bytes: u64, allowance_bytes: Option<u64>) {
+        let storage_bytes = (limits.group_storage_bytes / 2).min(disk_capacity_bytes / 4);
+        self.bounds = Bounds {
+            max_bytes: limits.max_outcome_bytes.min(allowance_bytes.unwrap_or(u64::MAX)),
+            max_large_bytes: storage_bytes.max(2 * MIN_SERVICE_SHARE_BYTES).min(limits.max_outcome_bytes / 2),
+            max_service_bytes: limits.service_storage_bytes.max(MIN_SERVICE_SHARE_BYTES),
+            max_lifetime_ms: limits.max_request_lifetime_ms + limits.outcome_retention_ms,
+        };
     }
 
-    fn get_max_outcome_lifetime_ms(&self) -> u64 {
-        self.limits.max_request_lifetime_ms + self.limits.outcome_retention_ms
+    /// Returns whether another request may leave a record. `has_headroom` raises the bound by an eighth.
+    pub fn has_capacity(&self, has_headroom: bool) -> bool {
+        self.get_bytes() < self.bounds.max_bytes + if has_headroom { self.bounds.max_bytes / 8 } else { 0 }
     }
 
     /// Counts a record with an outcome of `outcome_bytes` until `retention_end`.
     pub fn count_outcome(&mut self, outcome_bytes: u64, retention_end: Timestamp) {
-        let (lifetime_ms, usage) = (self.get_max_outcome_lifetime_ms(), &mut self.state.outcomes);
-        usage.all.add_amount(RECORD_OVERHEAD_BYTES + outcome_bytes, retention_end, lifetime_ms);
+        self.all.add_amount(RECORD_OVERHEAD_BYTES + outcome_bytes, retention_end, self.bounds.max_lifetime_ms);
         if outcome_bytes > MAX_INLINE_OUTCOME_BYTES {
-            usage.large.add_amount(outcome_bytes, retention_end, lifetime_ms);
+            self.large.add_amount(outcome_bytes, retention_end, self.bounds.max_lifetime_ms);
         }
-        usage.has_changed = true;
-    }
-
-    fn compute_max_large_bytes(&self) -> u64 {
-        let storage_bytes = (self.limits.group_storage_bytes / 2).min(self.get_disk_capacity_bytes() / 4);
-        storage_bytes.max(2 * MIN_SERVICE_SHARE_BYTES).min(self.limits.max_outcome_bytes / 2)
+        self.has_changed = true;
     }
 
     /// Returns whether a retry may keep its own copy of an outcome of `outcome_bytes`. Copies use at most half the bound.
     pub fn has_retry_capacity(&self, outcome_bytes: u64) -> bool {
         outcome_bytes <= MAX_INLINE_OUTCOME_BYTES
-            || self.state.outcomes.large.get_total() + outcome_bytes <= self.compute_max_large_bytes() / 2
+            || self.large.get_total() + outcome_bytes <= self.bounds.max_large_bytes / 2
     }
 
     /// Counts a large reply of `service` until `retention_end`, or returns the bound that it exceeds. With `has_committed`,
     /// the bounds are twice as high.
     pub fn reserve_large_reply(
         &mut self,
+        tree: &mut StateTree,
         service: &ServiceName,
         reply_bytes: u64,
         retention_end: Timestamp,
         has_committed: bool,
     ) -> Result<Result<(), String>, StateError> {
         let key = Table::OutcomeUsage.build_name_key(service);
-        let mut usage: ExpiringUsage = read_record(self.tree, &key)?.unwrap_or_default();
-        usage.remove_expired(self.state.clock.served_time);
-        let (service_bytes, group_bytes) = (usage.get_total(), self.state.outcomes.large.get_total());
+        let mut usage: ExpiringUsage = read_record(tree, &key)?.unwrap_or_default();
+        usage.remove_expired(tree.get_time());
+        let (service_bytes, group_bytes) = (usage.get_total(), self.large.get_total());
         let factor = 1 + u64::from(has_committed);
-        let unused_bytes = (factor * self.compute_max_large_bytes()).saturating_sub(group_bytes + reply_bytes);
-        let share_bytes = unused_bytes.min(factor * self.limits.service_storage_bytes.max(MIN_SERVICE_SHARE_BYTES));
+        let unused_bytes = (factor * self.bounds.max_large_bytes).saturating_sub(group_bytes + reply_bytes);
+        let share_bytes = unused_bytes.min(factor * self.bounds.max_service_bytes);
         if service_bytes + reply_bytes > share_bytes {
             return Ok(Err(format!(
                 "a reply of {reply_bytes} bytes exceeds the service's share of the retained outcomes: it uses \
                  {service_bytes} of {share_bytes} bytes, which max_outcome_bytes, the storage limits and the disks allow"
             )));
         }
-        usage.add_amount(reply_bytes, retention_end, self.get_max_outcome_lifetime_ms());
-        self.tree.put_expiring(&key, codec::encode(&usage), usage.get_end_time().unwrap_or(retention_end));
+        usage.add_amount(reply_bytes, retention_end, self.bounds.max_lifetime_ms);
+        tree.put_expiring(&key, codec::encode(&usage), usage.get_end_time().unwrap_or(retention_end));
         Ok(Ok(()))
     }
 }

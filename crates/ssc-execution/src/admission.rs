@@ -1,0 +1,163 @@
+//! The phase that deduplicates the requests of a block, and queues the new ones that change state.
+
+use foldhash::{HashSet, HashSetExt};
+use ssc_types::{
+    Action, Bytes, Caller, PublicKey, RejectionReason, Request, RequestOutcome, StateError, UnknownReason, codec,
+};
+
+use crate::Payload;
+use crate::context::BlockContext;
+use crate::delegation::{build_caller, has_wrong_signer};
+use crate::management::reject_unauthorized;
+use crate::requests::{build_rejection, validate_request};
+use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
+
+/// The requests of a block that are answered after the tasks have run.
+#[derive(Default)]
+pub struct Admission<'a> {
+    /// Queries, lookups and duplicates of completed requests.
+    pub reads: Vec<(RequestOrigin, &'a Request)>,
+    pub diagnostic_queries: Vec<(RequestOrigin, &'a Request)>,
+}
+
+impl<'a> Admission<'a> {
+    pub fn admit_requests(context: &mut BlockContext, payloads: &[&'a Payload]) -> Result<Self, StateError> {
+        let mut seen_ids = HashSet::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
+        let mut admission = Self::default();
+        for (id, request) in payloads.iter().flat_map(|payload| &payload.requests) {
+            if !has_wrong_signer(request) && seen_ids.insert(id) {
+                let origin = RequestOrigin {
+                    id: *id,
+                    nonce: request.nonce,
+                    expiry: request.expiry,
+                    holds_idempotency_key: false,
+                };
+                admission.admit_request(context, origin, request)?;
+            }
+        }
+        Ok(admission)
+    }
+
+    fn admit_request(
+        &mut self,
+        context: &mut BlockContext,
+        origin: RequestOrigin,
+        request: &'a Request,
+    ) -> Result<(), StateError> {
+        // An invalid request is invalid in every block, so its rejection needs no record.
+        if let Err(error) = validate_request(context.registry, context.group, request) {
+            let outcome = build_rejection(RejectionReason::InvalidRequest, error.to_string());
+            let outcome = match request.action {
+                // Any other outcome would be read as that of the request which the lookup names.
+                Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::NotReceived),
+                _ => RequestOutcome::Completed(outcome),
+            };
+            context.output.replies.push_reply(&origin, outcome);
+            return Ok(());
+        }
+        // Clients may or may not share a step of the replicas' clocks. A request from such a step keeps its outcome.
+        if origin.expiry.get_ms_since(context.time.max(context.state.clock.wall_time))
+            > context.limits.max_request_lifetime_ms
+            && (request.action.is_read() || context.state.requests.find_completion(context.tree, &origin)?.is_none())
+        {
+            context.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
+            return Ok(());
+        }
+        if let Action::Diagnose(_) = request.action {
+            self.diagnostic_queries.push((origin, request));
+            return Ok(());
+        }
+        let (Some(sender), false) = (request.get_sender(), request.action.is_read()) else {
+            self.reads.push((origin, request));
+            return Ok(());
+        };
+        match context.state.requests.find_completion(context.tree, &origin)? {
+            Some(false) => {}
+            Some(true) => self.reads.push((origin, request)),
+            None if context.time > origin.expiry => {
+                let outcome = context.state.requests.record_absence(origin.expiry, &origin.id);
+                context.output.replies.push_reply(&origin, outcome);
+            }
+            None => accept_request(context, origin, sender, request)?,
+        }
+        Ok(())
+    }
+}
+
+/// Queues a new request, or answers it at once.
+fn accept_request(
+    context: &mut BlockContext,
+    origin: RequestOrigin,
+    sender: &PublicKey,
+    request: &Request,
+) -> Result<(), StateError> {
+    context.state.requests.insert_request(&origin);
+    // Owners can still delete and repair their services.
+    if !context
+        .state
+        .requests
+        .usage
+        .has_capacity(!matches!(request.action, Action::Update(_)) && context.owns_any_namespace(sender))
+    {
+        context.withdraw_request(&origin);
+        return Ok(());
+    }
+    let (service, operation, argument) = match &request.action {
+        Action::Update(call) => {
+            let operation = match request.get_idempotency_key() {
+                Some(key) => Operation::KeyedUpdate(call.method.clone(), Box::new(key.clone())),
+                None => Operation::Update(call.method.clone()),
+            };
+            (&call.service, operation, call.argument.clone())
+        }
+        Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
+        Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
+        Action::UploadModule(wasm) => return accept_upload(context, &origin, sender, wasm),
+        Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
+        Action::PinModule { module, namespace, is_pinned } => {
+            let outcome = context.pin_module(sender, module, namespace, *is_pinned)?;
+            context.complete_request(&origin, outcome);
+            return Ok(());
+        }
+        Action::Abort { service, invocation } => {
+            return context.accept_abort(&origin, sender, service, *invocation);
+        }
+        Action::Query(_) | Action::Lookup(_) | Action::Diagnose(_) | Action::Subscribe(_) | Action::Inspect(_) => {
+            unreachable!("reads are not accepted")
+        }
+    };
+    let is_management = operation.get_method().is_none();
+    if is_management && !context.may_manage(&Caller::User(*sender), service)? {
+        context.complete_request(&origin, reject_unauthorized(&Caller::User(*sender), service));
+        return Ok(());
+    }
+    // A flood of updates must not keep out the command that pauses or repairs their service.
+    let max_bytes = context.limits.max_queued_request_bytes * if is_management { 2 } else { 1 };
+    if !context.state.scheduler.has_request_capacity(service, max_bytes) {
+        context.withdraw_request(&origin);
+        return Ok(());
+    }
+    let request =
+        QueuedRequest { origin, caller: build_caller(request), accepted_time: context.time, operation, argument };
+    context.state.scheduler.push_task(service, Task::Request(request));
+    Ok(())
+}
+
+/// Completes an upload in this block, so that it precedes every deployment that is ordered after it.
+fn accept_upload(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    sender: &PublicKey,
+    wasm: &[u8],
+) -> Result<(), StateError> {
+    if !context.owns_any_namespace(sender) {
+        let message = format!("key {sender} owns no namespace");
+        context.complete_request(origin, build_rejection(RejectionReason::NotAuthorized, message));
+    } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
+        context.withdraw_request(origin);
+    } else {
+        let outcome = context.upload_module(wasm)?;
+        context.complete_request(origin, outcome);
+    }
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
+
+use crate::admission::Admission;
+use crate::context::BlockContext;
+use crate::diagnostics::answer_diagnostic_queries;
+use crate::prefetch::prefetch_state;
+use crate::reads::{answer_reads, plan_reads};
+use crate::requests::Replies;
+use crate::speculation::Speculator;
+use crate::waves::run_tasks;
+use crate::{BlockStatistics, ExecutionError, Payload};
+
+/// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
+/// depends on the budget that the other reads leave.
+pub fn execute_payloads(
+    context: &mut BlockContext,
+    speculator: &mut Speculator,
+    payloads: &[&Payload],
+    needs_replies: bool,
+) -> Result<(), ExecutionError> {
+    context.output.replies = Replies::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
+    context.state.requests.begin_block(context.limits, context.state.clock);
+    context.apply_disk_reports(payloads);
+    let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
+    context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
+    context.repair_streams(payloads)?;
+    for slice in payloads.iter().flat_map(|payload| &payload.slices) {
+        context.induct_slice(slice)?;
+    }
+    context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
+    context.reclaim_deleted_services()?;
+    context.reclaim_unused()?;
+    context.grant_all_credits()?;
+    context.expire_credit_waits()?;
+    context.fire_timers()?;
+    let admission = Admission::admit_requests(context, payloads)?;
+    prefetch_state(context, admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
+    run_tasks(context, speculator)?;
+    context.state.service_states.flush_writes(context.tree)?;
+    context.write_error_reports()?;
+    context.state.requests.write_changes(context.tree)?;
+    let read_plan = plan_reads(context, admission.reads)?;
+    let must_replay_reads = read_plan.can_change_state || !admission.diagnostic_queries.is_empty();
+    if must_replay_reads || needs_replies {
+        answer_reads(context, speculator, read_plan)?;
+    }
+    let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
+    context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
+    context.state.write_changes(context.tree, context.limits);
+    answer_diagnostic_queries(context, admission.diagnostic_queries)?;
+    context.state.requests.write_changes(context.tree)?;
+    context.state.requests.usage.finish_block(context.tree);
+
+    let (statistics, state) = (&mut context.output.statistics, &context.state);
+    statistics.backlogged_service_count = state.scheduler.get_active_count();
+    statistics.queued_request_bytes = state.scheduler.get_request_bytes();
+    statistics.open_call_count = state.credits.count_open_calls();
+    statistics.suspended_bytes = state.invocations.get_total_suspended_bytes();
+    statistics.storage_bytes = state.counters.storage_bytes;
+    Ok(())
+}
