@@ -137,7 +137,7 @@ Beryl ran on up to 142 groups of 7, set up as in [deployment.md](../docs/deploym
   552 ms. Seven groups met the objective at 5x.
 - **No checked history has a violation,** also through power losses on all hosts and five minutes of random faults.
 
-![Updates per second and the p99 of the slowest class against the group count](../docs/images/fleet-scaling.svg)
+![Updates per second and the p99 of the slowest class against the group count](images/fleet-scaling.svg)
 
 ### Hardware and method
 
@@ -189,9 +189,9 @@ measured.
 
 With f members down, every remaining one must vote and sign, and four carry all streams, so each block waits for the slowest.
 
-![Goodput, refusals and p99 while f replicas per group are paused, and through a power loss on all hosts](../docs/images/fleet-power-loss.svg)
+![Goodput, refusals and p99 while f replicas per group are paused, and through a power loss on all hosts](images/fleet-power-loss.svg)
 
-![Goodput, refusals and p99 through five minutes of random faults](../docs/images/fleet-random-faults.svg)
+![Goodput, refusals and p99 through five minutes of random faults](images/fleet-random-faults.svg)
 
 ### Other layouts
 
