@@ -58,14 +58,14 @@ fn build_replacement(group: u16, epoch: Epoch, members: &[(MemberIndex, u8)]) ->
 fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
     let mut fixture = Fixture::new();
     let (registry, operators) = (fixture.genesis.clone(), fixture.operators.clone());
-    let stranger = SigningKey::from_seed([9; 32]);
+    let unknown_key = SigningKey::from_seed([9; 32]);
     let mut refuse = |registry: &Registry, keys: &[SigningKey]| {
         fixture.history.add_record(sign_changes(registry, vec![build_grant("a")], keys)).unwrap_err()
     };
     assert_eq!(refuse(&registry, &operators[..2]), RecordError::BelowThreshold { actual: 2, threshold: 3 });
     assert_eq!(
-        refuse(&registry, &[operators[0].clone(), operators[1].clone(), stranger.clone()]),
-        RecordError::UnknownOperator(stranger.get_public_key())
+        refuse(&registry, &[operators[0].clone(), operators[1].clone(), unknown_key.clone()]),
+        RecordError::UnknownOperator(unknown_key.get_public_key())
     );
     assert!(matches!(
         refuse(&Registry { version: 2, ..registry.clone() }, &operators),
@@ -86,7 +86,7 @@ fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
     assert_eq!(fixture.history.add_record(early), Err(RecordError::WrongEpoch(GroupId(0), 1)));
     assert_eq!(**fixture.history.get_registry(), registry);
 
-    let rotation = fixture.sign_change(RegistryChange::SetOperators(Operators::new([stranger.get_public_key()])));
+    let rotation = fixture.sign_change(RegistryChange::SetOperators(Operators::new([unknown_key.get_public_key()])));
     assert_eq!([rotation.clone(), rotation].map(|record| fixture.history.add_record(record)), [Ok(true), Ok(false)]);
     let result = fixture.history.add_record(fixture.sign_change(build_grant("a")));
     assert!(matches!(result, Err(RecordError::UnknownOperator(_))));

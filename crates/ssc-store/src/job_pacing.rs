@@ -16,7 +16,7 @@ const MAX_PAUSES_PER_BLOCK: u64 = 50;
 pub(crate) struct JobPacing {
     sleep: Option<fn(Duration)>,
     /// The work that blocks have assigned and jobs have not done.
-    owed_bytes: AtomicU64,
+    due_bytes: AtomicU64,
     remaining_pause_count: AtomicU64,
 }
 
@@ -28,7 +28,7 @@ impl JobPacing {
     /// Assigns `share` of `pending_bytes` to the jobs. Returns whether they have paused since the previous call.
     pub fn assign_work(&self, pending_bytes: u64, share: f64) -> bool {
         let share_bytes = (pending_bytes as f64 * share) as u64;
-        self.owed_bytes.update(Relaxed, Relaxed, |bytes| pending_bytes.min(bytes.saturating_add(share_bytes)));
+        self.due_bytes.update(Relaxed, Relaxed, |bytes| pending_bytes.min(bytes.saturating_add(share_bytes)));
         let pause_count = if share_bytes < pending_bytes { MAX_PAUSES_PER_BLOCK } else { 0 };
         (1..MAX_PAUSES_PER_BLOCK).contains(&self.remaining_pause_count.swap(pause_count, Relaxed))
     }
@@ -38,9 +38,9 @@ impl JobPacing {
         self.remaining_pause_count.store(0, Relaxed);
     }
 
-    /// Records that a job has done `bytes` of work, and pauses it if no work is owed.
+    /// Records that a job has done `bytes` of work, and pauses it if no work is due.
     pub fn finish_slice(&self, bytes: u64) {
-        if self.owed_bytes.update(Relaxed, Relaxed, |owed| owed.saturating_sub(bytes)) <= bytes
+        if self.due_bytes.update(Relaxed, Relaxed, |due| due.saturating_sub(bytes)) <= bytes
             && let Some(sleep) = self.sleep
             && self.remaining_pause_count.update(Relaxed, Relaxed, |count| count.saturating_sub(1)) > 0
         {

@@ -245,7 +245,7 @@ fn stalled_handshakes_are_limited_and_evicted() {
 }
 
 #[test]
-fn client_limit_leaves_room_for_replicas() {
+fn client_limit_does_not_block_replicas() {
     let mut fixture = Fixture::new(EndpointSettings { max_client_count: 1, ..Default::default() });
     let mut client = fixture.create_client();
     fixture.connect(&mut client);

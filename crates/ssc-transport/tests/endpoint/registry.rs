@@ -139,11 +139,11 @@ fn a_record_arrives_before_a_later_message_and_a_forged_one_changes_nothing() {
     let origin = Registry { operators, ..(**chain.history.get_registry()).clone() };
     chain.history = origin.clone().into();
     chain.propose_member(PEER);
-    let mut misled_client = Side::new(&origin, None, EndpointSettings::default());
-    misled_client.endpoint.merge_history(&chain.history);
-    let (connection, _) = fixture.connect(&mut misled_client);
-    misled_client.endpoint.send(connection, "after the record".into(), Priority::High);
-    fixture.run_until(&mut misled_client, |_, server| !server.list_messages().is_empty());
+    let mut diverged_client = Side::new(&origin, None, EndpointSettings::default());
+    diverged_client.endpoint.merge_history(&chain.history);
+    let (connection, _) = fixture.connect(&mut diverged_client);
+    diverged_client.endpoint.send(connection, "after the record".into(), Priority::High);
+    fixture.run_until(&mut diverged_client, |_, server| !server.list_messages().is_empty());
     assert_eq!(fixture.server.endpoint.get_history().get_registry().version, 2);
 }
 

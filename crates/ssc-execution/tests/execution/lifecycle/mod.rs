@@ -215,8 +215,8 @@ fn deleting_a_paused_service_rejects_its_waiting_calls() {
 #[test]
 fn service_manages_the_services_that_it_creates_in_any_group() {
     let mut cluster = Cluster::new(2, build_limits());
-    let [factory, stranger] = ["dev/factory", "dev/stranger"].map(String::from);
-    cluster.deploy_services(&[factory.clone(), stranger.clone()], NOTEBOOK_V1, ());
+    let [factory, unrelated] = ["dev/factory", "dev/stranger"].map(String::from);
+    cluster.deploy_services(&[factory.clone(), unrelated.clone()], NOTEBOOK_V1, ());
     let [old, new] = [NOTEBOOK_V1, NOTEBOOK_V2].map(|wasm| ModuleDigest(cluster.upload_module(wasm).0));
     for child in [0, 1].map(|group| cluster.find_name(group, &factory)) {
         let mut run = |caller: &str, method, module| {
@@ -226,11 +226,11 @@ fn service_manages_the_services_that_it_creates_in_any_group() {
             };
             result.map_err(|error| error.to_string())
         };
-        assert!(run(&stranger, "create_notebook", Some(old)).unwrap_err().contains("no controller"));
+        assert!(run(&unrelated, "create_notebook", Some(old)).unwrap_err().contains("no controller"));
         assert!(run(&factory, "create_notebook", Some(ModuleDigest([0; 32]))).unwrap_err().contains("no module"));
         assert_eq!(run(&factory, "create_notebook", Some(old)), Ok(()));
         assert!(run(&factory, "create_notebook", Some(old)).unwrap_err().contains("already exists"));
-        assert!(run(&stranger, "delete_notebook", None).unwrap_err().contains("no controller"));
+        assert!(run(&unrelated, "delete_notebook", None).unwrap_err().contains("no controller"));
         assert_eq!(run(&factory, "upgrade_notebook", Some(new)), Ok(()));
         assert_eq!(cluster.describe_service(&child).module, Digest(new.0));
         assert_eq!(cluster.call_update::<Result<(), CallError>>(&factory, "delete_notebook", (&child,)), Ok(()));
