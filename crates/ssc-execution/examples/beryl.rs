@@ -2,6 +2,7 @@
 //!
 //! Usage: `cargo run --release -p ssc-execution --example beryl -- [GROUP_COUNT [CASE [THREAD_COUNT [BLOCK_FACTOR]]]]`,
 //! where `CASE` is one of [`CASES`], `extremes` or `growth`, and `BLOCK_FACTOR` multiplies the operations per block.
+//! `scripts/compare_executors.py` drives the case `lockstep`.
 
 #[path = "../tests/execution/harness.rs"]
 #[expect(dead_code, reason = "the tests use more of the harness")]
@@ -117,16 +118,31 @@ impl Benchmark {
         }
     }
 
+    fn submit_round(&mut self, case: &str, operation_count_per_block: u32) {
+        let group_count = self.cluster.groups.len() as u32;
+        // One service receives all of these, so their rate must not grow with the cluster.
+        let scale = if matches!(case, "hot_room" | "transfer") { group_count.min(5) } else { group_count };
+        (0..operation_count_per_block * scale).for_each(|_| self.submit_operation(case));
+    }
+
+    /// Runs one round for each case that is named on a line of stdin, and prints its CPU time in nanoseconds.
+    fn run_lockstep(&mut self) {
+        for line in std::io::stdin().lines().map(Result::unwrap) {
+            let (case, operation_count, _) = CASES.iter().find(|(case, ..)| *case == line).expect("the line is a case");
+            let mut totals = Totals::default();
+            self.submit_round(case, *operation_count);
+            self.run_round(&mut totals);
+            println!("{}", totals.elapsed.as_nanos());
+        }
+    }
+
     fn run_case(&mut self, case: &str, operation_count_per_block: u32) -> Totals {
         if case == "chat_events" {
             self.subscribe_to_rooms();
         }
         let mut totals = Totals::default();
-        let group_count = self.cluster.groups.len() as u32;
-        // One service receives all of these, so their rate must not grow with the cluster.
-        let scale = if matches!(case, "hot_room" | "transfer") { group_count.min(5) } else { group_count };
         for _ in 0..ROUND_COUNT {
-            (0..operation_count_per_block * scale).for_each(|_| self.submit_operation(case));
+            self.submit_round(case, operation_count_per_block);
             self.run_round(&mut totals);
         }
         (0..12).for_each(|_| self.run_round(&mut totals));
@@ -230,6 +246,9 @@ fn main() {
     let mut benchmark = Benchmark::new(group_count, 1);
     for group in &mut benchmark.cluster.groups {
         group.replica.executor.set_thread_count(thread_count as usize);
+    }
+    if selected_case.as_deref() == Some("lockstep") {
+        return benchmark.run_lockstep();
     }
     (0..2).for_each(|_| _ = benchmark.run_case("peak", 375));
     println!("case          us/operation  us/transaction  fuel/transaction  slice bytes/message  wall us/operation");
