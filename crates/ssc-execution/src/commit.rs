@@ -15,13 +15,17 @@ use crate::waits::Timer;
 
 impl BlockContext<'_> {
     /// Writes the storage, sets the timers and sends the calls of `transaction`. Returns the updated service record.
-    pub fn commit_effects(&mut self, transaction: TransactionState) -> Service {
-        let TransactionState { name, mut service, key, depth, effects, .. } = transaction;
+    pub fn commit_effects(&mut self, transaction: &mut TransactionState) -> Service {
+        let TransactionState { name, mut service, key, depth, ref mut effects, .. } = *transaction;
         let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
         service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
         self.state.service_states.commit_writes(&effects.storage);
+        if effects.has_only_storage_effects() {
+            return service;
+        }
+        let effects = std::mem::take(effects);
 
         let mut one_way_key = key;
         if effects.one_way_slots.live_count > 0 {

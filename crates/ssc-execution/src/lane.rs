@@ -76,6 +76,16 @@ impl Lane {
         })
     }
 
+    pub fn take_tail(&mut self) -> VecDeque<Task> {
+        std::mem::take(&mut self.tail)
+    }
+
+    /// Puts the result of [`Self::take_tail`] before the tasks that were pushed since.
+    pub fn restore_tail(&mut self, tail: VecDeque<Task>) {
+        let mut later_tasks = std::mem::replace(&mut self.tail, tail);
+        self.tail.append(&mut later_tasks);
+    }
+
     pub fn take_deferred_count(&mut self) -> usize {
         std::mem::take(&mut self.deferred_count)
     }

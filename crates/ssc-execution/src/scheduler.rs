@@ -22,6 +22,8 @@
 //!
 //! A queue that is created and emptied within one block is never stored.
 
+mod lending;
+
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -31,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
 
+pub use self::lending::LentTasks;
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 use crate::lane::Lane;
@@ -335,10 +338,15 @@ impl Scheduler {
         }
     }
 
+    pub fn prefetch_queue(&self, index: QueueIndex) {
+        prefetch_value(&self.queues[index]);
+    }
+
     /// Loads the queues `indices` and their first tasks into the CPU cache, so that their misses overlap.
     pub fn prefetch_tasks(&self, indices: &[QueueIndex]) {
-        indices.iter().for_each(|&index| prefetch_value(&self.queues[index]));
-        self.iter_first_tasks(indices).for_each(prefetch_value);
+        indices.iter().for_each(|&index| self.prefetch_queue(index));
+        let lanes = indices.iter().flat_map(|&index| &self.queues[index].record.lanes);
+        lanes.flat_map(|lane| lane.iter_tail().take(2)).for_each(prefetch_value);
     }
 
     /// Iterates over the first task in memory of each lane of the queues `indices`.
@@ -356,12 +364,13 @@ impl Scheduler {
     }
 
     /// Iterates over the tasks that the turn of queue `index` would take with unlimited fuel, up to a read error.
+    /// Each has the index and the ID of its lane.
     pub fn iter_turn_tasks<'a>(
         &'a self,
         index: QueueIndex,
         state: &'a impl StateRead,
         is_blocked: impl Fn(GroupId) -> bool,
-    ) -> impl Iterator<Item = Cow<'a, Task>> {
+    ) -> impl Iterator<Item = (usize, LaneId, Cow<'a, Task>)> {
         let record = &self.queues[index].record;
         let mut lanes: SmallVec<[_; 2]> =
             record.lanes.iter().map(|lane| lane.iter_wave_tasks(state).peekable()).collect();
@@ -371,7 +380,7 @@ impl Scheduler {
             if record.lanes[lane_index].id != LaneId::Resumes {
                 last_lane_id = record.lanes[lane_index].id;
             }
-            lanes[lane_index].next()
+            Some((lane_index, record.lanes[lane_index].id, lanes[lane_index].next()?))
         })
     }
 
@@ -396,6 +405,7 @@ impl Scheduler {
         let Some(lane_index) = record.select_lane(record.last_lane_id, is_blocked, has_task) else { return Ok(None) };
         let lane = &mut record.lanes[lane_index];
         let task = lane.pop_task(state)?;
+        lane.iter_tail().skip(1).take(1).for_each(prefetch_value);
         if lane.id != LaneId::Resumes {
             record.last_lane_id = lane.id;
         }

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use ssc_runtime::StorageValue;
-use ssc_types::{StateError, StateRead, StateWrite, prefetch_value};
+use ssc_store::{StateTree, WriteSet};
+use ssc_types::{StateError, StateRead, prefetch_value};
 
 use crate::keys::{Key, build_storage_key, build_storage_prefix};
 use crate::query_cache::QueryCache;
@@ -15,6 +16,7 @@ use crate::row_cache::{CacheBudget, RowCache, RowReader, is_large_value};
 use crate::services::Service;
 use crate::speculation::Speculation;
 use crate::storage::{StorageEffects, StorageView};
+use crate::task::LaneId;
 use crate::write_log::WriteLog;
 
 /// The query cache gets this fraction of the capacity, and the row caches the rest.
@@ -34,15 +36,33 @@ pub struct ServiceState {
     committed_count: usize,
     /// The transactions that a worker has run and the block has not adopted yet. Their writes end the log.
     pub speculations: VecDeque<Speculation>,
+    /// Whether the first of them is that of the running task.
+    has_task_speculation: bool,
+    /// The log as writes to the state tree, while `is_log_in_rows`.
+    write_set: WriteSet,
     /// Whether the row cache has all writes of the log. Otherwise it has none that may still be discarded.
     is_log_in_rows: bool,
 }
 
 impl ServiceState {
-    pub fn apply_log_to_rows(&mut self, service_id: u64, budget: &mut CacheBudget) {
+    /// Does the part of a flush that needs no other service, assuming that the whole log commits.
+    pub fn prepare_flush(&mut self, service_id: u64, budget: &mut CacheBudget) {
+        let (mut tree_key, writes) = (build_storage_prefix(service_id), &mut self.write_set);
+        let prefix_length = tree_key.len();
+        writes.clear();
         for index in self.log.iter_newest_indices() {
-            let key = (self.log.get_key(index), self.log.get_stored_entry(index).hint);
-            self.rows.set_value(budget, service_id, key, self.log.get_value(index).as_deref());
+            let (key, value, stored) =
+                (self.log.get_key(index), self.log.get_value(index), self.log.get_stored_entry(index));
+            self.rows.set_value(budget, service_id, (key, stored.hint), value.as_deref());
+            tree_key.truncate(prefix_length);
+            tree_key.extend_from_slice(key);
+            match (value, stored.exists) {
+                (Some(StorageValue::Borrowed(value)), exists) => writes.put_slice(&tree_key, value, !exists),
+                (Some(StorageValue::Shared(value)), true) => writes.put(&tree_key, value),
+                (Some(StorageValue::Shared(value)), false) => writes.put_new(&tree_key, value),
+                (None, true) => writes.delete(&tree_key),
+                (None, false) => {}
+            }
         }
         self.is_log_in_rows = true;
     }
@@ -61,6 +81,7 @@ impl ServiceState {
         budget: &mut CacheBudget,
     ) -> Result<(), StateError> {
         self.speculations.clear();
+        self.has_task_speculation = false;
         if self.committed_count == self.log.get_write_count() {
             return Ok(());
         }
@@ -138,7 +159,7 @@ impl ServiceStates {
     }
 
     /// Makes the service `id` the active one.
-    pub fn activate_service(&mut self, state: &mut impl StateWrite, id: u64) -> Result<(), StateError> {
+    pub fn activate_service(&mut self, state: &mut StateTree, id: u64) -> Result<(), StateError> {
         if self.active.service_id != Some(id) || self.active.committed_count > MAX_COMMITTED_WRITE_COUNT {
             self.flush_writes(state)?;
             (self.active.service_id, self.active.rows) = (Some(id), self.rows.take_rows(id));
@@ -152,10 +173,27 @@ impl ServiceStates {
         std::mem::swap(&mut self.active, state);
     }
 
-    /// Removes the next speculative transaction of the active service, and returns it if it has read the storage as
-    /// it is now.
+    /// Advances to the next task of the turn, and returns whether a worker has run it. Each lane is a FIFO, so the
+    /// sequence of lanes identifies the tasks.
+    #[inline]
+    pub fn begin_task(&mut self, lane_id: LaneId) -> bool {
+        let ServiceState { speculations, has_task_speculation, .. } = &mut self.active;
+        if *has_task_speculation {
+            speculations.pop_front();
+        }
+        *has_task_speculation = speculations.front().is_some_and(|next| next.lane_id == lane_id);
+        if *has_task_speculation {
+            speculations.iter().take(2).for_each(Speculation::prefetch_parts);
+        } else {
+            speculations.clear();
+        }
+        *has_task_speculation
+    }
+
+    /// Removes the speculation of the running task, and returns it if it has read the storage as it is now.
     #[inline]
     pub fn take_speculation(&mut self) -> Option<Speculation> {
+        std::mem::take(&mut self.active.has_task_speculation).then_some(())?;
         self.active.speculations.pop_front().filter(|next| next.get_first_write_index() == self.active.committed_count)
     }
 
@@ -219,17 +257,20 @@ impl ServiceStates {
     }
 
     /// Moves the committed writes to the state tree, and leaves no service active.
-    pub fn flush_writes(&mut self, state: &mut impl StateWrite) -> Result<(), StateError> {
+    pub fn flush_writes(&mut self, state: &mut StateTree) -> Result<(), StateError> {
         let Some(id) = self.active.service_id.take() else { return Ok(()) };
         let (active, budget) = (&mut self.active, &mut self.rows.budget);
         active.discard_uncommitted(state, id, budget)?;
         if std::mem::take(&mut active.committed_count) > 0 {
-            if !active.is_log_in_rows {
-                active.apply_log_to_rows(id, budget);
+            if active.is_log_in_rows {
+                state.submit_writes(&mut active.write_set);
+            } else {
+                active.prepare_flush(id, budget);
+                state.apply_writes(&mut active.write_set);
             }
             self.queries.invalidate_service(id);
-            apply_to_tree(&active.log, id, state);
         }
+        active.write_set.clear();
         active.log.clear_writes();
         active.is_log_in_rows = false;
         self.rows.return_rows(id, std::mem::take(&mut active.rows));
@@ -244,22 +285,6 @@ impl ServiceStates {
                 *rows = self.rows.caches.get(id).inspect(|rows| rows.prefetch_page_headers());
             }
             caches.into_iter().flatten().for_each(RowCache::prefetch_pages);
-        }
-    }
-}
-
-fn apply_to_tree(log: &WriteLog, service_id: u64, state: &mut impl StateWrite) {
-    let mut tree_key = build_storage_prefix(service_id);
-    let prefix_length = tree_key.len();
-    for index in log.iter_newest_indices() {
-        tree_key.truncate(prefix_length);
-        tree_key.extend_from_slice(log.get_key(index));
-        match (log.get_value(index), log.get_stored_entry(index).exists) {
-            (Some(StorageValue::Borrowed(value)), exists) => state.put_slice(&tree_key, value, !exists),
-            (Some(StorageValue::Shared(value)), true) => state.put(&tree_key, value),
-            (Some(StorageValue::Shared(value)), false) => state.put_new(&tree_key, value),
-            (None, true) => state.delete(&tree_key),
-            (None, false) => {}
         }
     }
 }

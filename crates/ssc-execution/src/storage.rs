@@ -135,12 +135,21 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
-    use ssc_types::{Bytes, MemoryState, StateWrite};
+    use ssc_store::{BlockInfo, MemoryFileSystem, StateTree, TreeSettings};
+    use ssc_types::{Bytes, Limits, StateWrite, Timestamp};
 
     use super::*;
     use crate::keys::build_storage_prefix;
     use crate::service_state::ServiceStates;
     use crate::services::Service;
+
+    fn open_tree() -> StateTree {
+        let settings = TreeSettings { cache_bytes: 1 << 20, ..TreeSettings::default() };
+        let mut tree =
+            StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &Limits::default()).unwrap();
+        tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
+        tree
+    }
 
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
@@ -156,7 +165,7 @@ mod tests {
             (start, end) in (generate_key(), prop::option::of(generate_key())),
             (is_forward, max_count) in (any::<bool>(), 1..14usize),
         ) {
-            let (mut state, mut model, mut size_bytes) = (MemoryState::default(), BTreeMap::new(), 0);
+            let (mut state, mut model, mut size_bytes) = (open_tree(), BTreeMap::new(), 0);
             for other_service_id in [126, 128, 255, 127 + (1 << 14)] {
                 state.put(&build_storage_prefix(other_service_id), Bytes::new());
             }

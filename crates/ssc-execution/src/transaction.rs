@@ -199,8 +199,7 @@ impl BlockContext<'_> {
             slots: &mut invocation.slots,
             effects: Effects::default(),
         };
-        let Transaction { fuel_used, end } =
-            self.run_guest(frame.module_id, entry, self.limits.max_transaction_fuel, &mut transaction)?;
+        let Transaction { fuel_used, end } = self.run_task_guest(frame.module_id, entry, &mut transaction)?;
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 
@@ -246,7 +245,7 @@ impl BlockContext<'_> {
                     storage_keys.into_iter().chain(event_keys).chain(timer_keys),
                 )?;
             }
-            new_service = self.commit_effects(transaction);
+            new_service = self.commit_effects(&mut transaction);
         } else {
             self.discard_effects(transaction, last_old_handle);
         }

@@ -41,12 +41,15 @@ fn prefetch_services(context: &BlockContext, indices: &[QueueIndex]) {
     scheduler.prefetch_tasks(indices);
     let records: SmallVec<[_; PREFETCHED_SERVICE_COUNT]> =
         indices.iter().map(|&index| services.prefetch_service(scheduler.get_service(index))).collect();
-    for argument in scheduler.iter_first_tasks(indices).map(Task::get_argument) {
-        prefetch_value(&argument[..argument.len().min(MAX_PREFETCHED_ARGUMENT_BYTES)]);
-    }
+    scheduler.iter_first_tasks(indices).for_each(prefetch_argument);
     let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
         records.into_iter().flatten().map(|service| service.id).collect();
     service_states.prefetch_services(&ids);
+}
+
+fn prefetch_argument(task: &Task) {
+    let argument = task.get_argument();
+    prefetch_value(&argument[..argument.len().min(MAX_PREFETCHED_ARGUMENT_BYTES)]);
 }
 
 /// Runs and ends the turn of queue `index`. In a full block, it only ends the turn.
@@ -59,6 +62,9 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         let Some(task) = scheduler.pop_task(index, context.tree, context.limits.max_block_fuel, is_blocked)? else {
             break;
         };
+        if !context.state.service_states.begin_task(task.get_lane_id()) {
+            context.state.scheduler.iter_first_tasks(&[index]).take(2).for_each(prefetch_argument);
+        }
         let start_fuel = context.output.statistics.fuel_used;
         context.charge_fuel(TASK_FUEL);
         context.run_task(&service, task)?;

@@ -22,7 +22,8 @@ fn turn_takes_exactly_the_tasks_that_were_listed_before_its_wave() {
     (10_000..10_005).for_each(|number| scheduler.push_task(&service, build_task(number)));
     for expected_count in [10_005, 3] {
         scheduler.begin_wave(MAX_BLOCK_FUEL, &mut wave);
-        let expected = Vec::from_iter(scheduler.iter_turn_tasks(wave[0], &state, |_| false).map(Cow::into_owned));
+        let expected =
+            Vec::from_iter(scheduler.iter_turn_tasks(wave[0], &state, |_| false).map(|(.., task)| task.into_owned()));
         assert_eq!(expected.len(), expected_count);
         (0..3).for_each(|number| scheduler.push_task(&service, build_task(number)));
         let pop_task = || scheduler.pop_task(wave[0], &mut state, MAX_BLOCK_FUEL, |_| false).unwrap();

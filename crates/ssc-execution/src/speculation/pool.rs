@@ -20,6 +20,39 @@ impl<T> PerThread<T> {
     }
 }
 
+/// What the calling thread can do with a pool during its own work.
+pub trait PoolAccess {
+    /// Runs one job, or returns `false` if none waits.
+    fn run_waiting_job(&mut self) -> bool;
+
+    /// Lets a thread without a job run `work`, at any time or never.
+    fn offer_work(&mut self, work: Box<dyn FnOnce() + Send>);
+}
+
+impl<RunJob: FnMut() -> bool> PoolAccess for (&ThreadPool, RunJob) {
+    fn run_waiting_job(&mut self) -> bool {
+        self.1()
+    }
+
+    fn offer_work(&mut self, work: Box<dyn FnOnce() + Send>) {
+        self.0.spawn(work);
+    }
+}
+
+impl PoolAccess for WorkerPool {
+    fn run_waiting_job(&mut self) -> bool {
+        false
+    }
+
+    fn offer_work(&mut self, work: Box<dyn FnOnce() + Send>) {
+        if self.draw_number().is_some_and(|number| number % 2 == 0) {
+            work();
+        } else if let Some(threads) = &self.threads {
+            threads.spawn(work);
+        }
+    }
+}
+
 pub struct WorkerPool {
     /// It includes the calling thread.
     thread_count: usize,
@@ -56,7 +89,7 @@ impl WorkerPool {
     }
 
     /// Calls `run_job` for each of `jobs` with the worker of some thread, and returns once all have finished. The
-    /// calling thread first performs `run_own_work`, whose argument runs one job, or returns `false` if none waits.
+    /// calling thread first performs `run_own_work`.
     ///
     /// Jobs with equal keys prefer the same thread of the pool, whose CPU cache has their data. A thread runs its own
     /// jobs in order, and then those of the others.
@@ -65,7 +98,7 @@ impl WorkerPool {
         mut workers: Vec<Worker>,
         jobs: impl Iterator<Item = (u64, Job)>,
         run_job: impl Fn(&mut Worker, Job) + Sync,
-        run_own_work: impl FnOnce(&mut dyn FnMut() -> bool),
+        run_own_work: impl FnOnce(&mut dyn PoolAccess),
     ) {
         let count = self.thread_count;
         assert!(count > 1 && workers.len() == count, "{} workers for {count} threads", workers.len());
@@ -75,7 +108,7 @@ impl WorkerPool {
             let late_jobs = jobs.split_off(jobs.partition_point(|(number, _)| *number < u64::MAX / 8 * 7));
             let mut run_drawn_job = |(number, job)| run_job(&mut workers[number as usize % count], job);
             jobs.into_iter().for_each(&mut run_drawn_job);
-            run_own_work(&mut || false);
+            run_own_work(self);
             return late_jobs.into_iter().for_each(run_drawn_job);
         }
         let count = count - 1;
@@ -90,7 +123,7 @@ impl WorkerPool {
             }
         };
         let Some(threads) = self.start_threads() else {
-            run_own_work(&mut || false);
+            run_own_work(self);
             return drain_queues(count);
         };
         // Any thread may run any closure, so the scope does not wait for a thread that has not got a core yet.
@@ -99,10 +132,10 @@ impl WorkerPool {
                 scope.spawn(|_| drain_queues(threads.current_thread_index().expect("the pool runs the closure")));
             }
             let mut next_queues = queues.iter().cycle();
-            run_own_work(&mut || {
+            run_own_work(&mut (threads, || {
                 let job = next_queues.by_ref().take(count).find_map(|queue| queue.lock_value().next());
                 job.map(|job| run_job(&mut workers[count].lock_value(), job)).is_some()
-            });
+            }));
             drain_queues(count);
         });
     }
@@ -111,7 +144,14 @@ impl WorkerPool {
     fn start_threads(&mut self) -> Option<&ThreadPool> {
         let count = self.thread_count - 1;
         if self.threads.as_ref().is_none_or(|threads| threads.current_num_threads() != count) {
-            let builder = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "guest-worker".into());
+            let builder = ThreadPoolBuilder::new().num_threads(count).spawn_handler(|thread| {
+                let run_thread = || {
+                    #[cfg(feature = "thread-cache")]
+                    let _allocation_cache = ssc_allocator::ThreadCache::enable();
+                    thread.run();
+                };
+                std::thread::Builder::new().name("guest-worker".into()).spawn(run_thread).map(drop)
+            });
             self.threads = builder.build().ok();
         }
         self.threads.as_ref()

@@ -1,9 +1,12 @@
 //! Predicts the transactions of a turn from its queued tasks. A wrong prediction costs only time.
 
-use ssc_store::StateTree;
-use ssc_types::{Bytes, Caller, ServiceName};
+use std::borrow::Cow;
 
-use super::record::{EntryPoint, Input, Resumption};
+use smallvec::SmallVec;
+use ssc_store::StateTree;
+use ssc_types::ServiceName;
+
+use super::record::{Input, Resumption};
 use crate::context::BlockContext;
 use crate::group_state::{GroupState, is_group_blocked};
 use crate::invocation::{CONTINUATION_HANDLE, SlotState};
@@ -11,7 +14,7 @@ use crate::invocation_table::{InvocationTable, build_blob_key};
 use crate::keys::read_required;
 use crate::scheduler::QueueIndex;
 use crate::services::Service;
-use crate::task::{InvocationKey, Task};
+use crate::task::{InvocationKey, LaneId, Task};
 use crate::timers::MethodTimer;
 
 /// Returns whether the turns of `queues` have at least `min_count` tasks.
@@ -26,33 +29,31 @@ pub(super) fn predict_turn(
     context: &mut BlockContext,
     queue: QueueIndex,
     max_count: usize,
-    inputs: &mut Vec<Input>,
+    inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
     let (GroupState { scheduler, services, invocations, streams, .. }, tree) = (&mut *context.state, &*context.tree);
     let name = scheduler.get_service(queue);
     let service = services.find_service(tree, name).ok()??;
     let tasks =
         scheduler.iter_turn_tasks(queue, tree, |group| is_group_blocked(streams, context.limits, context.group, group));
-    inputs.extend(tasks.take(max_count).map_while(|task| {
-        let (method, caller, depth, argument) = match &*task {
-            Task::Resume(key) => return predict_resumption(invocations, tree, *key),
-            Task::Request(request) => {
-                (request.operation.get_method()?.clone(), request.caller.clone(), 0, request.argument.clone())
+    let mut lent_counts = SmallVec::<[usize; 8]>::new();
+    inputs.extend(tasks.take(max_count).map_while(|(lane_index, lane_id, task)| {
+        let input = match (lane_id, task) {
+            (LaneId::Requests | LaneId::Calls(_), Cow::Borrowed(_)) => {
+                lent_counts.resize(lent_counts.len().max(lane_index + 1), 0);
+                lent_counts[lane_index] += 1;
+                Input::Lent { lane_index, task_index: lent_counts[lane_index] - 1 }
             }
-            Task::Call(call) => (
-                call.payload.method.clone(),
-                Caller::Service(call.caller.clone()),
-                call.depth,
-                call.payload.argument.clone(),
-            ),
-            Task::Timer(service_id, key) => {
-                let key = key.build_method_key(*service_id);
-                let timer = MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?;
-                (timer.method, Caller::Service(name.clone()), 0, timer.argument)
-            }
+            (_, task) => match *task {
+                Task::Resume(key) => predict_resumption(invocations, tree, key)?,
+                Task::Timer(service_id, key) => {
+                    let key = key.build_method_key(service_id);
+                    Input::Timer(Box::new(MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?))
+                }
+                Task::Request(_) | Task::Call(_) => Input::Stored(Box::new(task.into_owned())),
+            },
         };
-        let entry_point = EntryPoint::Method(method, None);
-        Some(Input { module_id: service.module_id, entry_point, caller, depth, argument })
+        Some((lane_id, input))
     }));
     (!inputs.is_empty()).then(|| (name.clone(), service))
 }
@@ -70,11 +71,5 @@ fn predict_resumption(invocations: &mut InvocationTable, tree: &StateTree, key: 
     }
     let read_blob = || read_required(tree, &build_blob_key(key, CONTINUATION_HANDLE)).ok();
     let continuation = suspension.continuation.clone().or_else(read_blob)?;
-    Some(Input {
-        module_id: suspension.frame.module_id,
-        entry_point: EntryPoint::Resume(Box::new(Resumption { key, continuation, slots })),
-        caller: suspension.frame.caller.clone(),
-        depth: suspension.frame.depth,
-        argument: Bytes::new(),
-    })
+    Some(Input::Resume(Box::new(Resumption { key, frame: suspension.frame.clone(), continuation, slots })))
 }

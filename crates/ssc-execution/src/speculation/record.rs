@@ -1,58 +1,53 @@
 //! A speculative transaction: its inputs, its assumptions and its result.
 
 use ssc_runtime::{End, Entry, Method, Transaction};
-use ssc_types::{Bytes, Caller, EventIndex, MethodName, ServiceName};
+use ssc_types::{Bytes, Caller, EventIndex, ServiceName, prefetch_value};
 
 use super::Worker;
 use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, SUSPENSION_FUEL, TASK_FUEL};
 use crate::host::{CallLedgers, Effects, TransactionHost, TransactionState};
-use crate::invocation::Slots;
+use crate::invocation::{Frame, Slots};
 use crate::row_cache::{RowCache, RowReader};
+use crate::scheduler::LentTasks;
 use crate::services::Service;
 use crate::storage::{StorageEffects, StorageView};
-use crate::task::InvocationKey;
+use crate::task::{InvocationKey, LaneId, QueuedCall, Task};
+use crate::timers::MethodTimer;
 use crate::write_log::WriteLog;
 
 /// The state in which a suspended invocation resumes.
 pub(super) struct Resumption {
     pub key: InvocationKey,
+    pub frame: Frame,
     pub continuation: Bytes,
     pub slots: Slots,
 }
 
-pub(super) enum EntryPoint {
-    /// The worker resolves the name.
-    Method(MethodName, Option<Method>),
+/// What a task runs. A queued task never changes, but an invocation can until it resumes.
+pub(super) enum Input {
+    Lent { lane_index: usize, task_index: usize },
+    Stored(Box<Task>),
+    Timer(Box<MethodTimer>),
     Resume(Box<Resumption>),
 }
 
-/// All that determines a transaction, beside the block and the state of its service.
-pub(super) struct Input {
-    pub module_id: u64,
-    pub entry_point: EntryPoint,
-    pub caller: Caller,
-    pub depth: u32,
-    pub argument: Bytes,
+enum EntryPoint {
+    Method(Method),
+    Resume(Box<Resumption>),
 }
 
-fn is_same_content(left: &[u8], right: &[u8]) -> bool {
-    std::ptr::eq(left, right) || left == right
-}
-
-impl Input {
-    fn matches_transaction(&self, module_id: u64, entry: Entry, transaction: &TransactionState) -> bool {
-        let is_same_entry = match (&self.entry_point, entry) {
-            (EntryPoint::Method(_, method), _) => Some(entry) == method.map(Entry::Method),
-            (EntryPoint::Resume(resumption), Entry::Resume(continuation)) => {
+impl EntryPoint {
+    fn matches_transaction(&self, entry: Entry, transaction: &TransactionState) -> bool {
+        match (self, entry) {
+            (Self::Method(method), _) => entry == Entry::Method(*method),
+            (Self::Resume(resumption), Entry::Resume(continuation)) => {
                 resumption.key == transaction.key
-                    && is_same_content(&resumption.continuation, continuation)
+                    && (std::ptr::eq(&resumption.continuation[..], continuation)
+                        || resumption.continuation == continuation)
                     && resumption.slots == *transaction.slots
             }
-            (EntryPoint::Resume(_), _) => false,
-        };
-        is_same_entry
-            && (self.module_id, self.depth, &self.caller) == (module_id, transaction.depth, transaction.caller)
-            && is_same_content(&self.argument, transaction.argument)
+            (Self::Resume(_), _) => false,
+        }
     }
 }
 
@@ -76,9 +71,11 @@ impl VisibleCounters {
     }
 }
 
-/// A transaction that a worker has run with `max_transaction_fuel`.
+/// The transaction of one task, which a worker has run.
 pub struct Speculation {
-    input: Input,
+    pub lane_id: LaneId,
+    module_id: u64,
+    entry_point: EntryPoint,
     /// `None` if the guest has read none of them.
     counters: Option<VisibleCounters>,
     result: Transaction,
@@ -92,6 +89,17 @@ impl Speculation {
         self.storage.write_range.start
     }
 
+    /// Loads what this record points to into the CPU cache.
+    pub fn prefetch_parts(&self) {
+        self.other_effects.as_deref().inspect(|effects| prefetch_value(*effects));
+        if let EntryPoint::Resume(resumption) = &self.entry_point {
+            prefetch_value(&**resumption);
+        }
+        if let End::Replied { value, .. } = &self.result.end {
+            value.first().inspect(|byte| prefetch_value(*byte));
+        }
+    }
+
     /// Leaves `transaction` and `ledgers` as an exact run would, or changes nothing and returns `None`.
     #[inline]
     pub fn adopt_result(
@@ -101,7 +109,8 @@ impl Speculation {
         transaction: &mut TransactionState,
         ledgers: &mut CallLedgers,
     ) -> Option<Transaction> {
-        if !self.input.matches_transaction(module_id, entry, transaction)
+        if self.module_id != module_id
+            || !self.entry_point.matches_transaction(entry, transaction)
             || self.counters.is_some_and(|counters| counters != VisibleCounters::new(&transaction.service))
         {
             return None;
@@ -138,34 +147,53 @@ impl Worker<'_> {
         &mut self,
         (name, service): (&ServiceName, &mut Service),
         (rows, log): (&mut RowCache, &mut WriteLog),
-        mut input: Input,
+        (lane_id, input): (LaneId, Input),
+        lent_tasks: &LentTasks,
     ) -> Option<(Speculation, u64)> {
-        let (entry, resumption) = match &mut input.entry_point {
-            EntryPoint::Method(name, method) => {
-                // Only a timer has a service as its caller and no depth. It stops counting when it starts.
-                service.timer_count = service
-                    .timer_count
-                    .saturating_sub((input.depth == 0 && matches!(input.caller, Caller::Service(_))).into());
-                *method = self.modules.find_module(input.module_id)?.1.find_method(name.as_str());
-                (Entry::Method((*method)?), None)
+        let task = match &input {
+            Input::Lent { lane_index, task_index } => {
+                lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| prefetch_value(*task));
+                lent_tasks.get_task(*lane_index, *task_index)
             }
-            EntryPoint::Resume(resumption) => (Entry::Resume(&resumption.continuation), Some(&**resumption)),
+            Input::Stored(task) => Some(&**task),
+            Input::Timer(_) | Input::Resume(_) => None,
         };
+        let mut find_entry =
+            |name: &str| Some(Entry::Method(self.modules.find_module(service.module_id)?.1.find_method(name)?));
+        let (entry, caller, depth, argument): (_, _, _, &[u8]) = match (&input, task) {
+            (_, Some(Task::Request(request))) => {
+                (find_entry(request.operation.get_method()?.as_str())?, request.caller.clone(), 0, &request.argument)
+            }
+            (_, Some(Task::Call(QueuedCall { caller, depth, payload, .. }))) => {
+                (find_entry(payload.method.as_str())?, Caller::Service(caller.clone()), *depth, &payload.argument)
+            }
+            (Input::Timer(timer), _) => {
+                (find_entry(timer.method.as_str())?, Caller::Service(name.clone()), 0, &timer.argument)
+            }
+            (Input::Resume(resumption), _) => {
+                (Entry::Resume(&resumption.continuation), resumption.frame.caller.clone(), resumption.frame.depth, &[])
+            }
+            _ => unreachable!("the prediction resolves timers and resumptions"),
+        };
+        // A timer stops counting when it starts.
+        service.timer_count = service.timer_count.saturating_sub((lane_id == LaneId::Timers).into());
+        let resumption = if let Input::Resume(resumption) = &input { Some(resumption) } else { None };
+        let module_id = resumption.map_or(service.module_id, |resumption| resumption.frame.module_id);
         let mut slots = resumption.map(|resumption| resumption.slots.clone()).unwrap_or_default();
-        let mut transaction = TransactionState::new(name, *service, &input.caller, &input.argument, &mut slots);
-        transaction.depth = input.depth;
+        let mut transaction = TransactionState::new(name, *service, &caller, argument, &mut slots);
+        transaction.depth = depth;
         transaction.key = resumption.map_or(transaction.key, |resumption| resumption.key);
-        let code = (input.module_id, entry, self.block.registry.limits.max_transaction_fuel);
+        let code = (module_id, entry, self.block.registry.limits.max_transaction_fuel);
         let result = self.run_guest(code, (rows, log), &mut transaction)?;
 
-        let mut fuel = TASK_FUEL + result.fuel_used + input.argument.len() as u64 * DATA_BYTE_FUEL;
+        let mut fuel = TASK_FUEL + result.fuel_used + argument.len() as u64 * DATA_BYTE_FUEL;
         fuel += match &result.end {
             End::Replied { value, .. } => value.len() as u64 * OUTCOME_BYTE_FUEL,
             End::Suspended { .. } => SUSPENSION_FUEL,
             End::Failed { .. } => 0,
         };
         self.fuel.charge_fuel(fuel - result.fuel_used);
-        let mut effects = transaction.effects;
+        let effects = &mut transaction.effects;
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
         let is_committed = match result.end {
             End::Replied { is_error, .. } => !is_error || resumption.is_some(),
@@ -180,8 +208,15 @@ impl Worker<'_> {
             log.truncate_writes(effects.storage.write_range.start);
         }
         let storage = effects.storage.clone();
-        let has_other_effects = !effects.has_only_storage_effects() || slots != Slots::default();
-        let other_effects = has_other_effects.then(|| Box::new((effects, slots)));
-        Some((Speculation { input, counters, result, storage, other_effects }, fuel))
+        let has_other_effects = !effects.has_only_storage_effects() || *transaction.slots != Slots::default();
+        let other_effects =
+            has_other_effects.then(|| Box::new((std::mem::take(effects), std::mem::take(transaction.slots))));
+        let entry_point = if let Entry::Method(method) = entry {
+            EntryPoint::Method(method)
+        } else {
+            let Input::Resume(resumption) = input else { unreachable!("any other input runs a method") };
+            EntryPoint::Resume(resumption)
+        };
+        Some((Speculation { lane_id, module_id, entry_point, counters, result, storage, other_effects }, fuel))
     }
 }

@@ -8,14 +8,16 @@ use std::sync::{Mutex, MutexGuard};
 
 use ssc_types::ServiceName;
 
+use super::pool::PoolAccess;
 use super::record::Input;
 use super::{Speculator, Worker, share_tree};
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::scheduler::QueueIndex;
+use crate::scheduler::{LentTasks, QueueIndex};
 use crate::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
 use crate::services::Service;
 use crate::speculation::prediction::{has_turn_tasks, predict_turn};
+use crate::task::LaneId;
 use crate::turns::{TaskBudget, has_budget, run_turn, run_turns};
 
 /// A longer wave is speculated in parts, which bounds the memory of the results.
@@ -27,13 +29,17 @@ const MISS_DIVISOR: usize = 3;
 /// The serial execution polls a running job this many times before it sleeps. Most jobs end sooner than it could wake.
 const POLL_COUNT: usize = 4096;
 
+/// A worker applies the submitted writes after each this much fuel of the serial execution.
+const APPLY_INTERVAL_FUEL: u64 = 2_000_000;
+
 /// The turn of one service.
 #[derive(Default)]
 struct Turn {
     /// `None` once a worker or the serial execution has started the turn.
     service: Option<(ServiceName, Service)>,
     /// The transactions that the turn is expected to run, until they have used `max_fuel`.
-    inputs: Vec<Input>,
+    inputs: Vec<(LaneId, Input)>,
+    tasks: LentTasks,
     max_fuel: u64,
     state: ServiceState,
     /// Whether a read has missed the row cache, if a worker has run the turn.
@@ -66,7 +72,7 @@ impl Worker<'_> {
             }
             let write_count = state.log.get_write_count();
             let Some((speculation, fuel)) =
-                self.run_transaction((&name, &mut service), (&mut state.rows, &mut state.log), input)
+                self.run_transaction((&name, &mut service), (&mut state.rows, &mut state.log), input, &turn.tasks)
             else {
                 state.log.truncate_writes(write_count);
                 break;
@@ -74,7 +80,7 @@ impl Worker<'_> {
             state.speculations.push_back(speculation);
             turn_fuel += fuel;
         }
-        state.apply_log_to_rows(service.id, self.budget);
+        state.prepare_flush(service.id, self.budget);
         turn.has_missed = Some(self.budget.miss_count > 0);
     }
 }
@@ -86,24 +92,36 @@ fn merge_turns(
     queues: &[QueueIndex],
     jobs: &[TurnJob],
     budget: TaskBudget,
-    run_later_job: &mut dyn FnMut() -> bool,
+    pool: &mut dyn PoolAccess,
 ) -> Result<bool, ExecutionError> {
     let (mut speculated_count, mut missed_count) = (0, 0);
+    let mut applied_fuel = context.output.statistics.fuel_used;
     for (index, job) in jobs.iter().enumerate() {
-        jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+        if let Some(later_job) = jobs.get(index + 2) {
+            ssc_types::prefetch_value(later_job);
+            context.state.scheduler.prefetch_queue(queues[index + 2]);
+        }
         if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
             next_turn.state.prefetch_results();
+            next_turn.tasks.prefetch_tasks();
+            context.state.services.prefetch_service(context.state.scheduler.get_service(queues[index + 1]));
         }
         // If the workers are the slower side, waiting for each turn would leave all guests to them.
-        while job.0.try_lock().is_err() && run_later_job() {}
+        while job.0.try_lock().is_err() && pool.run_waiting_job() {}
         let mut turn = job.lock_turn();
         turn.service = None;
         turn.inputs.clear();
         speculated_count += usize::from(turn.has_missed.is_some());
         missed_count += usize::from(turn.has_missed.take() == Some(true));
         context.state.service_states.activate_state(&mut turn.state);
+        context.state.scheduler.return_tasks(queues[index], &mut turn.tasks);
         drop(turn);
         run_turn(context, queues[index], budget)?;
+        if context.output.statistics.fuel_used - applied_fuel >= APPLY_INTERVAL_FUEL || index + 1 == jobs.len() {
+            applied_fuel = context.output.statistics.fuel_used;
+            let applier = context.tree.get_write_applier();
+            pool.offer_work(Box::new(move || _ = applier.apply_submitted()));
+        }
     }
     Ok(missed_count * MISS_DIVISOR > speculated_count)
 }
@@ -146,14 +164,16 @@ impl Speculator {
         let mut spare_jobs = std::mem::take(&mut self.jobs);
         spare_jobs.resize_with(spare_jobs.len().max(queues.len()), TurnJob::default);
         let mut service_ids = Vec::with_capacity(queues.len());
-        for (job, queue) in spare_jobs.iter_mut().zip(queues) {
-            let turn = job.0.get_mut().expect("no worker has panicked");
+        for (index, queue) in queues.iter().enumerate() {
+            spare_jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+            let turn = spare_jobs[index].0.get_mut().expect("no worker has panicked");
             turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
             let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
             turn.service = predict_turn(context, *queue, max_count as usize, &mut turn.inputs);
             turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
             if let Some(id) = turn.state.service_id {
                 turn.state.rows = context.state.service_states.rows.take_rows(id);
+                context.state.scheduler.lend_tasks(*queue, &mut turn.tasks);
             }
             service_ids.push(turn.state.service_id);
         }
@@ -165,10 +185,10 @@ impl Speculator {
         self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
             if needs_tree {
                 pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, |_| ());
-                result = merge_turns(context, queues, jobs, budget, &mut || false);
+                result = merge_turns(context, queues, jobs, budget, pool);
             } else {
-                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, |run_later_job| {
-                    result = merge_turns(context, queues, jobs, budget, run_later_job);
+                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, |access| {
+                    result = merge_turns(context, queues, jobs, budget, access);
                 });
             }
         });

@@ -201,6 +201,12 @@ impl StateTree {
         }
     }
 
+    /// Like [`Self::submit_writes`], for a set that is in the CPU cache of this thread.
+    pub fn apply_writes(&mut self, set: &mut WriteSet) {
+        assert!(self.open_block.is_some(), "{} writes are applied outside a block", set.entries.len());
+        set.move_writes(&mut self.write_applier.lock_buffer());
+    }
+
     /// Returns a handle with which other threads apply submitted sets. Without them, the next access to that kind does.
     pub fn get_write_applier(&self) -> WriteApplier {
         self.write_applier.clone()
