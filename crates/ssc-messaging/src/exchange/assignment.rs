@@ -4,15 +4,14 @@
 //! both streams on one connection. The order starts at a member that depends on the pair, which spreads the pairs
 //! evenly, and its stride varies, which spreads the pairs of a failed member over several others.
 
-use ssc_types::{GroupId, MemberIndex, Registry};
+use ssc_types::{GROUP_SIZES, GroupId, MemberIndex, Registry};
 
 /// The members of one group in the order of their rank for one pair of groups.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct MemberOrder {
     member_count: usize,
-    first_member: usize,
-    /// Coprime with `member_count`.
-    stride: usize,
+    /// By rank.
+    members: [MemberIndex; GROUP_SIZES[GROUP_SIZES.len() - 1]],
 }
 
 impl MemberOrder {
@@ -21,12 +20,17 @@ impl MemberOrder {
         let is_coprime = |stride: &usize| (1..member_count).all(|rank| !(rank * stride).is_multiple_of(member_count));
         let strides: Vec<usize> = (1..=member_count).filter(is_coprime).collect();
         let stride = strides[pair_index / member_count % strides.len()];
-        Self { member_count, first_member: pair_index % member_count, stride }
+        let members = std::array::from_fn(|rank| ((pair_index + rank * stride) % member_count) as MemberIndex);
+        Self { member_count, members }
     }
 
     /// Returns the member of `rank`, which wraps around.
     pub fn get_member(&self, rank: usize) -> MemberIndex {
-        ((self.first_member + rank * self.stride) % self.member_count) as MemberIndex
+        self.members[if rank < self.member_count { rank } else { rank % self.member_count }]
+    }
+
+    pub fn iter_ranked_members(&self) -> impl Iterator<Item = (usize, MemberIndex)> {
+        self.members[..self.member_count].iter().copied().enumerate()
     }
 
     pub fn iter_members(&self) -> std::ops::Range<MemberIndex> {
@@ -35,7 +39,7 @@ impl MemberOrder {
 
     /// Returns the rank of `member`, or the member count if it is no member.
     pub fn get_rank(&self, member: MemberIndex) -> usize {
-        (0..self.member_count).find(|&rank| self.get_member(rank) == member).unwrap_or(self.member_count)
+        self.iter_ranked_members().position(|(_, other)| other == member).unwrap_or(self.member_count)
     }
 
     pub fn get_fault_tolerance(&self) -> usize {
@@ -79,6 +83,10 @@ impl Assignment {
         self.peer_order.get_member(self.own_rank)
     }
 
+    pub fn has_links(&self) -> bool {
+        self.own_rank < self.link_count
+    }
+
     /// Iterates over the rank and the remote member of each link of this replica.
     pub fn iter_links(&self) -> impl Iterator<Item = (usize, MemberIndex)> {
         let ranks = (self.own_rank..self.link_count).step_by(self.own_order.member_count);
@@ -90,7 +98,7 @@ impl Assignment {
 mod tests {
     use std::collections::BTreeSet;
 
-    use ssc_types::{GROUP_SIZES, Group, Member};
+    use ssc_types::{Group, Member};
 
     use super::*;
 

@@ -100,13 +100,14 @@ impl Context<'_> {
     /// Returns the live member of the own group that comes first, from `first_member` on if there is one.
     pub fn find_carrier(&self, first_member: Option<MemberIndex>) -> MemberIndex {
         let first_rank = first_member.map(|member| self.get_priority_rank(member));
-        let members = self.assignment.own_order.iter_members();
         let own_member = self.assignment.get_own_member();
-        members
-            .filter(|&member| self.live_members.contains(member) && Some(self.get_priority_rank(member)) >= first_rank)
-            .chain([own_member])
-            .min_by_key(|&member| self.get_priority_rank(member))
-            .unwrap_or(own_member)
+        let find_first = |is_standby| {
+            self.assignment.own_order.iter_ranked_members().find(|&(rank, member)| {
+                let is_candidate = self.live_members.contains(member) && Some((is_standby, rank)) >= first_rank;
+                self.standby_members.contains(member) == is_standby && (is_candidate || member == own_member)
+            })
+        };
+        find_first(false).or_else(|| find_first(true)).map_or(own_member, |(_, member)| member)
     }
 
     pub fn send_message(&mut self, member: MemberIndex, message: StreamMessage) {

@@ -48,8 +48,8 @@ struct BatchedSlice {
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
     certified: Arc<IncomingState>,
-    /// Covers the inducted, batched and queued messages.
-    frontier: Frontier,
+    /// Covers the inducted, batched and queued messages. `None` stands for the frontier of `certified`.
+    frontier: Option<Frontier>,
     ack_index: StreamIndex,
     queued: VecDeque<QueuedSlice>,
     batched: VecDeque<BatchedSlice>,
@@ -68,8 +68,12 @@ impl Inbox {
         Progress { end_index: self.certified.frontier.get_end_index(), ack_index: self.certified.ack_index }
     }
 
+    fn get_frontier(&self) -> &Frontier {
+        self.frontier.as_ref().unwrap_or(&self.certified.frontier)
+    }
+
     pub fn get_received_progress(&self) -> Progress {
-        Progress { end_index: self.frontier.get_end_index(), ack_index: self.ack_index }
+        Progress { end_index: self.get_frontier().get_end_index(), ack_index: self.ack_index }
     }
 
     pub fn get_inducted_bytes(&self) -> u64 {
@@ -101,9 +105,7 @@ impl Inbox {
         }
         self.held_bytes -= released_bytes;
         self.released_bytes += released_bytes;
-        if self.held_bytes == 0 || progress.end_index >= self.frontier.get_end_index() {
-            self.frontier.clone_from(&certified.frontier);
-        }
+        self.frontier.take_if(|frontier| self.held_bytes == 0 || progress.end_index >= frontier.get_end_index());
         self.ack_index = self.ack_index.max(progress.ack_index);
         self.latency_sample.take_if(|(sample, _)| progress.covers(*sample)).map(|(_, time)| now.saturating_sub(time))
     }
@@ -111,7 +113,6 @@ impl Inbox {
     /// Drops all slices and returns to the certified state.
     pub fn reset(&mut self) {
         *self = Self {
-            frontier: self.certified.frontier.clone(),
             ack_index: self.certified.ack_index,
             certified: self.certified.clone(),
             latency_sample: self.latency_sample,
@@ -132,10 +133,10 @@ impl Inbox {
             return Err(ExchangeError::WindowExceeded(settings.window_bytes));
         }
         let mut window_bytes = slice.get_size_bytes();
-        match slice.verify_new_messages(&self.frontier)? {
+        match slice.verify_new_messages(self.get_frontier())? {
             Some((messages, frontier)) => {
-                (slice.start_index, slice.messages) = (self.frontier.get_end_index(), messages);
-                self.frontier = frontier;
+                (slice.start_index, slice.messages) = (self.get_frontier().get_end_index(), messages);
+                self.frontier = Some(frontier);
             }
             None if slice.head.ack_index > self.ack_index => {
                 (slice.start_index, slice.messages) = (slice.head.end_index, MessageList::default());

@@ -148,10 +148,10 @@ impl Server {
         let Some(start_time) = context.is_broken.then_some(context.now).or(overdue_time) else {
             return MemberSet::default();
         };
-        let links: MemberSet = context.assignment.iter_links().map(|(_, member)| member).collect();
-        if !context.is_active || links.is_empty() || !context.poll_deadline(start_time) {
+        if !context.is_active || !context.assignment.has_links() || !context.poll_deadline(start_time) {
             return MemberSet::default();
         }
+        let links: MemberSet = context.assignment.iter_links().map(|(_, member)| member).collect();
         if context.now >= self.probe_interval_end {
             self.probe_interval_end = context.now + context.settings.probe_timeout;
             self.probed_members = MemberSet::default();
