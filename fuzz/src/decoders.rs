@@ -93,7 +93,7 @@ fn check_peer_message(input: &[u8]) {
 
 fn check_client_message(input: &[u8]) {
     if let Some(ClientMessage::Submit { request, .. }) = check_round_trip(input) {
-        let _ = ssc_execution::validate_request(&REGISTRY, GroupId(0), &request);
+        let _ = ssc_execution::validate_request(&request);
     }
 }
 

@@ -88,6 +88,15 @@ export class Reader {
     throw new DecodeError(`the integer before offset ${this.offset} exceeds 2^53`);
   }
 
+  readUint64(): bigint {
+    for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.readByte();
+      value |= BigInt(byte % 128) << shift;
+      if (byte < 128) return value;
+    }
+    throw new DecodeError(`the integer before offset ${this.offset} exceeds 2^64`);
+  }
+
   readBytes(): Uint8Array {
     return this.readFixed(this.readUint());
   }

@@ -10,21 +10,17 @@ import {
   DelegationExpiredError,
   ExpiredError,
   FailedError,
+  MovedError,
   RejectedError,
   UnknownOutcomeError,
 } from "./errors.js";
-import { type ConnectionOptions, Gateways, type VerifiedResponse } from "./gateways.js";
+import { type ConnectionOptions, DEFAULT_TIMEOUT_MS, Gateways, type VerifiedResponse } from "./gateways.js";
 import { type Signer, validateClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
-import {
-  ActionKind,
-  type PreparedRequest,
-  encodeCall,
-  encodeSubscription,
-  prepareRequest,
-  routeService,
-} from "./request.js";
+import { ActionKind, type PreparedRequest, encodeCall, encodeSubscription, prepareRequest } from "./request.js";
+import { Routes, computeHopDelayMs } from "./routes.js";
 import { type SubscribeOptions, Subscription } from "./subscription.js";
+import { waitForDelay } from "./transport.js";
 
 export interface ClientOptions extends ConnectionOptions {
   /** Signs updates, queries, subscriptions and lookups. Without it, the client is anonymous and cannot update. */
@@ -94,6 +90,8 @@ function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uin
       throw new FailedError(outcome.reason, outcome.hasCommitted, outcome.message);
     case "expired":
       throw new ExpiredError(outcome.timeMs);
+    case "moved":
+      throw new MovedError(outcome.route.group);
     case "pending":
       throw new UnknownOutcomeError(request, new Error("the request is accepted and has not finished"));
     case "unknown":
@@ -104,13 +102,13 @@ function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uin
 /** Returns whether another request with the same idempotency key may still run after `outcome`. */
 function leavesKeyFree(outcome: CertifiedOutcome): boolean {
   if (outcome.kind === "failed") return outcome.reason === "StorageFull" && !outcome.hasCommitted;
-  return outcome.kind === "rejected" || outcome.kind === "expired";
+  return outcome.kind === "rejected" || outcome.kind === "expired" || outcome.kind === "moved";
 }
 
-/** An action with all that its requests need. */
 /** A nonce, an expiry of one byte and a digest. */
 const MIN_REFERENCE_BYTES = 16 + 1 + 32;
 
+/** An action with all that its requests need. */
 interface Operation {
   group: number;
   action: Uint8Array;
@@ -120,6 +118,7 @@ interface Operation {
 
 export class Client {
   private readonly gateways: Gateways;
+  private readonly routes: Routes;
   private readonly clock = new ClientClock();
   private readonly options: ClientOptions;
 
@@ -134,6 +133,7 @@ export class Client {
     // Handovers change the entries of this copy.
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.gateways = new Gateways(this.options);
+    this.routes = new Routes(this.options.clusterKeys);
   }
 
   /** Returns the local time, corrected if a group has shown that it is wrong. */
@@ -177,6 +177,7 @@ export class Client {
   async submit(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
     const response = await this.gateways.sendRequest(request, { signal: options.signal });
     this.correctClock(response);
+    if (response.outcome.kind === "moved") this.routes.learnRoute(response.outcome.route);
     return response.outcome;
   }
 
@@ -194,7 +195,7 @@ export class Client {
   private async describeUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<Operation> {
     const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
     return {
-      group: await routeService(this.options.clusterKeys, call.service),
+      group: await this.routes.routeService(call.service),
       action,
       isSigned: true,
       idempotencyKey,
@@ -202,7 +203,7 @@ export class Client {
   }
 
   private async runRead(service: string, action: Uint8Array, { isAnonymous, signal }: QueryOptions) {
-    const group = await routeService(this.options.clusterKeys, service);
+    const group = await this.routes.routeService(service);
     return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
 
@@ -223,13 +224,7 @@ export class Client {
     if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
       await this.refreshCorrection(operation.group, signal);
     }
-    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
-    const sendRequest = async () => {
-      const request = await signRequest();
-      await onPrepared?.(request);
-      const prepareRead = kind === ActionKind.Update ? undefined : signRequest;
-      return this.gateways.sendRequest(request, { signal, prepareRead, isStreamed: kind === ActionKind.Subscribe });
-    };
+    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, { signal, onPrepared })];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
     if (!skew) return response;
@@ -242,6 +237,26 @@ export class Client {
     });
     if (leavesKeyFree(retry.outcome)) throw skew;
     return retry;
+  }
+
+  /** Signs and sends `operation`. It follows the service only on the proof that the previous request never runs. */
+  private async sendOperation(operation: Operation, { signal, onPrepared }: UpdateOptions): Promise<VerifiedResponse> {
+    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
+    const [prepareRead, isStreamed] = [
+      kind === ActionKind.Update ? undefined : signRequest,
+      kind === ActionKind.Subscribe,
+    ];
+    const deadlineMs = performance.now() + (this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    for (let hopCount = 0; ; hopCount++) {
+      const request = await signRequest();
+      await onPrepared?.(request);
+      const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
+      if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
+      this.routes.learnRoute(response.outcome.route);
+      operation.group = response.outcome.route.group;
+      await waitForDelay(computeHopDelayMs(hopCount), signal);
+      if (signal?.aborted || performance.now() >= deadlineMs) return response;
+    }
   }
 
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */

@@ -38,6 +38,15 @@ export class ExpiredError extends Error {
   }
 }
 
+/** Certified: the request was not executed and never will be, because its service has moved. A new request is safe. */
+export class MovedError extends Error {
+  override name = "MovedError";
+
+  constructor(readonly nextGroup: number) {
+    super(`the request was not executed, because its service has moved to group ${nextGroup}`);
+  }
+}
+
 /** Nothing is proved: an update may have run, or may still run. Submit `request` again, or look it up. */
 export class UnknownOutcomeError extends Error {
   override name = "UnknownOutcomeError";

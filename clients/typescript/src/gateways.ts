@@ -11,6 +11,7 @@ import type { PreparedRequest } from "./request.js";
 import { type Attempt, Exchange, waitForDelay } from "./transport.js";
 import { verifyResponse } from "./verification.js";
 
+export const DEFAULT_TIMEOUT_MS = 60_000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
@@ -54,7 +55,7 @@ export class Gateways {
   }
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
-    const { gateways, timeoutMs = 60_000, attemptTimeoutMs = 15_000 } = this.options;
+    const { gateways, timeoutMs = DEFAULT_TIMEOUT_MS, attemptTimeoutMs = 15_000 } = this.options;
     const { signal, prepareRead, isStreamed = false } = options;
     const deadlineMs = performance.now() + timeoutMs;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
@@ -97,7 +98,7 @@ export class Gateways {
   }
 
   private async runAttempt(exchange: Exchange, attempt: Attempt, request: PreparedRequest, isStreamed: boolean) {
-    const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
+    const path = `/v1/${isStreamed ? "subscriptions" : "requests"}?group=${request.group}`;
     await exchange.postRequest(attempt.gateway, path, request.body);
     const response = (isStreamed ? await exchange.readFrame() : await exchange.readBody()) ?? new Uint8Array();
     await followHandovers(this.options.clusterKeys, request.group, response, attempt);

@@ -29,6 +29,13 @@ export type RejectionReason = (typeof REJECTION_REASONS)[number];
 export type FailureReason = (typeof FAILURE_REASONS)[number];
 export type UnknownReason = (typeof UNKNOWN_REASONS)[number];
 
+/** The group to ask about the services whose names have hashes in an inclusive range. */
+export interface Route {
+  group: number;
+  firstHash: bigint;
+  lastHash: bigint;
+}
+
 /** The `RequestOutcome` of docs/protocol.md. `value` is CBOR. */
 export type Outcome =
   | { kind: "replied"; value: Uint8Array }
@@ -36,13 +43,17 @@ export type Outcome =
   | { kind: "failed"; reason: FailureReason; hasCommitted: boolean; message: string }
   | { kind: "expired" }
   | { kind: "pending" }
-  | { kind: "unknown"; reason: UnknownReason };
+  | { kind: "unknown"; reason: UnknownReason }
+  | { kind: "moved"; route: Route };
 
 /** An outcome whose certificate and proof are verified, and the block that certified it. */
 export type CertifiedOutcome = Outcome & { group: number; height: number; timeMs: number };
 
 export function readOutcome(reader: Reader): Outcome {
-  const kind = reader.readVariant(["completed", "expired", "pending", "unknown"] as const);
+  const kind = reader.readVariant(["completed", "expired", "pending", "unknown", "moved"] as const);
+  if (kind === "moved") {
+    return { kind, route: { group: reader.readUint(), firstHash: reader.readUint64(), lastHash: reader.readUint64() } };
+  }
   if (kind === "completed") return readCallOutcome(reader);
   return kind === "unknown" ? { kind, reason: reader.readVariant(UNKNOWN_REASONS) } : { kind };
 }

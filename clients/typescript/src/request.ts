@@ -30,13 +30,17 @@ export interface PreparedRequest {
   readonly body: Uint8Array;
 }
 
-export async function computeSlot(service: string): Promise<number> {
-  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
+export async function computeNameHash(service: string): Promise<bigint> {
+  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
 }
 
+/** Returns the group that hosts `service` until it moves. */
 export async function routeService(keys: ClusterKeys, service: string): Promise<number> {
-  const slot = await computeSlot(service);
-  return keys.groups.findLastIndex((group) => group.first_slot <= slot);
+  return routeHash(keys, await computeNameHash(service));
+}
+
+export function routeHash(keys: ClusterKeys, hash: bigint): number {
+  return keys.groups.findLastIndex((group) => group.first_slot <= hash >> 48n);
 }
 
 /** Encodes an `Update` or `Query` action, or throws a `RangeError` if no replica would accept it. */

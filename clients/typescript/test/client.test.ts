@@ -185,3 +185,24 @@ test("updates run exactly once while the leader is killed", async () => {
   assert.equal(new Set(counts).size, 200);
   assert.equal(await client.query(counter.getCount()), 200n);
 });
+
+test("updates, queries and subscriptions follow a moved service", async () => {
+  const service = new TestServiceCalls(await deployModule("test-service", "dev/moving"));
+  const home = await ssc.routeService(clusterKeys, "dev/moving");
+  const events = (await createClient().subscribe("dev/moving", { decode: (item) => item }))[Symbol.asyncIterator]();
+  const staleRequest = await client.prepareUpdate(service.emitEvents("never", 1, 1));
+  for (const [index, group] of [1 - home, home, 1 - home].entries()) {
+    await cluster.runCommand("service", "move", "dev/moving", `--group=${group}`);
+    assert.equal((await createClient().submit(staleRequest)).kind, "moved");
+    const groups: number[] = [];
+    const onPrepared = (request: ssc.PreparedRequest) => void groups.push(request.group);
+    await client.update(service.emitEvents(`in ${group}`, 1, 1), { onPrepared });
+    await client.update(service.append("line"), { onPrepared });
+    assert.deepEqual(groups, [1 - group, group, group]);
+    assert.equal(await createClient().query(service.getLineCount()), BigInt(index + 2));
+    const event = (await events.next()).value;
+    assert.deepEqual([event?.index, event?.value], [index, `in ${group}`]);
+  }
+  assert.equal((await client.lookup(staleRequest)).kind, "moved");
+  await events.return();
+});

@@ -203,7 +203,7 @@ pub async fn search_group(
 
 async fn run_list(ListArguments { name, limit, request }: ListArguments, printer: Printer) -> Result<ExitStatus> {
     let (client, key) = (request.create_client()?, request.load_key()?);
-    let group = client.get_registry().route_service(&name);
+    let group = client.route_service(&name);
     let build_query = |cursor| DiagnosticQuery::Invocations { service: name.clone(), cursor };
     let result = search_group(&client, &key, group, limit.saturating_add(1), build_query).await?;
     let has_more = result.invocations.len() > limit;

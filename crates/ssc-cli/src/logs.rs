@@ -35,7 +35,7 @@ fn print_entry(printer: Printer, index: u64, LogEntry { time, is_failure, text }
 
 pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, printer: Printer) -> Result<ExitStatus> {
     let (client, key) = (request.create_client()?, request.load_key()?);
-    let group = client.get_registry().route_service(&name);
+    let group = client.route_service(&name);
     let (mut service_id, mut start_index) = (None, 0);
     loop {
         let query = DiagnosticQuery::Log { service: name.clone(), start_index };

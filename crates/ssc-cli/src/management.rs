@@ -3,6 +3,7 @@
 pub mod deploy;
 mod export;
 pub mod module;
+pub mod moves;
 pub mod service;
 
 use anyhow::Result;
@@ -13,9 +14,9 @@ use crate::output::{ExitStatus, Printer, print_error};
 
 /// Returns the exit code that `docs/cli.md` gives to the request which caused `error`.
 fn get_exit_status(error: &ManagementError) -> ExitStatus {
-    use ssc_client::ClientError::{Expired, Unavailable, Unknown};
+    use ssc_client::ClientError::{Expired, Moved, Unavailable, Unknown};
     match error {
-        ManagementError::Reply(ReplyError::Rejected(_)) | ManagementError::Client(Expired { .. }) => {
+        ManagementError::Reply(ReplyError::Rejected(_)) | ManagementError::Client(Expired { .. } | Moved { .. }) => {
             ExitStatus::NotExecuted
         }
         ManagementError::Reply(ReplyError::Failed(_)) => ExitStatus::Failed,

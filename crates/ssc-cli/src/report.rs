@@ -43,6 +43,13 @@ impl Report {
             ClientError::Expired { group } => {
                 Ok(Self { outcome: Outcome::Expired, group, block: None, reference: None, request_id: None })
             }
+            ClientError::Moved { group, next_group } => Ok(Self {
+                outcome: Outcome::Moved { next_group },
+                group,
+                block: None,
+                reference: None,
+                request_id: None,
+            }),
             ClientError::Unknown { group, reference, cause } => {
                 Ok(Self::create_unknown(Reference { group, request: reference }, cause))
             }
@@ -96,6 +103,10 @@ impl Report {
                 (ExitStatus::Failed, format!("failed {effect}: {message}"))
             }
             Outcome::Expired => (ExitStatus::NotExecuted, "the request expired and never ran".into()),
+            Outcome::Moved { next_group } => (
+                ExitStatus::NotExecuted,
+                format!("the request never ran, because its service has moved to group {next_group}"),
+            ),
             Outcome::Pending => (ExitStatus::Unknown, "the request is accepted and has not finished".into()),
             Outcome::Unknown { message } => (ExitStatus::Unknown, format!("the outcome is unknown: {message}")),
         };

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::json::convert_to_cbor;
-use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
+use ssc_client::{CertifiedOutcome, ClientError, PreparedRequest};
 use ssc_types::{
     Action, Bytes, IdempotencyKey, MAX_PAYLOAD_BYTES, MethodCall, MethodName, RequestId, ServiceName, codec,
 };
@@ -63,6 +63,9 @@ pub struct SignArguments {
     /// The file for the encoded request
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// The group of a service that has moved
+    #[arg(long)]
+    group: Option<u16>,
 }
 
 #[derive(Args)]
@@ -96,16 +99,11 @@ impl CallArguments {
     }
 }
 
-/// Submits a request that changes state. An interruption still reports its reference, because it may run.
-async fn submit_request(client: &Client, request: PreparedRequest) -> Result<Report> {
-    report_operation(&Cell::new(Some(identify_request(&request))), client.submit(request)).await
-}
-
 fn identify_request(request: &PreparedRequest) -> (Reference, RequestId) {
     (request.into(), request.get_id())
 }
 
-/// `newest_request` names the newest request of `operation`, once there is one.
+/// `newest_request` names the newest request of `operation`, once there is one. An interruption still reports it.
 async fn report_operation(
     newest_request: &Cell<Option<(Reference, RequestId)>>,
     operation: impl Future<Output = Result<CertifiedOutcome, ClientError>>,
@@ -137,10 +135,11 @@ pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<Ex
     Ok(report_operation(&reference, operation).await?.print(printer, None))
 }
 
-pub fn run_sign(SignArguments { update, output }: SignArguments, printer: Printer) -> Result<ExitStatus> {
+pub fn run_sign(SignArguments { update, output, group }: SignArguments, printer: Printer) -> Result<ExitStatus> {
     let UpdateArguments { call: arguments, idempotency_key } = update;
     let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
-    let (key, group) = (arguments.request.load_key()?, client.get_registry().route_service(&call.service));
+    let (key, group) =
+        (arguments.request.load_key()?, group.map_or(client.route_service(&call.service), ssc_types::GroupId));
     let request = client.prepare_keyed_request(Some(&key), group, Action::Update(call), idempotency_key);
     std::fs::write(&output, codec::encode(request.get_request()))
         .with_context(|| format!("cannot write {}", output.display()))?;
@@ -167,10 +166,10 @@ pub async fn submit_action(
     success_text: &str,
     printer: Printer,
 ) -> Result<ExitStatus> {
-    let client = arguments.create_client()?;
-    let request =
-        client.prepare_request(Some(&arguments.load_key()?), client.get_registry().route_service(service), action);
-    Ok(submit_request(&client, request).await?.print(printer, Some(success_text)))
+    let (client, key, reference) = (arguments.create_client()?, arguments.load_key()?, Cell::new(None));
+    let on_prepared = |request: &PreparedRequest| reference.set(Some(identify_request(request)));
+    let operation = client.run_observed_action(&key, client.route_service(service), action, on_prepared);
+    Ok(report_operation(&reference, operation).await?.print(printer, Some(success_text)))
 }
 
 pub async fn run_lookup(

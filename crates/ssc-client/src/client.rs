@@ -1,6 +1,7 @@
 //! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
 
 mod clock;
+pub(crate) mod routing;
 pub(crate) mod signing;
 pub(crate) mod subscription;
 
@@ -10,7 +11,7 @@ use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
     Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, GroupId,
     MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
-    RequestOutcome, RequestReference, ServerMessage, ServiceName, UnknownReason,
+    RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -36,6 +37,7 @@ struct Shared {
     capacity: Semaphore,
     permit_count: usize,
     clock: clock::ClientClock,
+    routes: std::sync::RwLock<RouteTable>,
 }
 
 impl Client {
@@ -50,7 +52,8 @@ impl Client {
         let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
         let capacity = Semaphore::new(permit_count);
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
-        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock }), None))
+        let routes = RouteTable::from_registry(&registry).into();
+        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock, routes }), None))
     }
 
     /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
@@ -76,7 +79,7 @@ impl Client {
 
     /// Runs a query method as a certified read. Without `key`, its caller is anonymous.
     pub async fn query(&self, key: Option<&SigningKey>, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.0.registry.route_service(&call.service);
+        let group = self.route_service(&call.service);
         self.run_read(key, group, Action::Query(call)).await
     }
 
@@ -116,13 +119,13 @@ impl Client {
         module: Digest,
         argument: Bytes,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.0.registry.route_service(&service);
+        let group = self.route_service(&service);
         self.run_action(key, group, Action::Deploy { service, module, argument }).await
     }
 
     /// Deletes `service` and its state, unless it has queued calls, timers or suspended invocations.
     pub async fn delete(&self, key: &SigningKey, service: ServiceName) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.0.registry.route_service(&service);
+        let group = self.route_service(&service);
         self.run_action(key, group, Action::Delete(service)).await
     }
 
@@ -201,7 +204,7 @@ impl Client {
 
     /// Signs an update for [`Self::submit`].
     pub fn prepare_update(&self, key: &SigningKey, call: MethodCall) -> PreparedRequest {
-        self.prepare_request(Some(key), self.0.registry.route_service(&call.service), Action::Update(call))
+        self.prepare_request(Some(key), self.route_service(&call.service), Action::Update(call))
     }
 
     /// Gives `action` a random nonce and an expiry, and signs it with `key`, for [`Self::submit`].
@@ -244,6 +247,7 @@ impl Client {
         let cause = match outcome {
             RequestOutcome::Completed(outcome) => return Ok(CertifiedOutcome { outcome, group, height, time }),
             RequestOutcome::Expired => return Err(ClientError::Expired { group }),
+            RequestOutcome::Moved(route) => return Err(ClientError::Moved { group, next_group: route.group }),
             RequestOutcome::Pending => "the request is accepted and has not finished".into(),
             RequestOutcome::Unknown(reason) => reason.to_string(),
         };
@@ -268,6 +272,9 @@ impl Client {
         self.send_command(group, Command::Submit(Submission { request, signer, responder, responders }));
         let result = response.await.map_err(build_worker_error)?;
         drop(permit);
+        if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
+            self.learn_route(route);
+        }
         result
     }
 

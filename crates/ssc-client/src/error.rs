@@ -13,6 +13,15 @@ pub enum ClientError {
         /// The group of the request.
         group: GroupId,
     },
+    /// The group certified that it does not host the service, so the request was not executed and never will be. The
+    /// client has learned the route, and a new request is safe.
+    #[error("the request was not executed, because its service has moved from group {group} to group {next_group}")]
+    Moved {
+        /// The group of the request.
+        group: GroupId,
+        /// The group for a new request.
+        next_group: GroupId,
+    },
     /// The group certified that the clock of the client is wrong. The client has corrected it for later requests.
     #[error("the local clock shows {} ms, but the time of group {group} is {} ms; check the clock", .local_time.0, .group_time.0)]
     ClockSkew {

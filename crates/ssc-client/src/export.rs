@@ -45,7 +45,7 @@ impl Client {
                 break outcome.decode_reply()?;
             }
         };
-        let (group, id) = (self.get_registry().route_service(&service), snapshot.id);
+        let (group, id) = (self.route_service(&service), snapshot.id);
         let wasm = self.run_inspection(key, group, Inspection::ReadModule(service.clone(), snapshot.module)).await?;
         let header = ExportHeader { service: service.clone(), snapshot, wasm };
         let mut writer = ExportWriter::start(output, &header)?;

@@ -29,6 +29,7 @@ mod export_file;
 mod files;
 mod history_file;
 mod management;
+mod moves;
 mod request;
 mod rollout;
 mod session;
@@ -39,6 +40,7 @@ mod worker;
 
 pub use cbor::{CborError, build_call, decode_cbor, encode_cbor};
 pub use client::Client;
+pub use client::routing::Hops;
 pub use client::signing::sign_delegation;
 pub use client::subscription::*;
 pub use delegation_file::{DelegationFile, load_delegation};

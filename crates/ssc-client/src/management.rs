@@ -42,7 +42,7 @@ impl Client {
         service: ServiceName,
         command: Command,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.get_registry().route_service(&service);
+        let group = self.route_service(&service);
         self.run_action(key, group, Action::Manage { service, command }).await
     }
 
@@ -64,7 +64,7 @@ impl Client {
         wasm: Bytes,
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.get_registry().route_service(service);
+        let group = self.route_service(service);
         let outcome = self.run_action(key, group, action.clone()).await?;
         if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
             return Ok(outcome);
@@ -92,8 +92,7 @@ impl Client {
         key: &SigningKey,
         service: ServiceName,
     ) -> Result<ServiceDescription, ManagementError> {
-        self.run_inspection(key, self.get_registry().route_service(&service), Inspection::DescribeService(service))
-            .await
+        self.run_inspection(key, self.route_service(&service), Inspection::DescribeService(service)).await
     }
 
     /// Returns, in the order of their names, the services that start with `prefix` and that `key` may manage.
@@ -103,20 +102,33 @@ impl Client {
         prefix: &str,
     ) -> Result<Vec<ServiceDescription>, ManagementError> {
         let list_group = async |group| {
-            let (mut services, mut start) = (Vec::new(), None);
+            let (mut services, mut start, mut checksums) = (Vec::new(), None, std::collections::BTreeSet::new());
             loop {
                 let inspection = Inspection::ListServices { prefix: prefix.into(), start };
                 let page: ServicePage = self.run_inspection(key, group, inspection).await?;
                 services.extend(page.services);
                 start = page.next;
+                checksums.insert(page.host_checksum);
                 if start.is_none() {
-                    return Ok::<_, ManagementError>(services);
+                    return Ok::<_, ManagementError>((services, checksums));
                 }
             }
         };
-        let mut services = try_join_all(self.list_groups().into_iter().map(list_group)).await?.concat();
-        services.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        Ok(services)
+        let mut hops = crate::Hops::default();
+        // A service that is handed off between two pages would be missing or appear twice.
+        while self.wait_for_next_hop(&mut hops).await {
+            let lists = try_join_all(self.list_groups().into_iter().map(list_group)).await?;
+            if lists.iter().flat_map(|(_, checksums)| checksums).fold(0, |sum, checksum| checksum.wrapping_add(sum))
+                == 0
+            {
+                let mut services = Vec::from_iter(lists.into_iter().flat_map(|(services, _)| services));
+                services.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+                return Ok(services);
+            }
+        }
+        Err(ManagementError::Invalid(
+            "the list is incomplete, because services are between two groups; try again".into(),
+        ))
     }
 
     /// Returns the modules of each group, in the order of the groups.

@@ -110,7 +110,9 @@ impl PreparedRequest {
             | Action::Diagnose(_)
             | Action::Abort { .. }
             | Action::Inspect(_)
-            | Action::PinModule { .. } => 0,
+            | Action::PinModule { .. }
+            | Action::PermitMove(_)
+            | Action::StartMove(_) => 0,
         }
     }
 }

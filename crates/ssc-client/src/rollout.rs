@@ -117,9 +117,10 @@ impl Client {
         }
         let mut report = RolloutReport { service_count: services.len(), ..RolloutReport::default() };
         let mut changes = BTreeMap::<GroupId, Vec<Change>>::new();
+        let groups = BTreeMap::from_iter(services.iter().map(|service| (service.name.clone(), service.group)));
         for change in rollout.plan_changes(services)? {
             report.skipped_count += 1;
-            changes.entry(self.get_registry().route_service(&change.0)).or_default().push(change);
+            changes.entry(groups[&change.0]).or_default().push(change);
         }
         let groups = changes.into_values().map(|changes| self.apply_changes(key, rollout, changes, is_forced));
         for (name, result) in join_all(groups).await.into_iter().flatten() {

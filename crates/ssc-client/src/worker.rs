@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ssc_transport::{Endpoint, EndpointSettings, Remote, TransportError, Waker};
 use ssc_types::{GroupId, Registry, ReplicaId};
+use tokio::sync::oneshot;
 
 use crate::ClientSettings;
 use crate::session::{Session, StatusRequest, Submission};
@@ -24,6 +25,8 @@ const ROUNDS_PER_WRITE_INTERVAL: u32 = 4;
 pub(crate) enum Command {
     Submit(Submission),
     GetStatus(ReplicaId, Box<StatusRequest>),
+    /// Closes the channel at this time.
+    DropAt(Instant, oneshot::Sender<()>),
 }
 
 /// The commands for one thread. The permits of the client bound their number.
@@ -58,6 +61,7 @@ impl WorkerHandle {
             endpoint,
             inbox,
             sessions: foldhash::HashMap::default(),
+            sleepers: Vec::new(),
         };
         std::thread::Builder::new().name("ssc-client".into()).spawn(move || {
             if let Err(error) = worker.run() {
@@ -107,6 +111,7 @@ struct Worker {
     endpoint: Endpoint,
     inbox: Arc<Mutex<Inbox>>,
     sessions: foldhash::HashMap<GroupId, Session>,
+    sleepers: Vec<(Instant, oneshot::Sender<()>)>,
 }
 
 impl Worker {
@@ -155,6 +160,8 @@ impl Worker {
                 self.sessions.values().map(Session::get_operation_count).sum::<usize>() >= COALESCING_OPERATION_COUNT;
             let sessions = self.sessions.values_mut();
             deadline = sessions.filter_map(|session| session.advance(now, &mut self.endpoint, is_busy)).min();
+            self.sleepers.retain(|(time, _)| *time > now);
+            deadline = self.sleepers.iter().map(|(time, _)| *time).chain(deadline).min();
             self.endpoint.flush();
             if is_busy && !self.endpoint.has_pending_work() {
                 std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
@@ -171,15 +178,15 @@ impl Worker {
     }
 
     fn handle_command(&mut self, now: Instant, command: Command) {
-        let group = match &command {
-            Command::Submit(submission) => submission.request.get_group(),
-            Command::GetStatus(replica, _) => replica.group,
-        };
-        let create_session = || Session::new(self.registry.clone(), self.settings.clone(), group, now);
-        let session = self.sessions.entry(group).or_insert_with(create_session);
+        let create_session = |group: &GroupId| Session::new(self.registry.clone(), self.settings.clone(), *group, now);
         match command {
-            Command::Submit(submission) => session.push_submission(submission),
+            Command::DropAt(time, responder) => self.sleepers.push((time, responder)),
+            Command::Submit(submission) => {
+                let session = self.sessions.entry(submission.request.get_group()).or_insert_with_key(create_session);
+                session.push_submission(submission);
+            }
             Command::GetStatus(replica, request) => {
+                let session = self.sessions.entry(replica.group).or_insert_with_key(create_session);
                 session.request_status(now, &mut self.endpoint, replica.member.into(), *request);
             }
         }

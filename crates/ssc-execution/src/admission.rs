@@ -45,7 +45,7 @@ impl<'a> Admission<'a> {
         request: &'a Request,
     ) -> Result<(), StateError> {
         // An invalid request is invalid in every block, so its rejection needs no record.
-        if let Err(error) = validate_request(context.registry, context.group, request) {
+        if let Err(error) = validate_request(request) {
             let outcome = build_rejection(RejectionReason::InvalidRequest, error.to_string());
             let outcome = match request.action {
                 // Any other outcome would be read as that of the request which the lookup names.
@@ -61,6 +61,12 @@ impl<'a> Admission<'a> {
             && (request.action.is_read() || context.state.requests.find_completion(context.tree, &origin)?.is_none())
         {
             context.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
+            return Ok(());
+        }
+        if request.action.is_read()
+            && let Some(route) = context.find_foreign_route(&request.action)
+        {
+            context.output.replies.push_reply(&origin, RequestOutcome::Moved(route));
             return Ok(());
         }
         if let Action::Diagnose(_) = request.action {
@@ -102,6 +108,10 @@ fn accept_request(
         context.withdraw_request(&origin);
         return Ok(());
     }
+    if let Some(route) = context.find_foreign_route(&request.action) {
+        context.complete_moved_request(&origin, route);
+        return Ok(());
+    }
     let (service, operation, argument) = match &request.action {
         Action::Update(call) => {
             let operation = match request.get_idempotency_key() {
@@ -116,6 +126,11 @@ fn accept_request(
         Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
         Action::PinModule { module, namespace, is_pinned } => {
             let outcome = context.pin_module(sender, module, namespace, *is_pinned)?;
+            context.complete_request(&origin, outcome);
+            return Ok(());
+        }
+        Action::PermitMove(_) | Action::StartMove(_) => {
+            let outcome = context.run_move_action(sender, &request.action);
             context.complete_request(&origin, outcome);
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use ssc_messaging::CreditWaiter;
 use ssc_runtime::Handle;
-use ssc_types::StateWrite;
+use ssc_types::{StateError, StateWrite};
 
 use crate::context::BlockContext;
 use crate::cost::CALL_FUEL;
@@ -15,7 +15,7 @@ use crate::waits::Timer;
 
 impl BlockContext<'_> {
     /// Writes the storage, sets the timers and sends the calls of `transaction`. Returns the updated service record.
-    pub fn commit_effects(&mut self, transaction: &mut TransactionState) -> Service {
+    pub fn commit_effects(&mut self, transaction: &mut TransactionState) -> Result<Service, StateError> {
         let TransactionState { name, mut service, key, depth, ref mut effects, .. } = *transaction;
         let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
@@ -23,7 +23,7 @@ impl BlockContext<'_> {
         service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
         self.state.service_states.commit_writes(&effects.storage);
         if effects.has_only_storage_effects() {
-            return service;
+            return Ok(service);
         }
         let effects = std::mem::take(effects);
 
@@ -41,13 +41,15 @@ impl BlockContext<'_> {
             let invocation = if is_one_way { one_way_key } else { key };
             let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
             let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };
-            if callee.group == self.group {
+            if self.state.moves.has_holds() {
+                self.dispatch_call(callee_name, call, Some(callee.group))?;
+            } else if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));
             } else {
                 self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call);
             }
         }
-        service
+        Ok(service)
     }
 
     /// Returns the credits of `transaction`, and removes its slots, which are those after `last_old_handle`.

@@ -1,7 +1,7 @@
 //! What the transactions of one block read and write. [`crate::phases`] drives them.
 
 use ssc_store::StateTree;
-use ssc_types::{CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Timestamp, UnknownReason};
+use ssc_types::{CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Route, Timestamp, UnknownReason};
 
 use crate::group_state::GroupState;
 use crate::modules::ModuleCache;
@@ -53,6 +53,12 @@ impl BlockContext<'_> {
     pub fn withdraw_request(&mut self, origin: &RequestOrigin) {
         self.state.requests.remove_request(origin);
         self.answer_overloaded(origin);
+    }
+
+    /// Records that an accepted request will never run, because this group does not host its service, and adds its leaf.
+    pub fn complete_moved_request(&mut self, origin: &RequestOrigin, route: Route) {
+        self.state.requests.record_route(origin, route);
+        self.output.replies.push_reply(origin, RequestOutcome::Moved(route));
     }
 
     /// Records the outcome of an accepted request and adds its leaf.

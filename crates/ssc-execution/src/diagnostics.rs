@@ -102,7 +102,7 @@ fn run_diagnostic_query(
     query: &DiagnosticQuery,
     visited_bytes: &mut usize,
 ) -> Result<CallOutcome, StateError> {
-    let mut service_id = 0;
+    let (mut service_id, mut public_id) = (0, 0);
     if let Some(name) = query.get_service() {
         if !context.may_manage(&Caller::User(*sender), name)? {
             return Ok(reject_unauthorized(&Caller::User(*sender), name));
@@ -110,11 +110,11 @@ fn run_diagnostic_query(
         let Some(service) = context.state.services.find_service(context.tree, name)? else {
             return Ok(reject_missing_service(name));
         };
-        service_id = service.id;
+        (service_id, public_id) = (service.id, service.get_public_id());
     }
     let (origins, start, end, cursor) = match query {
         DiagnosticQuery::Log { start_index, .. } => {
-            let page = context.read_log(service_id, *start_index)?;
+            let page = ssc_types::LogPage { service_id: public_id, ..context.read_log(service_id, *start_index)? };
             let reply = codec::encode(&page);
             *visited_bytes += reply.len() + page.entries.len() * RECORD_COST_BYTES;
             return Ok(CallOutcome::Replied(reply));

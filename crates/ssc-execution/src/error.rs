@@ -1,7 +1,7 @@
 //! Errors of execution and of request validation.
 
 use ssc_runtime::RuntimeError;
-use ssc_types::{GroupId, ServiceName, StateError};
+use ssc_types::StateError;
 
 /// A local failure. The block is rolled back, and no service observes the failure.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,15 +55,5 @@ pub enum RequestError {
         actual_bytes: usize,
         /// The limit.
         max_bytes: usize,
-    },
-    /// Another group hosts the service.
-    #[error("service {service} belongs to group {host_group}, not to group {group}")]
-    WrongGroup {
-        /// The service.
-        service: ServiceName,
-        /// The group that hosts it.
-        host_group: GroupId,
-        /// The group that received the request.
-        group: GroupId,
     },
 }

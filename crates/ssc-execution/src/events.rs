@@ -28,6 +28,7 @@ const ADMITTING_REPLY: &[u8] = &[0xf5];
 
 /// The part of a service record that describes its events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedEventHead", into = "EncodedEventHead")]
 pub struct EventHead {
     pub next_index: EventIndex,
     pub revocation_count: u64,
@@ -37,6 +38,32 @@ pub struct EventHead {
     pub usage: RingUsage,
     /// The expiry of the newest event.
     last_expiry: Timestamp,
+    /// The ID of the service in the group that created it, or 0 if it has never moved.
+    original_service_id: u64,
+}
+
+/// The third field is twice the original service ID, plus 1 if the service has been subscribed.
+type EncodedEventHead = (EventIndex, u64, u64, RingUsage, Timestamp);
+
+impl From<EventHead> for EncodedEventHead {
+    fn from(head: EventHead) -> Self {
+        let bits = head.original_service_id << 1 | u64::from(head.has_been_subscribed);
+        (head.next_index, head.revocation_count, bits, head.usage, head.last_expiry)
+    }
+}
+
+impl From<EncodedEventHead> for EventHead {
+    fn from((next_index, revocation_count, bits, usage, last_expiry): EncodedEventHead) -> Self {
+        let (has_been_subscribed, original_service_id) = (bits & 1 == 1, bits >> 1);
+        Self { next_index, revocation_count, has_been_subscribed, usage, last_expiry, original_service_id }
+    }
+}
+
+impl Service {
+    /// Returns the ID by which clients tell the service from others of its name. A move does not change it.
+    pub fn get_public_id(&self) -> u64 {
+        if self.events.original_service_id == 0 { self.id } else { self.events.original_service_id }
+    }
 }
 
 /// What one transaction does to the events of its service.
@@ -125,7 +152,8 @@ impl BlockEvents {
 }
 
 fn create_batch(service: &Service, first_index: EventIndex) -> EventBatch {
-    let generation = EventGeneration { service_id: service.id, revocation_count: service.events.revocation_count };
+    let generation =
+        EventGeneration { service_id: service.get_public_id(), revocation_count: service.events.revocation_count };
     EventBatch { generation, first_index, events: Vec::new() }
 }
 
@@ -177,6 +205,16 @@ impl BlockContext<'_> {
         service.events.next_index = head.next_event_index;
         service.events.has_been_subscribed = head.has_been_subscribed;
         service.events.last_expiry = self.compute_event_expiry();
+    }
+
+    /// Returns the head with which a service continues in this group. Its previous group has ended its leases.
+    pub fn continue_events(&self, previous: &Service) -> EventHead {
+        EventHead {
+            revocation_count: previous.events.revocation_count + 1,
+            last_expiry: self.compute_event_expiry(),
+            original_service_id: previous.get_public_id(),
+            ..previous.events
+        }
     }
 
     /// Stores an event that the usage of the staged `service` already counts.

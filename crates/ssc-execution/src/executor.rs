@@ -102,6 +102,11 @@ impl Executor {
         &self.history
     }
 
+    /// Returns the routes after the newest executed block, unless a rollback could not read the state.
+    pub fn get_routes(&self) -> Option<&Arc<ssc_types::RouteTable>> {
+        self.state.as_ref().map(|state| &state.moves.routes)
+    }
+
     /// Returns the key generation that is in progress after the newest executed block.
     pub fn get_key_generation(&self) -> Option<Arc<crate::KeyGenerationAttempt>> {
         self.state.as_ref()?.key_generations.attempt.clone()

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, Limits, Registry, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp};
+use ssc_types::{
+    GroupId, Limits, Registry, RouteTable, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp,
+};
 
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
@@ -87,6 +89,7 @@ pub struct GroupState {
     pub waiters: CreditWaiters,
     pub streams: Streams,
     pub outbox: Outbox,
+    pub moves: crate::moving::Moves,
     /// All that guests write. The other fields are the ledgers of the group.
     pub service_states: ServiceStates,
     #[cfg(feature = "injection")]
@@ -136,11 +139,12 @@ impl GroupState {
             #[cfg(feature = "injection")]
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
+            moves: crate::moving::Moves::load(registry, tree)?,
         })
     }
 
     /// Returns the parts that a running guest can reach.
-    pub fn split_for_guest(&mut self) -> (&mut ServiceStates, CallLedgers<'_>) {
+    pub fn split_for_guest(&mut self) -> (&mut ServiceStates, CallLedgers<'_>, &RouteTable) {
         let ledgers = CallLedgers {
             credits: &mut self.credits,
             waiters: &self.waiters,
@@ -148,7 +152,7 @@ impl GroupState {
             #[cfg(feature = "injection")]
             injections: self.injections.as_ref(),
         };
-        (&mut self.service_states, ledgers)
+        (&mut self.service_states, ledgers, &self.moves.routes)
     }
 
     /// Writes everything that the block changed, except for the streams.
@@ -199,6 +203,7 @@ impl GroupState {
             counters.first_timer.map(|timer| timer.due_time),
             self.waiters.get_next_deadline(),
             self.streams.get_next_ack_deadline(),
+            self.moves.get_next_work_time(),
         ]
         .into_iter()
         .flatten()

@@ -16,7 +16,7 @@ impl BlockContext<'_> {
         transaction: &mut TransactionState,
     ) -> Result<Transaction, ExecutionError> {
         let last_old_handle = transaction.slots.last_handle;
-        let (service_states, mut ledgers) = self.state.split_for_guest();
+        let (service_states, mut ledgers, _) = self.state.split_for_guest();
         service_states.activate_service(self.tree, transaction.service.id)?;
         if let Some(speculation) = service_states.take_speculation() {
             if let Some(result) = speculation.adopt_result(module_id, entry, transaction, &mut ledgers) {
@@ -39,10 +39,10 @@ impl BlockContext<'_> {
     ) -> Result<Transaction, ExecutionError> {
         let Self { registry, time, tree, state, modules, .. } = self;
         let (last_old_handle, timer_time) = (transaction.slots.last_handle, state.clock.timer_time);
-        let (service_states, ledgers) = state.split_for_guest();
+        let (service_states, ledgers, routes) = state.split_for_guest();
         service_states.activate_service(tree, transaction.service.id)?;
         let (runtime, module) = modules.load_module(*tree, module_id)?;
-        let block = BlockView { registry, time: *time, timer_time, tree: TreeAccess(Some(tree)) };
+        let block = BlockView { registry, routes, time: *time, timer_time, tree: TreeAccess(Some(tree)) };
         let storage = service_states.begin_transaction(&block.tree, &transaction.service)?;
         let mut host = TransactionHost { block, storage, ledgers: Some(ledgers), transaction };
         let result = host.run_entry((runtime, module), entry, fuel_limit)?;

@@ -17,8 +17,8 @@ use ssc_runtime::{
 };
 use ssc_store::StateTree;
 use ssc_types::{
-    Bytes, Caller, Direction, FailureReason, GroupId, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, ScanVisitor,
-    ServiceName, StateError, StateRead, Timestamp,
+    Bytes, Caller, Direction, FailureReason, GroupId, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, RouteTable,
+    ScanVisitor, ServiceName, StateError, StateRead, Timestamp,
 };
 
 use crate::error_reports::Refusals;
@@ -125,7 +125,8 @@ pub struct TransactionState<'a> {
     pub depth: u32,
     pub argument: &'a [u8],
     pub slots: &'a mut Slots,
-    pub reservations: BTreeMap<Callee, Reservation>,
+    /// By the hash of the callee, whose group may change during the wait.
+    pub reservations: BTreeMap<u64, Reservation>,
     pub effects: Effects,
 }
 
@@ -149,6 +150,7 @@ impl<'a> TransactionState<'a> {
 #[derive(Clone, Copy)]
 pub struct BlockView<'a> {
     pub registry: &'a Registry,
+    pub routes: &'a RouteTable,
     pub time: Timestamp,
     pub timer_time: Timestamp,
     pub tree: TreeAccess<'a>,
@@ -287,9 +289,9 @@ impl TransactionHost<'_, '_> {
             return Err(Refusal::LimitExceeded);
         }
         self.check_handle_limit(if is_one_way { &transaction.effects.one_way_slots } else { transaction.slots })?;
-        let callee = Callee::resolve(self.block.registry, &service);
+        let callee = Callee::resolve(self.block.routes, &service);
         let bytes = compute_task_bytes(argument.len());
-        if let Some(reservation) = self.transaction.reservations.get_mut(&callee)
+        if let Some(reservation) = self.transaction.reservations.get_mut(&callee.name_hash)
             && reservation.call_count > 0
             && reservation.bytes >= u64::from(bytes)
         {
@@ -326,7 +328,7 @@ impl TransactionHost<'_, '_> {
             return Err(Refusal::ArgumentTooLarge);
         }
         self.check_handle_limit(self.transaction.slots)?;
-        let callee = Callee::resolve(self.block.registry, service);
+        let callee = Callee::resolve(self.block.routes, service);
         let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Err(Refusal::NoCredit)) };
         let effects = &mut self.transaction.effects;
         let (total_count, callee_count) = ledgers.waiters.count_waiters(callee);
@@ -448,8 +450,9 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         self.transaction.effects.depends_on_block.set(true);
-        let callee = Callee::resolve(self.block.registry, service);
-        let reserved_count = self.transaction.reservations.get(&callee).map_or(0, |reservation| reservation.call_count);
+        let callee = Callee::resolve(self.block.routes, service);
+        let reserved_count =
+            self.transaction.reservations.get(&callee.name_hash).map_or(0, |reservation| reservation.call_count);
         let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Ok(1)) };
         let available_count = ledgers.count_credits(callee, self.transaction.service.id).unwrap_or(0);
         Ok(available_count.max(reserved_count).min(MAX_HANDLE.into()) as u32)

@@ -8,6 +8,7 @@
 //! leaves the queue, so it always belongs to the state on which that update would run.
 
 mod device;
+mod moving;
 mod pace;
 mod quota;
 mod transfer;
@@ -19,6 +20,7 @@ use ssc_types::{
 };
 
 use self::device::build_withheld_outcome;
+pub use self::moving::{MovedKeyTotals, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
 use crate::ExecutionError;
 use crate::context::BlockContext;

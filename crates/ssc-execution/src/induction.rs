@@ -8,6 +8,7 @@ use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
 use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::invocation::SlotState;
+use crate::moving::MOVE_MESSAGE_TAG;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, Task};
 use crate::wire::{Incoming, MessageReader};
@@ -26,6 +27,10 @@ impl BlockContext<'_> {
         };
         let mut verified_caller = None;
         for message in messages {
+            if message.first() == Some(&MOVE_MESSAGE_TAG) {
+                self.induct_move_message(source, &message)?;
+                continue;
+            }
             for incoming in MessageReader::new(source, &message) {
                 self.output.statistics.inducted_message_count += 1;
                 match incoming {
@@ -35,7 +40,9 @@ impl BlockContext<'_> {
                     Incoming::Call { callee, mut call } => {
                         call.origin.generation = slice.head.continuity.generation;
                         if verified_caller.as_ref() != Some(&call.caller) {
-                            if self.registry.route_service(&call.caller) != source {
+                            if self.state.moves.routes.route_service(&call.caller) == source {
+                                verified_caller = Some(call.caller.clone());
+                            } else if !self.may_send_call(source, &call.caller, &callee) {
                                 let message = format!("caller {} does not belong to group {source}", call.caller);
                                 self.send_response(
                                     call.origin,
@@ -43,9 +50,12 @@ impl BlockContext<'_> {
                                 )?;
                                 continue;
                             }
-                            verified_caller = Some(call.caller.clone());
                         }
-                        self.state.scheduler.push_task(&callee, Task::Call(call));
+                        if self.state.moves.may_divert_calls() {
+                            self.dispatch_call(callee, call, None)?;
+                        } else {
+                            self.state.scheduler.push_task(&callee, Task::Call(call));
+                        }
                     }
                 }
             }
@@ -61,7 +71,10 @@ impl BlockContext<'_> {
                 if origin.holds_idempotency_key {
                     self.complete_idempotency_key(&origin, &outcome)?;
                 }
-                self.complete_request(&origin, outcome);
+                match self.take_foreign_request(&origin.id) {
+                    Some(relay) => self.send_response(relay, outcome)?,
+                    None => self.complete_request(&origin, outcome),
+                }
             }
             Origin::Call(origin) => self.send_response(origin, outcome)?,
             Origin::Timer => {}
@@ -94,7 +107,9 @@ impl BlockContext<'_> {
         handle: Handle,
         outcome: CallOutcome,
     ) -> Result<Option<Callee>, StateError> {
-        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else { return Ok(None) };
+        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
+            return self.relay_response(source, key, handle, outcome).map(|()| None);
+        };
         let Some(slot) = invocation.slots.find_slot(handle) else { return Ok(None) };
         let SlotState::Call { callee, bytes } = slot.state else { return Ok(None) };
         if callee.group != source {

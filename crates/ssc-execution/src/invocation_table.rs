@@ -264,6 +264,15 @@ impl InvocationTable {
         Ok(self.cache.remove(&key))
     }
 
+    /// Deletes the base record and the deltas of an invocation, whatever its slots hold.
+    pub fn remove_invocation(&mut self, state: &mut impl StateWrite, key: InvocationKey) -> Result<(), StateError> {
+        if let Some(mut entry) = self.take_suspended(state, key)?.or_else(|| self.cache.remove(&key)) {
+            (entry.invocation.suspension, entry.invocation.slots) = Default::default();
+            self.put_entry(state, key, entry);
+        }
+        Ok(())
+    }
+
     /// Inserts a new or changed invocation, or deletes its records if it is finished.
     pub fn put_entry(&mut self, state: &mut impl StateWrite, key: InvocationKey, mut entry: Box<InvocationEntry>) {
         if entry.invocation.is_finished() {

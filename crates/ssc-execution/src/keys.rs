@@ -95,6 +95,32 @@ pub enum Table {
     Controlled = 0x57,
     /// Service ID → what the events of a deleted service count against the capacity, until they are erased.
     DeletedEventBytes = 0x58,
+    /// First name hash → group. It is empty until a route has changed.
+    Route = 0x60,
+    /// Sequence → calls that wait for a fence.
+    Hold = 0x61,
+    /// Hash of the callee, sequence → a held call.
+    HeldCall = 0x62,
+    /// Group, service ID, invocation ID, handle → where the response from that group goes.
+    Relay = 0x63,
+    /// Request ID → that ID and the relay for the outcome of a request that another group has accepted.
+    ForeignRequest = 0x64,
+    /// The groups to which each group moves names.
+    Trust = 0x65,
+    /// Group, sequence → a part of an incomplete message of a move.
+    Fragment = 0x66,
+    /// First and last name hash → nothing, while those names may move to this group.
+    MovePermit = 0x67,
+    /// Move ID → an unfinished move out of this group.
+    OutgoingMove = 0x48,
+    /// Move ID → the services of its current batch.
+    MoveMembers = 0x49,
+    /// Move ID → its last status.
+    EndedMove = 0x4a,
+    /// Source, batch ID → a batch that moves to this group.
+    IncomingBatch = 0x4b,
+    /// Source, batch ID, service ID in the source → the ID and the size of what is staged for that service.
+    StagedService = 0x4c,
 }
 
 impl Table {

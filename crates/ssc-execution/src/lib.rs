@@ -51,6 +51,7 @@ mod keys;
 mod lane;
 mod management;
 mod modules;
+mod moving;
 mod phases;
 mod prefetch;
 mod preload;

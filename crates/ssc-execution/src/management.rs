@@ -9,6 +9,7 @@ mod export;
 mod import;
 mod inspection;
 mod module_store;
+mod moving;
 mod retention;
 mod schema;
 mod timer_check;
@@ -21,6 +22,7 @@ use ssc_types::{
 
 use self::deployment::Deployment;
 use self::import::Replacement;
+pub use self::moving::{MovedModule, MovedRecords};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
@@ -98,7 +100,7 @@ fn build_command_error(reason: RejectionReason, message: String) -> CommandError
     CommandError::Outcome(build_rejection(reason, message))
 }
 
-fn build_reply(value: &impl Serialize) -> CallOutcome {
+pub fn build_reply(value: &impl Serialize) -> CallOutcome {
     CallOutcome::Replied(ssc_value::cbor::encode(value).into())
 }
 
@@ -297,7 +299,14 @@ impl BlockContext<'_> {
     /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
     fn delete_service(&mut self, name: &ServiceName) -> CommandResult {
         let service = self.require_service(name)?;
-        let metadata = self.read_metadata(&service)?;
+        self.remove_service(name, &service)?;
+        self.state.scheduler.set_paused(name, false);
+        Ok(SUCCESS)
+    }
+
+    /// Removes the records of a service that is deleted or has moved, and starts to erase its state.
+    pub fn remove_service(&mut self, name: &ServiceName, service: &Service) -> Result<(), StateError> {
+        let metadata = self.read_metadata(service)?;
         self.add_group_bytes(-metadata.measure_records());
         let Metadata { controllers, previous_module_id, .. } = metadata;
         self.index_controllers(name, &controllers, false);
@@ -307,10 +316,9 @@ impl BlockContext<'_> {
         self.tree.delete(&Table::Metadata.build_key(&[service.id]));
         self.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
         self.state.services.set_service(name, None);
-        self.state.scheduler.set_paused(name, false);
-        self.output.events.end_subscriptions(name, service);
-        self.start_reclaiming(&service);
-        Ok(SUCCESS)
+        self.output.events.end_subscriptions(name, *service);
+        self.start_reclaiming(service);
+        Ok(())
     }
 
     fn require_service(&mut self, name: &ServiceName) -> CommandResult<Service> {
@@ -325,7 +333,7 @@ impl BlockContext<'_> {
         }
     }
 
-    fn allocate_service(&mut self, module_id: u64) -> Service {
+    pub fn allocate_service(&mut self, module_id: u64) -> Service {
         self.state.counters.last_service_id += 1;
         Service { id: self.state.counters.last_service_id, module_id, ..Service::default() }
     }

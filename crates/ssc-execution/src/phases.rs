@@ -23,7 +23,9 @@ pub fn execute_payloads(
     context.apply_disk_reports(payloads);
     let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
     context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
-    context.repair_streams(payloads)?;
+    if !context.repair_streams(payloads)? {
+        context.advance_moves()?;
+    }
     for slice in payloads.iter().flat_map(|payload| &payload.slices) {
         context.induct_slice(slice)?;
     }
@@ -46,7 +48,9 @@ pub fn execute_payloads(
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
+    context.answer_move_peers();
     context.state.write_changes(context.tree, context.limits);
+    context.mirror_writes()?;
     answer_diagnostic_queries(context, admission.diagnostic_queries)?;
     context.state.requests.write_changes(context.tree)?;
     context.state.requests.usage.finish_block(context.tree);

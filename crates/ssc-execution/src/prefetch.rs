@@ -75,7 +75,7 @@ pub fn prefetch_state<'a>(context: &mut BlockContext, reads: impl Iterator<Item 
             }
         }
         context.tree.finish_prefetch();
-        next_probes.retain(|probe| context.registry.route_service(&probe.call.service) == context.group);
+        next_probes.retain(|probe| context.state.moves.routes.route_service(&probe.call.service) == context.group);
         probes = next_probes;
     }
 }
@@ -94,7 +94,13 @@ fn run_probe(
     };
     let (runtime, module) = modules.load_module(*tree, service.module_id)?;
     let Some(method) = module.find_method(probe.call.method.as_str()) else { return Ok(true) };
-    let block = BlockView { registry, time: *time, timer_time: state.clock.timer_time, tree: TreeAccess(Some(tree)) };
+    let block = BlockView {
+        registry,
+        routes: &state.moves.routes,
+        time: *time,
+        timer_time: state.clock.timer_time,
+        tree: TreeAccess(Some(tree)),
+    };
     let (MethodCall { service: name, argument, .. }, mut slots) = (&probe.call, Slots::default());
     let transaction = &mut TransactionState::new(name, service, &probe.caller, argument, &mut slots);
     let result = state.service_states.probe_storage(&block.tree, &service, |storage| {

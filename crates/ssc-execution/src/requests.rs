@@ -6,8 +6,8 @@ mod replies;
 mod usage;
 
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, CallOutcome, GroupId, MAX_INSPECTION_BYTES, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
-    MAX_SERVICE_NAME_BYTES, Registry, Rejection, RejectionReason, Request, SubscriptionRequest, codec,
+    AUTHORIZATION_METHOD, Action, CallOutcome, MAX_INSPECTION_BYTES, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_SERVICE_NAME_BYTES, Rejection, RejectionReason, Request, SubscriptionRequest, codec,
 };
 
 pub use self::ledger::RequestLedger;
@@ -19,7 +19,7 @@ use crate::delegation::check_delegation;
 pub const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
 
 /// Checks all that does not depend on state or time, except for the signature itself.
-pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) -> Result<(), RequestError> {
+pub fn validate_request(request: &Request) -> Result<(), RequestError> {
     if request.authentication.is_none() && request.action.get_query().is_none() {
         return Err(RequestError::MissingSignature);
     }
@@ -29,41 +29,26 @@ pub fn validate_request(registry: &Registry, group: GroupId, request: &Request) 
     if request.get_idempotency_key().is_some() && !matches!(request.action, Action::Update(_)) {
         return Err(RequestError::MisplacedIdempotencyKey);
     }
-    let (service, subject, actual_bytes, max_bytes) = match &request.action {
+    let (subject, actual_bytes, max_bytes) = match &request.action {
         Action::Subscribe(subscription) if subscription.authorization.method.as_str() != AUTHORIZATION_METHOD => {
             return Err(RequestError::WrongAuthorizationMethod);
         }
         Action::Update(call)
         | Action::Query(call)
         | Action::Subscribe(SubscriptionRequest { authorization: call, .. }) => {
-            (Some(&call.service), "argument", call.argument.len(), MAX_PAYLOAD_BYTES)
+            ("argument", call.argument.len(), MAX_PAYLOAD_BYTES)
         }
-        Action::Deploy { service, argument, .. } => (Some(service), "argument", argument.len(), MAX_PAYLOAD_BYTES),
-        Action::Delete(service) | Action::Abort { service, .. } => (Some(service), "argument", 0, 0),
-        Action::Diagnose(query) => {
-            let (subject, actual_bytes, max_bytes) = query.find_oversized_parameter().unwrap_or_default();
-            (query.get_service(), subject, actual_bytes, max_bytes)
+        Action::Deploy { argument, .. } => ("argument", argument.len(), MAX_PAYLOAD_BYTES),
+        Action::Diagnose(query) => query.find_oversized_parameter().unwrap_or_default(),
+        Action::UploadModule(wasm) => ("module", wasm.len(), MAX_MODULE_BYTES),
+        Action::Manage { command, .. } => command.measure_size(),
+        Action::Inspect(inspection) => ("inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES),
+        Action::PinModule { namespace, .. } => ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
+        Action::Lookup(_) | Action::Delete(_) | Action::Abort { .. } | Action::PermitMove(_) | Action::StartMove(_) => {
+            return Ok(());
         }
-        Action::UploadModule(wasm) => (None, "module", wasm.len(), MAX_MODULE_BYTES),
-        Action::Manage { service, command } => {
-            let (subject, actual_bytes, max_bytes) = command.measure_size();
-            (Some(service), subject, actual_bytes, max_bytes)
-        }
-        Action::Inspect(inspection) => {
-            (inspection.get_service(), "inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES)
-        }
-        Action::PinModule { namespace, .. } => (None, "namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
-        Action::Lookup(_) => return Ok(()),
     };
-    if actual_bytes > max_bytes {
-        return Err(RequestError::TooLarge { subject, actual_bytes, max_bytes });
-    }
-    match service.map(|service| (service, registry.route_service(service))) {
-        Some((service, host_group)) if host_group != group => {
-            Err(RequestError::WrongGroup { service: service.clone(), host_group, group })
-        }
-        _ => Ok(()),
-    }
+    if actual_bytes > max_bytes { Err(RequestError::TooLarge { subject, actual_bytes, max_bytes }) } else { Ok(()) }
 }
 
 pub fn build_rejection(reason: RejectionReason, message: String) -> CallOutcome {

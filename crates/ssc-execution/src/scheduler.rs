@@ -23,6 +23,7 @@
 //! A queue that is created and emptied within one block is never stored.
 
 mod lending;
+mod moving;
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -122,8 +123,10 @@ impl QueueRecord {
         if self.lanes.first()?.id == LaneId::Resumes && has_task(0) {
             return Some(0);
         }
+        let ends_sealed = |lanes: &[Lane]| lanes.last().is_some_and(|lane| lane.id.is_sealed());
         let is_runnable = |&index: &usize| match self.lanes[index].id {
-            LaneId::Calls(group) => !self.is_paused && !is_blocked(group),
+            LaneId::Calls(group) => !self.is_paused && !is_blocked(group) && !ends_sealed(&self.lanes),
+            LaneId::SealedCalls(_) => !self.is_paused && !ends_sealed(&self.lanes[..index]),
             LaneId::Timers => !self.is_paused,
             LaneId::Resumes | LaneId::Requests => true,
         };

@@ -69,6 +69,11 @@ impl BlockContext<'_> {
         Ok(read_record(self.tree, &Table::Log.build_key(&[service_id]))?.unwrap_or_default())
     }
 
+    /// Returns what the log of a service counts against the capacity.
+    pub fn measure_log(&self, service_id: u64) -> Result<u64, StateError> {
+        Ok(self.read_log_head(service_id)?.usage.get_bytes())
+    }
+
     /// Appends `buffer` to the log of a service that exists, and returns the fuel of the writes.
     ///
     /// The lines are dropped if they exceed the headroom of the capacity, so a log never fails a transaction.

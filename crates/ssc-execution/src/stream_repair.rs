@@ -17,9 +17,10 @@ use crate::transaction::build_failure;
 
 impl BlockContext<'_> {
     /// Applies the repairs that the records of this block have added to the registry. It precedes all other steps.
-    pub fn repair_streams(&mut self, payloads: &[&Payload]) -> Result<(), StateError> {
+    /// Returns whether there was one.
+    pub fn repair_streams(&mut self, payloads: &[&Payload]) -> Result<bool, StateError> {
         if payloads.iter().all(|payload| payload.records.is_empty()) {
-            return Ok(());
+            return Ok(false);
         }
         let mut peers = BTreeSet::new();
         for (peer, generation) in self.collect_generations() {
@@ -28,7 +29,11 @@ impl BlockContext<'_> {
                 peers.insert(peer);
             }
         }
-        if peers.is_empty() { Ok(()) } else { self.end_open_calls(&peers) }
+        if !peers.is_empty() {
+            self.end_open_calls(&peers)?;
+            peers.iter().try_for_each(|peer| self.repair_moves(*peer))?;
+        }
+        Ok(!peers.is_empty())
     }
 
     /// Returns the version of the newest repair for each peer group that has one.

@@ -125,6 +125,14 @@ pub enum LaneId {
     Calls(GroupId),
     Timers,
     Requests,
+    /// Calls that precede those of a higher rank and all in [`Self::Calls`], because their path has changed.
+    SealedCalls(u32),
+}
+
+impl LaneId {
+    pub fn is_sealed(self) -> bool {
+        matches!(self, Self::SealedCalls(_))
+    }
 }
 
 impl Task {

@@ -245,7 +245,7 @@ impl BlockContext<'_> {
                     storage_keys.into_iter().chain(event_keys).chain(timer_keys),
                 )?;
             }
-            new_service = self.commit_effects(&mut transaction);
+            new_service = self.commit_effects(&mut transaction)?;
         } else {
             self.discard_effects(transaction, last_old_handle);
         }
@@ -284,17 +284,13 @@ impl BlockContext<'_> {
     }
 
     /// Prepares `slots` for a transaction, and returns the credits that were reserved for each callee.
-    fn release_reservations(
-        &mut self,
-        service_id: u64,
-        slots: &mut Slots,
-    ) -> BTreeMap<ssc_messaging::Callee, Reservation> {
+    fn release_reservations(&mut self, service_id: u64, slots: &mut Slots) -> BTreeMap<u64, Reservation> {
         let mut reservations = BTreeMap::<_, Reservation>::new();
         for slot in &mut slots.entries {
             slot.is_awaited = false;
             if let SlotState::Reservation { callee, bytes } = slot.state {
                 self.state.credits.release_credit(callee, service_id, bytes);
-                let reservation = reservations.entry(callee).or_default();
+                let reservation = reservations.entry(callee.name_hash).or_default();
                 reservation.call_count += 1;
                 reservation.bytes += u64::from(bytes);
                 slot.state = SlotState::Ready;

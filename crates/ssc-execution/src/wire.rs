@@ -189,13 +189,18 @@ impl Outbox {
         }
     }
 
+    /// Appends the open messages to `group` to its stream.
+    pub fn close_messages(&mut self, streams: &mut Streams, group: GroupId) {
+        let destination = &mut self.destinations[group.to_index()];
+        destination.responses.close_message(streams, group, true);
+        destination.calls.close_message(streams, group, false);
+    }
+
     pub fn finish_block(&mut self, streams: &mut Streams) {
         self.used_groups.sort_unstable();
-        for group in self.used_groups.drain(..) {
-            let destination = &mut self.destinations[group.to_index()];
-            destination.is_used = false;
-            destination.responses.close_message(streams, group, true);
-            destination.calls.close_message(streams, group, false);
+        for group in std::mem::take(&mut self.used_groups) {
+            self.destinations[group.to_index()].is_used = false;
+            self.close_messages(streams, group);
         }
     }
 }

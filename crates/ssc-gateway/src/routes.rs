@@ -15,9 +15,7 @@ use axum::{Extension, Router};
 use serde::{Deserialize, Serialize};
 use ssc_client::json::{Outcome, convert_to_cbor};
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{
-    Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, SubscriptionRequest, codec,
-};
+use ssc_types::{Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, codec};
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
@@ -142,16 +140,17 @@ async fn run_query(
         (service.parse().map_err(build_invalid_error)?, method.parse().map_err(build_invalid_error)?);
     let body = read_body(body, &context, address).await?;
     let (argument, _body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
-    let group = context.client.get_registry().route_service(&service);
+    let (mut group, mut hops) = (context.client.route_service(&service), ssc_client::Hops::default());
     let action = Action::Query(MethodCall { service, method, argument: argument?.into() });
-    let request = context.client.prepare_request(None, group, action);
-    let encoded_request = const_hex::encode(codec::encode(request.get_request()));
-    Ok(describe_replies(
-        group,
-        context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?,
-        Some(encoded_request),
-    )
-    .await)
+    loop {
+        let request = context.client.prepare_request(None, group, action.clone());
+        let encoded_request = const_hex::encode(codec::encode(request.get_request()));
+        let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
+        match replies.replies[0].outcome {
+            RequestOutcome::Moved(route) if context.client.wait_for_next_hop(&mut hops).await => group = route.group,
+            _ => return Ok(describe_replies(group, replies, Some(encoded_request)).await),
+        }
+    }
 }
 
 fn encode_argument(json: &[u8]) -> Result<Vec<u8>, HttpError> {
@@ -162,8 +161,8 @@ fn encode_argument(json: &[u8]) -> Result<Vec<u8>, HttpError> {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RelayParameters {
-    group: Option<u16>,
+pub(crate) struct RelayParameters {
+    pub(crate) group: Option<u16>,
 }
 
 /// Relays a request that its sender has encoded and, unless it is a public query, signed.
@@ -194,15 +193,8 @@ pub(crate) fn decode_request(
 ) -> Result<PreparedRequest, HttpError> {
     let request: ssc_types::Request =
         codec::decode(bytes).map_err(|error| build_invalid_error(format!("the body is not a request: {error}")))?;
-    let group = match &request.action {
-        Action::Update(MethodCall { service, .. })
-        | Action::Query(MethodCall { service, .. })
-        | Action::Subscribe(SubscriptionRequest { authorization: MethodCall { service, .. }, .. })
-        | Action::Deploy { service, .. }
-        | Action::Manage { service, .. }
-        | Action::Delete(service) => group.unwrap_or_else(|| registry.route_service(service)),
-        _ => group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?,
-    };
+    let group = group.or_else(|| Some(registry.route_service(request.action.get_service()?)));
+    let group = group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?;
     let prepared = PreparedRequest::from_request(registry.cluster, group, request);
     let request = prepared.get_request();
     let mut statements = request.iter_signed_statements(registry.cluster, group, &prepared.get_id());

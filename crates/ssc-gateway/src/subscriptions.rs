@@ -25,7 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::read_body;
 use crate::error::HttpError;
-use crate::routes::{BINARY_TYPE, ClientAddress, Context, build_invalid_error, decode_request};
+use crate::routes::{BINARY_TYPE, ClientAddress, Context, RelayParameters, build_invalid_error, decode_request};
 
 /// Tells a reverse proxy not to buffer the response.
 const NO_BUFFERING: (&str, &str) = ("x-accel-buffering", "no");
@@ -40,11 +40,13 @@ fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError
 /// Relays a subscription request, and streams its certified outcome and the certified events of its lease.
 pub(crate) async fn relay_subscription(
     State(context): State<Arc<Context>>,
+    parameters: Result<Query<RelayParameters>, QueryRejection>,
     Extension(ClientAddress(address)): Extension<ClientAddress>,
     body: Body,
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
-    let request = decode_request(context.client.get_registry(), None, &body.bytes)?;
+    let group = parameters.map_err(build_invalid_error)?.group.map(ssc_types::GroupId);
+    let request = decode_request(context.client.get_registry(), group, &body.bytes)?;
     if !matches!(request.get_request().action, Action::Subscribe(_)) {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }

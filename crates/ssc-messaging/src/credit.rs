@@ -19,7 +19,7 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, Registry, ServiceName, Slot};
+use ssc_types::{GroupId, Registry, RouteTable, ServiceName};
 
 /// A caller that is alone gets `CALLER_FACTOR / (CALLER_FACTOR + 1)` of a callee window.
 const CALLER_FACTOR: u64 = 4;
@@ -37,9 +37,9 @@ pub struct Callee {
 
 impl Callee {
     /// Hashes and routes `service`.
-    pub fn resolve(registry: &Registry, service: &ServiceName) -> Self {
+    pub fn resolve(routes: &RouteTable, service: &ServiceName) -> Self {
         let name_hash = service.compute_hash();
-        Self { group: registry.route_slot((name_hash >> (u64::BITS - Slot::BITS)) as Slot), name_hash }
+        Self { group: routes.route_hash(name_hash), name_hash }
     }
 }
 

@@ -190,7 +190,7 @@ fn get_variable_size(outcome: &RequestOutcome) -> usize {
         RequestOutcome::Completed(CallOutcome::Replied(value)) => value.len(),
         RequestOutcome::Completed(CallOutcome::Rejected(rejection)) => rejection.message.len(),
         RequestOutcome::Completed(CallOutcome::Failed(failure)) => failure.message.len(),
-        RequestOutcome::Expired | RequestOutcome::Pending | RequestOutcome::Unknown(_) => 0,
+        RequestOutcome::Expired | RequestOutcome::Pending | RequestOutcome::Unknown(_) | RequestOutcome::Moved(_) => 0,
     }
 }
 

@@ -280,6 +280,10 @@ pub enum Inspection {
     },
     /// Returns the next [`ModuleDescription`]s after this digest; none at the end. The sender must own a namespace.
     ListModules(Option<Digest>),
+    /// Returns the [`crate::MoveStatus`] with this ID to any key, or null from a day after the end of that move.
+    DescribeMove(u64),
+    /// Returns the next [`crate::Route`]s of the group to any key, from the one that contains this hash.
+    ListRoutes(u64),
 }
 
 impl Inspection {
@@ -289,7 +293,7 @@ impl Inspection {
             Self::DescribeService(service) | Self::ReadModule(service, _) | Self::ReadSnapshot { service, .. } => {
                 Some(service)
             }
-            Self::ListServices { .. } | Self::ListModules(_) => None,
+            Self::ListServices { .. } | Self::ListModules(_) | Self::DescribeMove(_) | Self::ListRoutes(_) => None,
         }
     }
 }
@@ -301,6 +305,8 @@ pub struct ServicePage {
     pub services: Vec<ServiceDescription>,
     /// Where the next page starts, if there is one.
     pub next: Option<ServiceName>,
+    /// The [`crate::RouteTable::compute_checksum`] of the names that the group hosts.
+    pub host_checksum: u64,
 }
 
 /// The state of a service.
@@ -308,6 +314,8 @@ pub struct ServicePage {
 pub struct ServiceDescription {
     /// The name.
     pub name: ServiceName,
+    /// The group that hosts it.
+    pub group: crate::GroupId,
     /// The name of the service struct, or empty if the module has no schema.
     pub service_type: String,
     /// The module on which invocations start.

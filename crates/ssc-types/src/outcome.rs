@@ -42,7 +42,7 @@ pub enum RejectionReason {
     InvalidModule = 4,
     /// The group stores no module with that digest.
     NoSuchModule = 5,
-    /// The request names a service of another group, or exceeds a size limit.
+    /// The request is malformed or exceeds a size limit.
     InvalidRequest = 6,
     /// An earlier update with the same idempotency key had another method or argument.
     IdempotencyKeyReused = 7,
@@ -116,6 +116,9 @@ pub enum RequestOutcome {
     Pending,
     /// The group proves nothing about the request.
     Unknown(UnknownReason),
+    /// The group does not host the service, so the request was not executed and never will be. A new request may
+    /// follow the route.
+    Moved(crate::Route),
 }
 
 /// Why a group proves nothing about a request.

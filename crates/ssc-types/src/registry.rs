@@ -281,12 +281,12 @@ impl Registry {
         ((group.to_index() << Slot::BITS) / group_count) as Slot
     }
 
-    /// Returns the group that hosts `service`.
+    /// Returns the group that hosts `service` until it moves. That group always knows a route to it.
     pub fn route_service(&self, service: &ServiceName) -> GroupId {
         if self.groups.len() == 1 { GroupId(0) } else { self.route_slot(service.compute_slot()) }
     }
 
-    /// Returns the group that hosts the services of `slot`.
+    /// Returns the group that hosts the services of `slot` until they move.
     pub fn route_slot(&self, slot: Slot) -> GroupId {
         GroupId(self.groups.partition_point(|group| group.first_slot <= slot) as u16 - 1)
     }

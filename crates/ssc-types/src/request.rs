@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_array;
 use crate::{
-    ClusterId, Command, DiagnosticQuery, Digest, Domain, GroupId, Inspection, MethodName, PublicKey, Purpose, Scope,
-    ServiceName, Signature, SignedStatement, Statement, SubscriptionRequest, Timestamp,
+    ClusterId, Command, DiagnosticQuery, Digest, Domain, GroupId, Inspection, MethodName, MoveOrder, MoveScope,
+    PublicKey, Purpose, Scope, ServiceName, Signature, SignedStatement, Statement, SubscriptionRequest, Timestamp,
 };
 
 define_byte_array!(
@@ -86,6 +86,10 @@ pub enum Action {
         /// The ID of the invocation.
         invocation: u64,
     },
+    /// Lets other groups move these names to this group, until none has done so for a day.
+    PermitMove(MoveScope),
+    /// Starts a move that its destination has permitted. The reply is a [`crate::MoveStatus`].
+    StartMove(MoveOrder),
 }
 
 impl Action {
@@ -95,6 +99,25 @@ impl Action {
             Self::Update(call) | Self::Query(call) => Some(call),
             Self::Subscribe(subscription) => Some(&subscription.authorization),
             _ => None,
+        }
+    }
+
+    /// Returns the name whose host must answer, if there is one.
+    pub fn get_service(&self) -> Option<&ServiceName> {
+        match self {
+            Self::Update(_) | Self::Query(_) | Self::Subscribe(_) => self.get_call().map(|call| &call.service),
+            Self::Deploy { service, .. }
+            | Self::Delete(service)
+            | Self::Manage { service, .. }
+            | Self::Abort { service, .. }
+            | Self::StartMove(MoveOrder { scope: MoveScope::Service(service), .. }) => Some(service),
+            Self::Inspect(inspection) => inspection.get_service(),
+            Self::Diagnose(query) => query.get_service(),
+            Self::Lookup(_)
+            | Self::UploadModule(_)
+            | Self::PinModule { .. }
+            | Self::PermitMove(_)
+            | Self::StartMove(_) => None,
         }
     }
 

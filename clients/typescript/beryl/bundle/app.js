@@ -75,6 +75,14 @@ var Reader = class {
     }
     throw new DecodeError(`the integer before offset ${this.offset} exceeds 2^53`);
   }
+  readUint64() {
+    for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.readByte();
+      value |= BigInt(byte % 128) << shift;
+      if (byte < 128) return value;
+    }
+    throw new DecodeError(`the integer before offset ${this.offset} exceeds 2^64`);
+  }
   readBytes() {
     return this.readFixed(this.readUint());
   }
@@ -335,6 +343,14 @@ var ExpiredError = class extends Error {
   groupTimeMs;
   name = "ExpiredError";
 };
+var MovedError = class extends Error {
+  constructor(nextGroup) {
+    super(`the request was not executed, because its service has moved to group ${nextGroup}`);
+    this.nextGroup = nextGroup;
+  }
+  nextGroup;
+  name = "MovedError";
+};
 var UnknownOutcomeError = class extends Error {
   constructor(request, cause) {
     super(`the outcome of the request to group ${request.group} is unknown: ${cause.message}`);
@@ -554,7 +570,10 @@ var UNKNOWN_REASONS = [
   "LookupExpired"
 ];
 function readOutcome(reader) {
-  const kind = reader.readVariant(["completed", "expired", "pending", "unknown"]);
+  const kind = reader.readVariant(["completed", "expired", "pending", "unknown", "moved"]);
+  if (kind === "moved") {
+    return { kind, route: { group: reader.readUint(), firstHash: reader.readUint64(), lastHash: reader.readUint64() } };
+  }
   if (kind === "completed") return readCallOutcome(reader);
   return kind === "unknown" ? { kind, reason: reader.readVariant(UNKNOWN_REASONS) } : { kind };
 }
@@ -678,6 +697,7 @@ async function followHandovers(keys, group, response, source) {
 }
 
 // src/gateways.ts
+var DEFAULT_TIMEOUT_MS = 6e4;
 var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
 var MAX_RETRY_AFTER_MS = 5e3;
@@ -689,7 +709,7 @@ var Gateways = class {
   options;
   index = 0;
   async sendRequest(request, options) {
-    const { gateways, timeoutMs = 6e4, attemptTimeoutMs = 15e3 } = this.options;
+    const { gateways, timeoutMs = DEFAULT_TIMEOUT_MS, attemptTimeoutMs = 15e3 } = this.options;
     const { signal, prepareRead, isStreamed = false } = options;
     const deadlineMs = performance.now() + timeoutMs;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
@@ -728,7 +748,7 @@ var Gateways = class {
     }
   }
   async runAttempt(exchange, attempt, request, isStreamed) {
-    const path = isStreamed ? "/v1/subscriptions" : `/v1/requests?group=${request.group}`;
+    const path = `/v1/${isStreamed ? "subscriptions" : "requests"}?group=${request.group}`;
     await exchange.postRequest(attempt.gateway, path, request.body);
     const response = (isStreamed ? await exchange.readFrame() : await exchange.readBody()) ?? new Uint8Array();
     await followHandovers(this.options.clusterKeys, request.group, response, attempt);
@@ -800,12 +820,11 @@ function encodeDelegation(delegation) {
 var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6 };
 var MAX_ARGUMENT_BYTES = 1 << 20;
 var MAX_IDEMPOTENCY_KEY_BYTES = 128;
-async function computeSlot(service) {
-  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getUint16(0);
+async function computeNameHash(service) {
+  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
 }
-async function routeService(keys, service) {
-  const slot = await computeSlot(service);
-  return keys.groups.findLastIndex((group) => group.first_slot <= slot);
+function routeHash(keys, hash) {
+  return keys.groups.findLastIndex((group) => group.first_slot <= hash >> 48n);
 }
 function encodeCall(kind, service, method, argument) {
   if (!isServicePrefix(service) || !service.includes("/")) {
@@ -849,6 +868,33 @@ async function prepareRequest(keys, group, authentication, action, expiryMs, non
   );
   return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
 }
+
+// src/routes.ts
+var MAX_ROUTE_COUNT = 1024;
+var IMMEDIATE_HOP_COUNT = 3;
+var INITIAL_DELAY_MS = 5;
+var MAX_DELAY_MS = 500;
+function computeHopDelayMs(hopCount) {
+  if (hopCount < IMMEDIATE_HOP_COUNT) return 0;
+  return Math.min(INITIAL_DELAY_MS * 2 ** (hopCount - IMMEDIATE_HOP_COUNT), MAX_DELAY_MS);
+}
+var Routes = class {
+  constructor(keys) {
+    this.keys = keys;
+  }
+  keys;
+  /** The newest is last. */
+  routes = [];
+  async routeService(service) {
+    const hash = await computeNameHash(service);
+    const route = this.routes.findLast(({ firstHash, lastHash }) => firstHash <= hash && hash <= lastHash);
+    return route?.group ?? routeHash(this.keys, hash);
+  }
+  learnRoute(route) {
+    const isUncovered = (other) => other.firstHash < route.firstHash || other.lastHash > route.lastHash;
+    this.routes = [...this.routes.filter(isUncovered), route].slice(-MAX_ROUTE_COUNT);
+  }
+};
 
 // src/subscription.ts
 var MAX_DELIVERY_DELAY_MS = 5e3;
@@ -1017,6 +1063,8 @@ function getReplyValue(request, outcome) {
       throw new FailedError(outcome.reason, outcome.hasCommitted, outcome.message);
     case "expired":
       throw new ExpiredError(outcome.timeMs);
+    case "moved":
+      throw new MovedError(outcome.route.group);
     case "pending":
       throw new UnknownOutcomeError(request, new Error("the request is accepted and has not finished"));
     case "unknown":
@@ -1025,11 +1073,12 @@ function getReplyValue(request, outcome) {
 }
 function leavesKeyFree(outcome) {
   if (outcome.kind === "failed") return outcome.reason === "StorageFull" && !outcome.hasCommitted;
-  return outcome.kind === "rejected" || outcome.kind === "expired";
+  return outcome.kind === "rejected" || outcome.kind === "expired" || outcome.kind === "moved";
 }
 var MIN_REFERENCE_BYTES = 16 + 1 + 32;
 var Client = class {
   gateways;
+  routes;
   clock = new ClientClock();
   options;
   constructor(options) {
@@ -1042,6 +1091,7 @@ var Client = class {
     }
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.gateways = new Gateways(this.options);
+    this.routes = new Routes(this.options.clusterKeys);
   }
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs() {
@@ -1079,6 +1129,7 @@ var Client = class {
   async submit(request, options = {}) {
     const response = await this.gateways.sendRequest(request, { signal: options.signal });
     this.correctClock(response);
+    if (response.outcome.kind === "moved") this.routes.learnRoute(response.outcome.route);
     return response.outcome;
   }
   /** Returns the certified status of an earlier update of the same account, without running it. */
@@ -1093,14 +1144,14 @@ var Client = class {
   async describeUpdate(call, idempotencyKey) {
     const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
     return {
-      group: await routeService(this.options.clusterKeys, call.service),
+      group: await this.routes.routeService(call.service),
       action,
       isSigned: true,
       idempotencyKey
     };
   }
   async runRead(service, action, { isAnonymous, signal }) {
-    const group = await routeService(this.options.clusterKeys, service);
+    const group = await this.routes.routeService(service);
     return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
   signOperation({ group, action, isSigned, idempotencyKey }) {
@@ -1119,13 +1170,7 @@ var Client = class {
     if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
       await this.refreshCorrection(operation.group, signal);
     }
-    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
-    const sendRequest = async () => {
-      const request = await signRequest();
-      await onPrepared?.(request);
-      const prepareRead = kind === ActionKind.Update ? void 0 : signRequest;
-      return this.gateways.sendRequest(request, { signal, prepareRead, isStreamed: kind === ActionKind.Subscribe });
-    };
+    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, { signal, onPrepared })];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
     if (!skew) return response;
@@ -1137,6 +1182,25 @@ var Client = class {
     });
     if (leavesKeyFree(retry.outcome)) throw skew;
     return retry;
+  }
+  /** Signs and sends `operation`. It follows the service only on the proof that the previous request never runs. */
+  async sendOperation(operation, { signal, onPrepared }) {
+    const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
+    const [prepareRead, isStreamed] = [
+      kind === ActionKind.Update ? void 0 : signRequest,
+      kind === ActionKind.Subscribe
+    ];
+    const deadlineMs = performance.now() + (this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    for (let hopCount = 0; ; hopCount++) {
+      const request = await signRequest();
+      await onPrepared?.(request);
+      const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
+      if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
+      this.routes.learnRoute(response.outcome.route);
+      operation.group = response.outcome.route.group;
+      await waitForDelay(computeHopDelayMs(hopCount), signal);
+      if (signal?.aborted || performance.now() >= deadlineMs) return response;
+    }
   }
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
   async refreshCorrection(group, signal) {

@@ -114,9 +114,17 @@ impl Generator {
     }
 
     async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
-        let request = self.prepare_request(&attempt);
+        let mut request = self.prepare_request(&attempt);
         attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
-        let result = self.submit_request(&request).await;
+        let mut hops = ssc_client::Hops::default();
+        let result = loop {
+            match self.submit_request(&request).await {
+                Err(ClientError::Moved { .. }) if Box::pin(self.client.wait_for_next_hop(&mut hops)).await => {
+                    request = self.prepare_request(&attempt)
+                }
+                result => break result,
+            }
+        };
         let (outcome, detail) = self.interpret_result(&attempt, &result);
         let operation = self.build_record(&attempt, outcome, detail);
         let is_uncertified = matches!(result, Err(ClientError::Unavailable { .. } | ClientError::Unknown { .. }));
@@ -154,7 +162,7 @@ impl Generator {
 
     fn prepare_request(&self, Attempt { planned, id, .. }: &Attempt) -> PreparedRequest {
         let call = self.deployment.build_operation_call(planned, *id);
-        let group = self.deployment.service_groups[planned.path[0] as usize];
+        let group = self.client.route_service(&call.service);
         if planned.kind.is_read() {
             return self.client.prepare_request(None, group, Action::Query(call));
         }
@@ -167,7 +175,9 @@ impl Generator {
         let initial_sequence = self.initial_state[planned.path[0] as usize].sequence;
         match result {
             Ok(certified) => self.deployment.interpret_outcome(planned, *id, &certified.outcome, initial_sequence),
-            Err(ClientError::Expired { .. }) => describe_refusal(planned, *id, RefusalCause::Unavailable),
+            Err(ClientError::Expired { .. } | ClientError::Moved { .. }) => {
+                describe_refusal(planned, *id, RefusalCause::Unavailable)
+            }
             Err(ClientError::Invalid(_)) => describe_refusal(planned, *id, RefusalCause::Rejected),
             Err(ClientError::Unavailable { .. }) => {
                 (Outcome::Refused(RefusalCause::Unavailable), build_detail(planned, *id, Effect::Unknown))
@@ -238,7 +248,9 @@ impl Generator {
                 Ok(RequestOutcome::Completed(outcome)) => {
                     return Some(self.deployment.interpret_outcome(planned, *id, &outcome, 0).1);
                 }
-                Ok(RequestOutcome::Expired) => return Some(build_detail(planned, *id, Effect::NotApplied)),
+                Ok(RequestOutcome::Expired | RequestOutcome::Moved(_)) => {
+                    return Some(build_detail(planned, *id, Effect::NotApplied));
+                }
                 Ok(RequestOutcome::Unknown(ssc_types::UnknownReason::RetentionPassed)) => return None,
                 Ok(_) | Err(_) => tokio::time::sleep(10 * POLL_INTERVAL).await,
             }

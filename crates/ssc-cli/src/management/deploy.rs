@@ -101,7 +101,7 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
     };
     let is_incompatible =
         result.as_ref().is_ok_and(|outcome| outcome.is_rejected_for(RejectionReason::IncompatibleSchema));
-    let group = client.get_registry().route_service(&service);
+    let group = client.route_service(&service);
     let success_text = format!("deployed {service} in group {group} with module {module}");
     let status = Report::from_result(result)?.print(printer, Some(&success_text));
     if is_incompatible {

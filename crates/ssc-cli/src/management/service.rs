@@ -9,6 +9,7 @@ use ssc_client::Client;
 use ssc_types::{Action, Caller, Command, ServiceDescription, ServiceName};
 
 use super::export::{ExportArguments, ImportArguments, run_export, run_import};
+use super::moves::{MoveArguments, move_free_name, run_move};
 use super::{print_table, report_error};
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer};
@@ -28,6 +29,8 @@ pub enum ServiceCommand {
     Pause(ServiceArguments),
     /// End a pause
     Resume(ServiceArguments),
+    /// Move a running service to another group, or wait for that move
+    Move(MoveArguments),
     /// Delete a service and its state
     Delete(DeleteArguments),
     /// Let a key or a service manage a service
@@ -72,6 +75,9 @@ pub struct CreateArguments {
     /// A public key or a service that may manage it; may be repeated
     #[arg(long = "controller", value_name = "CONTROLLER", value_parser = parse_controller)]
     controllers: Vec<Caller>,
+    /// Create it in this group instead of the one to which its name hashes
+    #[arg(long)]
+    group: Option<u16>,
 }
 
 #[derive(Args)]
@@ -109,10 +115,10 @@ fn get_state(service: &ServiceDescription) -> &'static str {
     if service.is_paused { "paused" } else { "running" }
 }
 
-fn list_properties(client: &Client, service: &ServiceDescription) -> [(&'static str, Value); 16] {
+fn list_properties(service: &ServiceDescription) -> [(&'static str, Value); 16] {
     [
         ("name", json!(service.name)),
-        ("group", json!(client.get_registry().route_service(&service.name))),
+        ("group", json!(service.group)),
         ("state", json!(get_state(service))),
         ("service_type", json!(service.service_type)),
         ("module", json!(service.module)),
@@ -145,6 +151,7 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
         ServiceCommand::Describe(arguments) => run_describe(arguments, printer).await,
         ServiceCommand::Pause(arguments) => manage(arguments, Command::Pause, "paused").await,
         ServiceCommand::Resume(arguments) => manage(arguments, Command::Resume, "resumed").await,
+        ServiceCommand::Move(arguments) => run_move(arguments, printer).await,
         ServiceCommand::Delete(arguments) => run_delete(arguments, printer).await,
         ServiceCommand::AddController(arguments) => set_controller(arguments, true, "added").await,
         ServiceCommand::RemoveController(arguments) => set_controller(arguments, false, "removed").await,
@@ -158,13 +165,16 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
 }
 
 async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<ExitStatus> {
-    let CreateArguments { service: ServiceArguments { name, request }, module, argument, controllers } = arguments;
+    let CreateArguments { service: ServiceArguments { name, request }, module, argument, controllers, group } =
+        arguments;
     let (wasm, argument) = (load_module(&module)?, encode_argument(argument.as_deref())?);
     let (client, module) = (request.create_client()?, Client::compute_module_digest(&wasm));
+    if let Some(group) = group {
+        move_free_name(&client, &request.load_key()?, &name, ssc_types::GroupId(group)).await?;
+    }
     let action = Action::Manage { service: name.clone(), command: Command::Create { module, argument, controllers } };
     let result = client.submit_with_module(&request.load_key()?, &name, wasm.into(), action).await;
-    let success_text =
-        format!("created {name} in group {} with module {module}", client.get_registry().route_service(&name));
+    let success_text = format!("created {name} in group {} with module {module}", client.route_service(&name));
     Ok(Report::from_result(result)?.print(printer, Some(&success_text)))
 }
 
@@ -181,7 +191,7 @@ async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Pri
     let client = request.create_client()?;
     let services = client.list_services(&request.load_key()?, &prefix).await?;
     if printer.is_json {
-        let objects = services.iter().map(|service| Value::from_iter(list_properties(&client, service)));
+        let objects = services.iter().map(|service| Value::from_iter(list_properties(service)));
         printer.print_json(&json!({ "services": Vec::from_iter(objects) }));
     }
     let rows = services.iter().map(|service| {
@@ -194,7 +204,7 @@ async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Pri
 
 async fn run_describe(ServiceArguments { name, request }: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
     let client = request.create_client()?;
-    let properties = list_properties(&client, &client.describe_service(&request.load_key()?, name).await?);
+    let properties = list_properties(&client.describe_service(&request.load_key()?, name).await?);
     for (name, value) in &properties {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
         printer.print_text(format_args!("{name:25}{text}"));

@@ -131,6 +131,9 @@ async fn forged_expired_and_replayed_requests_do_not_run() {
     };
     let expiry = now.add_ms(200_000);
 
+    let misaddressed = sign(cluster_id, GroupId(1), Some(&key), expiry);
+    assert_eq!(client.submit(misaddressed).await, Err(ClientError::Moved { group: GroupId(1), next_group: group }));
+
     let valid = sign(cluster_id, group, Some(&key), expiry);
     let altered = ssc_types::Request { action: build_addition(1000), ..valid.get_request().clone() };
     let for_other_cluster = sign(ClusterId([9; 16]), group, Some(&key), expiry).get_request().clone();
@@ -138,7 +141,6 @@ async fn forged_expired_and_replayed_requests_do_not_run() {
         (PreparedRequest::from_request(cluster_id, group, altered), "signature"),
         (PreparedRequest::from_request(cluster_id, group, for_other_cluster), "signature"),
         (sign(cluster_id, group, None, expiry), "sign"),
-        (sign(cluster_id, GroupId(1), Some(&key), expiry), "group"),
     ] {
         let result = client.submit(request).await;
         assert!(

@@ -18,6 +18,7 @@ mod lost_work;
 mod markdown;
 mod migration;
 mod monitoring;
+mod moves;
 mod projects;
 mod recover;
 mod registry;

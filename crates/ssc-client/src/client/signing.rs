@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::Client;
 use crate::request::generate_nonce;
 use crate::session::Responders;
-use crate::{CertifiedOutcome, ClientError, EventLease, PreparedRequest};
+use crate::{CertifiedOutcome, ClientError, EventLease, Hops, PreparedRequest};
 
 /// Signs `terms` for `cluster` with the key of their account.
 pub fn sign_delegation(cluster: ClusterId, account_key: &SigningKey, terms: DelegationTerms) -> Delegation {
@@ -50,8 +50,8 @@ impl Client {
         self.run_update(key, call, Some(idempotency_key), |_| {}).await
     }
 
-    /// Runs an update, and passes each signed request to `on_prepared` before it is sent. There is a second one only if
-    /// the clock was wrong and the update cannot run twice.
+    /// Runs an update, and passes each signed request to `on_prepared` before it is sent. There is a further one only if
+    /// the clock was wrong or the service has moved, and the update cannot run twice.
     pub async fn run_update(
         &self,
         key: &SigningKey,
@@ -59,7 +59,7 @@ impl Client {
         idempotency_key: Option<IdempotencyKey>,
         on_prepared: impl FnMut(&PreparedRequest),
     ) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.get_registry().route_service(&call.service);
+        let group = self.route_service(&call.service);
         Ok(self.run_signed(Some(key), group, Action::Update(call), idempotency_key, on_prepared).await?.0)
     }
 
@@ -105,14 +105,26 @@ impl Client {
         group: GroupId,
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
-        Ok(self.run_signed(Some(key), group, action, None, |_| {}).await?.0)
+        self.run_observed_action(key, group, action, |_| {}).await
+    }
+
+    /// Like [`Self::run_update`], for any `action`. It goes to `group`, and follows its service from there.
+    pub async fn run_observed_action(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        action: Action,
+        on_prepared: impl FnMut(&PreparedRequest),
+    ) -> Result<CertifiedOutcome, ClientError> {
+        Ok(self.run_signed(Some(key), group, action, None, on_prepared).await?.0)
     }
 
     /// Signs and sends `action`, and does so once more if the first request has only shown that the clock was wrong.
+    /// It follows the service of `action` to another group only on the proof that the previous request never runs.
     pub(super) async fn run_signed(
         &self,
         key: Option<&SigningKey>,
-        group: GroupId,
+        mut group: GroupId,
         action: Action,
         idempotency_key: Option<IdempotencyKey>,
         mut on_prepared: impl FnMut(&PreparedRequest),
@@ -122,6 +134,7 @@ impl Client {
         }
         // The error of the first request, and whether that request can still run.
         let mut first_failure: Option<(ClientError, bool)> = None;
+        let mut hops = Hops::default();
         loop {
             let result = async {
                 self.check_delegation_expiry(key, group)?;
@@ -142,10 +155,17 @@ impl Client {
                 }
                 Err(error) => error,
             };
+            if let ClientError::Moved { next_group, .. } = error
+                && Box::pin(self.wait_for_next_hop(&mut hops)).await
+            {
+                group = next_group;
+                continue;
+            }
             if let Some((first_error, may_run)) = first_failure {
                 let claims_no_execution = matches!(
                     error,
                     ClientError::Expired { .. }
+                        | ClientError::Moved { .. }
                         | ClientError::Invalid(_)
                         | ClientError::ClockSkew { has_expired: true, .. }
                 );

@@ -20,6 +20,7 @@ pub enum Outcome {
     Expired,
     Pending,
     Unknown { message: String },
+    Moved { next_group: ssc_types::GroupId },
 }
 
 impl From<RequestOutcome> for Outcome {
@@ -35,6 +36,7 @@ impl From<RequestOutcome> for Outcome {
                 Self::Failed { reason: failure.reason, has_committed: failure.has_committed, message: failure.message }
             }
             RequestOutcome::Expired => Self::Expired,
+            RequestOutcome::Moved(route) => Self::Moved { next_group: route.group },
             RequestOutcome::Pending => Self::Pending,
             RequestOutcome::Unknown(reason) => Self::Unknown { message: reason.to_string() },
         }

@@ -31,7 +31,7 @@ const RESERVE_DIVISOR: u64 = 8;
 /// Bounds the number of known accounts.
 const MIN_RESERVE_PART_BYTES: u64 = 256;
 /// An account stays known for this many retention periods, which a key in their second half starts again.
-const KNOWN_PERIOD_COUNT: u64 = 60;
+pub const KNOWN_PERIOD_COUNT: u64 = 60;
 
 /// A sum of amounts that expire.
 struct Counter {
@@ -104,23 +104,47 @@ impl BlockContext<'_> {
 
     /// Returns what the keys of a service count.
     pub fn measure_service_keys(&self, service_id: u64) -> Result<u64, StateError> {
-        Ok(self.read_counter(Section::KeyBytes.build_key(service_id, &[]))?.get_total())
+        self.read_total(Section::KeyBytes, service_id)
     }
 
     /// Counts `bytes` of imported keys, or returns why they do not fit. The share does not apply, because the replaced
     /// service may still hold the same keys.
     pub fn charge_imported_keys(&mut self, service_id: u64, bytes: u64) -> Result<Result<(), String>, StateError> {
-        let [service, group] = self.read_counters(Section::KeyBytes, service_id)?;
-        let (used_bytes, max_bytes) = (group.get_total(), self.limits.max_idempotency_bytes);
-        if used_bytes + bytes > max_bytes {
+        let result = self.check_imported_keys(bytes)?;
+        if result.is_ok() {
+            self.increase_totals(Section::KeyBytes, service_id, bytes, self.limits.idempotency_retention_ms)?;
+        }
+        Ok(result)
+    }
+
+    /// Checks that the group has room for `bytes` of imported or moved keys.
+    pub fn check_imported_keys(&self, bytes: u64) -> Result<Result<(), String>, StateError> {
+        let (used_bytes, max_bytes) =
+            (self.read_total(Section::KeyBytes, GROUP_ID)?, self.limits.max_idempotency_bytes);
+        if bytes > 0 && used_bytes + bytes > max_bytes {
             return Ok(Err(format!(
                 "{bytes} more bytes of idempotency keys exceed max_idempotency_bytes: {used_bytes} of {max_bytes} are used"
             )));
         }
-        for counter in [service, group] {
-            self.increase_counter(counter, bytes, self.limits.idempotency_retention_ms);
-        }
         Ok(Ok(()))
+    }
+
+    pub(super) fn read_total(&self, section: Section, service_id: u64) -> Result<u64, StateError> {
+        Ok(self.read_counter(section.build_key(service_id, &[]))?.get_total())
+    }
+
+    /// Adds `amount` to the counter `section` of a service and to that of the group.
+    pub(super) fn increase_totals(
+        &mut self,
+        section: Section,
+        service_id: u64,
+        amount: u64,
+        lifetime_ms: u64,
+    ) -> Result<(), StateError> {
+        for counter in self.read_counters(section, service_id)? {
+            self.increase_counter(counter, amount, lifetime_ms);
+        }
+        Ok(())
     }
 
     /// Renews the record of a known account when it is due. With `may_add`, another account becomes known if it fits.

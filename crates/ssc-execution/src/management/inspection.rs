@@ -58,6 +58,8 @@ impl BlockContext<'_> {
                 self.output.statistics.query_fuel_used += visited_count as u64 * STATE_ENTRY_FUEL;
                 build_reply(&page)
             }
+            Inspection::DescribeMove(id) => build_reply(&self.find_move_status(*id)?),
+            Inspection::ListRoutes(first_hash) => build_reply(&self.list_routes(*first_hash)),
             Inspection::ListModules(after) => build_reply(&self.list_modules(sender, after.as_ref())?),
         })
     }
@@ -97,7 +99,11 @@ impl BlockContext<'_> {
                 services.push(self.describe_service(&name)?);
             }
         }
-        Ok(ServicePage { services, next: names.next() })
+        Ok(ServicePage {
+            services,
+            next: names.next(),
+            host_checksum: self.state.moves.routes.compute_checksum(self.group),
+        })
     }
 
     fn describe_service(&mut self, name: &ServiceName) -> CommandResult<ServiceDescription> {
@@ -107,6 +113,7 @@ impl BlockContext<'_> {
         let controllers = controllers.map(|entry| entry.caller).collect();
         Ok(ServiceDescription {
             name: name.clone(),
+            group: self.group,
             service_type: self.find_schema(service.module_id)?.unwrap_or_default().service_type,
             module: self.read_module_digest(service.module_id)?,
             previous_module: metadata.previous_module_id.map(|id| self.read_module_digest(id)).transpose()?,

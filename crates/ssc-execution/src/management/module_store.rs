@@ -115,11 +115,11 @@ impl BlockContext<'_> {
         self.change_module(id, |record| record.reference_count += 1)
     }
 
-    pub(super) fn release_module(&mut self, id: u64) -> Result<(), StateError> {
+    pub fn release_module(&mut self, id: u64) -> Result<(), StateError> {
         self.change_module(id, |record| record.reference_count -= 1)
     }
 
-    fn change_module(&mut self, id: u64, change: impl FnOnce(&mut ModuleRecord)) -> Result<(), StateError> {
+    pub(super) fn change_module(&mut self, id: u64, change: impl FnOnce(&mut ModuleRecord)) -> Result<(), StateError> {
         let mut record = self.read_module_record(id)?;
         change(&mut record);
         self.write_changed_module(id, record);

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{
-    CallOutcome, Limits, RequestId, RequestOutcome, StateError, StateWrite, Timestamp, UnknownReason, codec,
+    CallOutcome, Limits, RequestId, RequestOutcome, Route, StateError, StateWrite, Timestamp, UnknownReason, codec,
 };
 
 use super::record_table::{RecordTable, round_expiry};
@@ -28,6 +28,8 @@ enum RequestRecord<Outcome = CallOutcome> {
     CompletedLarge,
     /// It was answered as expired while its expiry was not confirmed.
     Expired,
+    /// It arrived while another group hosted its service, which may return before the expiry.
+    Moved(Route),
 }
 
 /// Lookups see a change only after [`Self::write_changes`].
@@ -93,6 +95,12 @@ impl RequestLedger {
         self.records.finish_record(origin.expiry, &origin.id, &record);
     }
 
+    /// Records that a pending request was answered with `route`.
+    pub fn record_route(&mut self, origin: &RequestOrigin, route: Route) {
+        self.usage.count_outcome(0, self.compute_retention_end(origin.expiry));
+        self.records.finish_record(origin.expiry, &origin.id, &<RequestRecord>::Moved(route));
+    }
+
     pub fn has_answered_read(&mut self, tree: &StateTree, origin: &RequestOrigin) -> Result<bool, StateError> {
         Ok(self.answered_reads.find_record(tree, origin.expiry, &origin.id)?.is_some())
     }
@@ -114,6 +122,7 @@ impl RequestLedger {
             None => self.record_absence(expiry, id),
             Some(RequestRecord::Expired) => RequestOutcome::Expired,
             Some(RequestRecord::Pending) => RequestOutcome::Pending,
+            Some(RequestRecord::Moved(route)) => RequestOutcome::Moved(route),
             Some(RequestRecord::Completed(outcome)) => RequestOutcome::Completed(outcome),
             Some(RequestRecord::CompletedLarge) => {
                 let key = Table::LargeOutcome.build_request_key(expiry, id);

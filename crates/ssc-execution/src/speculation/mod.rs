@@ -136,10 +136,11 @@ impl Speculator {
         let (registry, time, timer_time) = (context.registry, context.time, context.state.clock.timer_time);
         self.last_use_time = Some(timer_time);
         self.budgets.resize_with(count, CacheBudget::default);
+        let routes = &context.state.moves.routes.clone();
         let mut forks = context.modules.take_forks(count);
         let workers = Vec::from_iter(forks.iter_mut().zip(&mut self.budgets).map(|(modules, budget)| {
             context.state.service_states.rows.budget.lend_share(budget, count);
-            let block = BlockView { registry, time, timer_time, tree: TreeAccess(None) };
+            let block = BlockView { registry, routes, time, timer_time, tree: TreeAccess(None) };
             Worker { block, modules, budget, fuel: FuelBudget { total_fuel, max_fuel, unreported_fuel: 0 } }
         }));
         run_workers(context, &mut self.pool, workers);

@@ -213,8 +213,22 @@ impl Cluster {
         (0..).map(|index| format!("{prefix}/{index}")).find(|name| self.route_name(name) == GroupId(group)).unwrap()
     }
 
+    /// Returns the host of `name`, or the group of its slot while it is handed off.
     pub fn route_name(&self, name: &str) -> GroupId {
-        self.registry.route_service(&name.parse().unwrap())
+        self.find_host(name).unwrap_or_else(|| self.registry.route_service(&name.parse().unwrap()))
+    }
+
+    pub fn find_host(&self, name: &str) -> Option<GroupId> {
+        let hash = name.parse::<ServiceName>().unwrap().compute_hash();
+        let is_host = |group: &GroupId| {
+            self.groups[group.to_index()]
+                .replica
+                .executor
+                .get_routes()
+                .is_some_and(|routes| routes.route_hash(hash) == *group)
+        };
+        let mut hosts = (0..self.groups.len() as u16).map(GroupId).filter(is_host);
+        hosts.next().inspect(|host| assert_eq!(hosts.next(), None, "group {host} also hosts {name}"))
     }
 
     pub fn build_request(&mut self, sender: Option<PublicKey>, action: Action) -> Request {

@@ -91,7 +91,7 @@ fn copy_with_another_signer_gets_no_outcome_under_the_id_of_a_delegated_request(
     let request = build_delegated(&mut cluster, &terms, Action::Update(build_call(&service, "append", ("pay",))));
     let mut copy = request.clone();
     copy.authentication.as_mut().unwrap().signer = OWNER;
-    let error = ssc_execution::validate_request(&cluster.registry, GROUP, &copy).unwrap_err();
+    let error = ssc_execution::validate_request(&copy).unwrap_err();
     assert!(error.to_string().contains("is for the device"), "{error}");
 
     let id = cluster.submit_request(GROUP, &copy);

@@ -14,6 +14,7 @@ mod induction;
 mod lifecycle;
 mod management;
 mod module_loads;
+mod moves;
 mod prefetch;
 mod preload;
 mod query_cache;

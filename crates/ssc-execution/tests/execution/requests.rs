@@ -99,7 +99,6 @@ fn invalid_requests_are_rejected() {
     for (sender, action, expected_reason) in [
         (None, Action::Update(append.clone()), RejectionReason::InvalidRequest),
         (Some(USER), Action::Update(oversized), RejectionReason::InvalidRequest),
-        (Some(USER), Action::Update(build_call(&remote, "append", ("x",))), RejectionReason::InvalidRequest),
         (Some(USER), Action::Update(build_call(&missing, "append", ())), RejectionReason::NoSuchService),
         (None, Action::Query(build_call(&missing, "list_lines", ())), RejectionReason::NoSuchService),
         (Some(USER), Action::Update(build_call(&service, "missing", ())), RejectionReason::NoSuchMethod),
@@ -109,6 +108,8 @@ fn invalid_requests_are_rejected() {
         assert_eq!(expect_rejection(&cluster.run_request(GROUP, &request)), expected_reason);
     }
     assert_eq!(cluster.list_lines(&service), [""; 0]);
+    let request = cluster.build_request(Some(USER), Action::Update(build_call(&remote, "append", ("x",))));
+    assert!(matches!(cluster.run_request(GROUP, &request), RequestOutcome::Moved(Route { group: GroupId(1), .. })));
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Replica {
         waiter: Waiter,
         request: &Request,
     ) -> Result<FlowId, DeclineReason> {
-        let (registry, settings) = (&self.config.registry, &self.config.settings);
+        let settings = &self.config.settings;
         let is_admitting =
             self.availability.is_serving && !self.availability.is_draining() && !self.is_execution_delayed();
         let Some(status) = self.state.get_executor_status().filter(|_| is_admitting) else {
@@ -81,9 +81,7 @@ impl Replica {
             return Err(DeclineReason::ServiceOverloaded);
         }
         let flow = self.clients.assign_flow(now, waiter, request)?;
-        validate_request(registry, self.config.id.group, request)
-            .map(|()| flow)
-            .map_err(|error| DeclineReason::Invalid(error.to_string()))
+        validate_request(request).map(|()| flow).map_err(|error| DeclineReason::Invalid(error.to_string()))
     }
 
     pub(super) fn decline_request(&mut self, Waiter { client, tag }: Waiter, reason: DeclineReason) {

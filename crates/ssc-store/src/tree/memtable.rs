@@ -121,6 +121,11 @@ impl Memtable {
         self.partitions.iter_mut().for_each(|(_, partition)| partition.roll_back(height, visit_key));
     }
 
+    /// Yields the key of each applied write of the newest block, which is at `height`.
+    pub fn iter_written_keys(&self, height: Height) -> impl Iterator<Item = &[u8]> {
+        self.iter_partitions().flat_map(move |partition| partition.iter_written_keys(height))
+    }
+
     /// Makes the writes of the blocks up to `height` final.
     pub fn commit_writes(&mut self, height: Height) {
         self.partitions.iter_mut().for_each(|(_, partition)| partition.commit_writes(height));

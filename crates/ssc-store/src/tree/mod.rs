@@ -29,6 +29,7 @@ mod record_arena;
 mod record_index;
 mod retention;
 mod schedule;
+mod transfer;
 mod write_buffer;
 mod write_digest;
 mod write_set;

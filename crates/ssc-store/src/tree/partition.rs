@@ -146,6 +146,12 @@ impl Partition {
         self.undo_log.push_back(Undo { height, written, previous: previous.unwrap_or(written) });
     }
 
+    /// Yields the key of each applied write of the newest block, which is at `height`.
+    pub fn iter_written_keys(&self, height: Height) -> impl Iterator<Item = &[u8]> {
+        let writes = self.undo_log.iter().rev().take_while(move |undo| undo.height == height);
+        writes.map(|undo| self.arena.get_record(undo.written).get_key())
+    }
+
     /// Reverts the writes of the blocks above `height`, and passes their keys to `visit_key`.
     pub fn roll_back(&mut self, height: Height, visit_key: &mut impl FnMut(&[u8])) {
         while let Some(Undo { written, previous, .. }) = self.undo_log.pop_back_if(|undo| undo.height > height) {

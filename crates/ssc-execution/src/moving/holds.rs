@@ -1,0 +1,220 @@
+//! The order of calls while their path changes.
+//!
+//! A *hold* keeps calls in the state tree while a *fence* travels along their previous path. The fence is forwarded and
+//! held like a call, so its answer proves that all earlier calls are in the queues of their callees. The host seals
+//! those queues first, so no later call overtakes them in another lane.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
+
+use super::build_prefix_end;
+use super::messages::MoveMessage;
+use super::routes::{MAX_HOP_COUNT, RoutedCall};
+use crate::context::BlockContext;
+use crate::cost::STATE_ENTRY_FUEL;
+use crate::keys::{Key, Table, decode_record, scan_records};
+
+/// Only a stream repair loses a fence. It is repeated after this time, and then at doubling intervals.
+const FENCE_INTERVAL_MS: u64 = 5_000;
+const MAX_FENCE_INTERVAL_MS: u64 = 60_000;
+
+/// Why calls are held.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldKind {
+    /// The route of the callees changes to the group that answers.
+    Refresh,
+    /// The callees have moved to this group. Calls from their previous host pass, because they precede the held ones.
+    Arrival,
+    /// These callers have moved to this group. Only their new calls are held.
+    Callers(HashRanges),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hold {
+    kind: HoldKind,
+    /// The first group on the previous path.
+    peer: GroupId,
+    /// Those for which the fence is not answered.
+    callees: HashRanges,
+    /// The fences of other holds that follow the held calls.
+    fences: Vec<Fence>,
+    fence_time: Timestamp,
+    fence_interval_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The group that has the hold.
+    owner: GroupId,
+    hold_id: u64,
+    /// Those of [`HoldKind::Callers`], or none.
+    callers: HashRanges,
+    callees: HashRanges,
+    hop_count: u32,
+}
+
+impl Fence {
+    fn with_callees(&self, callees: HashRanges) -> Self {
+        Self { callees, callers: self.callers.clone(), ..*self }
+    }
+}
+
+impl Hold {
+    pub fn get_next_fence_time(&self) -> Timestamp {
+        self.fence_time.add_ms(self.fence_interval_ms)
+    }
+
+    fn get_callers(&self) -> HashRanges {
+        if let HoldKind::Callers(callers) = &self.kind { callers.clone() } else { HashRanges::default() }
+    }
+
+    /// Returns whether it holds what `source` sends to its callees, whoever the caller is.
+    fn holds_source(&self, source: GroupId) -> bool {
+        self.kind == HoldKind::Refresh || (self.kind == HoldKind::Arrival && source != self.peer)
+    }
+
+    fn holds_call(&self, callee_hash: u64, routed: &RoutedCall) -> bool {
+        self.callees.contains_hash(callee_hash)
+            && match &self.kind {
+                HoldKind::Callers(callers) => {
+                    routed.expected_group.is_some() && callers.contains_hash(routed.call.caller.compute_hash())
+                }
+                _ => self.holds_source(routed.call.origin.group),
+            }
+    }
+}
+
+impl BlockContext<'_> {
+    /// Holds the calls to `callees`, and sends a fence to `peer`.
+    pub(super) fn start_hold(&mut self, kind: HoldKind, peer: GroupId, callees: HashRanges) {
+        if !callees.is_empty() {
+            let hold = Hold { kind, peer, callees, fences: Vec::new(), fence_time: Timestamp(0), fence_interval_ms: 0 };
+            let id = self.state.counters.allocate_sequence();
+            self.send_fence(id, hold);
+        }
+    }
+
+    fn send_fence(&mut self, hold_id: u64, mut hold: Hold) {
+        hold.fence_time = self.state.clock.timer_time;
+        hold.fence_interval_ms = (2 * hold.fence_interval_ms).clamp(FENCE_INTERVAL_MS, MAX_FENCE_INTERVAL_MS);
+        // The stream to an unavailable group still has the previous fence.
+        if hold.fence_interval_ms == FENCE_INTERVAL_MS || !self.state.counters.unavailable_groups.contains(&hold.peer) {
+            let (callers, callees) = (hold.get_callers(), hold.callees.clone());
+            let fence = Fence { owner: self.group, hold_id, callers, callees, hop_count: 0 };
+            self.send_move_message(hold.peer, &MoveMessage::Fence(fence));
+        }
+        self.store_hold(hold_id, hold);
+    }
+
+    pub(super) fn repeat_fences(&mut self) {
+        let time = self.state.clock.timer_time;
+        let holds = Vec::from_iter(self.state.moves.holds.extract_if(.., |_, hold| hold.get_next_fence_time() <= time));
+        holds.into_iter().for_each(|(id, hold)| self.send_fence(id, hold));
+    }
+
+    fn store_hold(&mut self, id: u64, hold: Hold) {
+        let key = Table::Hold.build_key(&[id]);
+        if hold.callees.is_empty() {
+            return self.tree.delete(&key);
+        }
+        self.tree.put_record(&key, &hold, false);
+        self.state.moves.holds.insert(id, hold);
+    }
+
+    /// Starts to replace the routes of those `names` that lead to `peer`, which does not host them.
+    pub(super) fn refresh_routes(&mut self, peer: GroupId, names: &HashRanges) {
+        let mut callees = self.state.moves.routes.select_hashes(names, peer);
+        for hold in self.state.moves.holds.values().filter(|hold| hold.kind == HoldKind::Refresh) {
+            callees.take_intersection(&hold.callees);
+        }
+        self.start_hold(HoldKind::Refresh, peer, callees);
+    }
+
+    /// Returns the group for which a change of the path from or to one of `names` waits.
+    pub(super) fn find_unfinished_hold(&self, names: &HashRanges) -> Option<GroupId> {
+        let is_affected = |hold: &&Hold| match &hold.kind {
+            HoldKind::Callers(callers) => callers.has_overlap(names),
+            _ => hold.callees.has_overlap(names),
+        };
+        self.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
+    }
+
+    /// Stores the call if a hold applies to it, and otherwise returns it.
+    #[inline]
+    pub(super) fn hold_call(&mut self, callee_hash: u64, routed: RoutedCall) -> Option<RoutedCall> {
+        if !self.state.moves.holds.values().any(|hold| hold.holds_call(callee_hash, &routed)) {
+            return Some(routed);
+        }
+        self.charge_fuel(STATE_ENTRY_FUEL);
+        let key = Table::HeldCall.build_key(&[callee_hash, self.state.counters.allocate_sequence()]);
+        self.tree.put_record(&key, &routed, true);
+        None
+    }
+
+    pub(super) fn handle_fence(&mut self, source: GroupId, fence: Fence) -> Result<(), StateError> {
+        let is_trusted = source == fence.owner
+            || [&fence.callers, &fence.callees].iter().any(|names| self.may_speak_for(source, names.get_ranges()));
+        if is_trusted { self.dispatch_fence(source, fence) } else { Ok(()) }
+    }
+
+    fn dispatch_fence(&mut self, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
+        for (id, hold) in self.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
+            let callees = fence.callees.take_intersection(&hold.callees);
+            let part = fence.with_callees(callees);
+            if !part.callees.is_empty() && !hold.fences.contains(&part) {
+                hold.fences.push(part);
+                self.tree.put_record(&Table::Hold.build_key(&[*id]), hold, false);
+            }
+        }
+        fence.hop_count = fence.hop_count.saturating_add(1);
+        for (group, callees) in self.state.moves.routes.split_by_group(&fence.callees) {
+            let part = fence.with_callees(callees);
+            if group != self.group && fence.hop_count < MAX_HOP_COUNT {
+                self.send_move_message(group, &MoveMessage::Fence(part));
+                continue;
+            }
+            self.state.scheduler.seal_call_lanes(|name| part.callees.contains_hash(name.compute_hash()));
+            if fence.owner == self.group {
+                self.handle_fence_answer(self.group, part)?;
+            } else if self.registry.get_group(fence.owner).is_some() {
+                self.send_move_message(fence.owner, &MoveMessage::FenceAnswer(part));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_fence_answer(&mut self, host: GroupId, fence: Fence) -> Result<(), StateError> {
+        let is_expected = fence.owner == self.group
+            && self.state.moves.holds.get(&fence.hold_id).is_some_and(|hold| hold.get_callers() == fence.callers)
+            && (host == self.group || self.may_speak_for(host, fence.callees.get_ranges()));
+        if !is_expected {
+            return Ok(());
+        }
+        let mut hold = self.state.moves.holds.remove(&fence.hold_id).expect("the hold exists");
+        let callees = hold.callees.take_intersection(&fence.callees);
+        if hold.kind == HoldKind::Refresh && host != self.group {
+            self.set_routes(&callees, host);
+        }
+        let fences = std::mem::take(&mut hold.fences);
+        self.store_hold(fence.hold_id, hold);
+        self.release_calls(&callees)?;
+        fences.into_iter().try_for_each(|fence| self.dispatch_fence(self.group, fence))
+    }
+
+    /// Dispatches the held calls to `callees` in their order. Those to which another hold applies are stored again.
+    fn release_calls(&mut self, callees: &HashRanges) -> Result<(), StateError> {
+        let mut calls = Vec::<(Key, RoutedCall)>::new();
+        for range in callees.get_ranges() {
+            let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
+            scan_records(self.tree, &Table::HeldCall.build_key(&[range.first]), &end, |key, value| {
+                calls.push((Key::from_slice(key), decode_record(key, value)?));
+                Ok(true)
+            })?;
+        }
+        for (key, RoutedCall { callee, call, expected_group }) in calls {
+            self.tree.delete(&key);
+            self.dispatch_call(callee, call, expected_group)?;
+        }
+        Ok(())
+    }
+}

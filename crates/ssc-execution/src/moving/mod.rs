@@ -1,0 +1,139 @@
+//! Moving names, with their services, between groups. `moving.md` describes the protocol.
+//!
+//! # Invariants
+//!
+//! - A name has at most one *host*, the group whose own route for it names itself. It has none while a handoff travels.
+//! - Any other route names a group that has hosted the name later, so following routes ends at the host.
+//! - A path between a caller and a callee is used only after a fence has passed the previous path.
+
+mod copy;
+mod destination;
+mod handoff;
+mod holds;
+mod installation;
+mod messages;
+mod orders;
+mod relays;
+mod routes;
+mod source;
+mod trust;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use ssc_store::StateTree;
+use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
+
+use self::destination::IncomingBatch;
+use self::holds::Hold;
+pub use self::messages::MOVE_MESSAGE_TAG;
+use self::source::OutgoingMove;
+use self::trust::Trust;
+use crate::context::BlockContext;
+use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
+use crate::task::CallOrigin;
+
+/// The routes of a group and its unfinished moves. Every change is written to the state tree at once.
+pub struct Moves {
+    /// It changes only before the tasks of a block.
+    pub routes: Arc<RouteTable>,
+    has_changed_routes: bool,
+    holds: BTreeMap<u64, Hold>,
+    /// The unfinished requests that another group has accepted, each with the relay that awaits its outcome.
+    foreign_requests: BTreeMap<RequestId, CallOrigin>,
+    trust: Trust,
+    outgoing: BTreeMap<u64, OutgoingMove>,
+    /// By source and batch ID.
+    incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
+    /// The routes along which this block has forwarded the calls of each group.
+    redirects: BTreeMap<GroupId, BTreeSet<HashRange>>,
+}
+
+/// Returns the keys and the records of `table` whose keys start with `numbers`.
+fn read_records<T: DeserializeOwned>(
+    tree: &StateTree,
+    table: Table,
+    numbers: &[u64],
+) -> Result<Vec<(Key, T)>, StateError> {
+    let (prefix, mut records) = (table.build_key(numbers), Vec::new());
+    scan_records(tree, &prefix, &build_prefix_end(&prefix), |key, value| {
+        records.push((Key::from_slice(key), decode_record(key, value)?));
+        Ok(true)
+    })?;
+    Ok(records)
+}
+
+/// Returns the exclusive end of the keys that start with `prefix`, which starts with a [`Table`].
+fn build_prefix_end(prefix: &[u8]) -> Key {
+    let index = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("no table has the prefix 0xff");
+    let mut end = Key::from_slice(&prefix[..=index]);
+    end[index] += 1;
+    end
+}
+
+impl Moves {
+    pub fn load(genesis: &Registry, tree: &StateTree) -> Result<Self, StateError> {
+        let key_by_id = |key: Key| read_key_number(&key, 0);
+        let starts = read_records(tree, Table::Route, &[])?;
+        let has_changed_routes = !starts.is_empty();
+        let routes = match has_changed_routes {
+            true => RouteTable::from_starts(starts.into_iter().map(|(key, group)| (key_by_id(key), group))),
+            false => RouteTable::from_registry(genesis),
+        };
+        let mut outgoing = BTreeMap::new();
+        for (_, mut record) in read_records::<OutgoingMove>(tree, Table::OutgoingMove, &[])? {
+            let members = read_record(tree, &Table::MoveMembers.build_key(&[record.status.id]))?;
+            record.batch.members = members.unwrap_or_default();
+            outgoing.insert(record.status.id, record);
+        }
+        let incoming = read_records::<IncomingBatch>(tree, Table::IncomingBatch, &[])?;
+        let holds = read_records(tree, Table::Hold, &[])?;
+        let foreign_requests = read_records(tree, Table::ForeignRequest, &[])?;
+        Ok(Self {
+            routes: routes.into(),
+            has_changed_routes,
+            holds: holds.into_iter().map(|(key, hold)| (key_by_id(key), hold)).collect(),
+            foreign_requests: foreign_requests.into_iter().map(|(_, entry)| entry).collect(),
+            trust: read_record(tree, &Table::Trust.build_key(&[]))?.unwrap_or_default(),
+            outgoing,
+            incoming: incoming.into_iter().map(|(_, batch)| ((batch.source, batch.id), batch)).collect(),
+            redirects: BTreeMap::new(),
+        })
+    }
+
+    /// Returns whether a call from another group may have to be held or forwarded.
+    #[inline]
+    pub fn may_divert_calls(&self) -> bool {
+        self.has_changed_routes
+    }
+
+    /// Returns whether a call of this group may have to be held.
+    #[inline]
+    pub fn has_holds(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    /// Returns the timer time at which a move needs a block.
+    pub fn get_next_work_time(&self) -> Option<Timestamp> {
+        let fence_times = self.holds.values().map(Hold::get_next_fence_time);
+        self.outgoing.values().map(|outgoing| outgoing.next_work_time).chain(fence_times).min()
+    }
+}
+
+impl BlockContext<'_> {
+    /// Answers the groups whose calls this block has forwarded, and the sources of moves.
+    pub fn answer_move_peers(&mut self) {
+        self.send_redirects();
+        self.answer_sources();
+    }
+
+    /// Ends all that relied on the streams with `peer`, which a repair has just discarded.
+    pub fn repair_moves(&mut self, peer: GroupId) -> Result<(), StateError> {
+        self.take_fragments(peer)?;
+        self.reset_trust(peer);
+        self.fail_moves_to(peer);
+        self.discard_batches_from(peer)?;
+        self.end_relays(peer)
+    }
+}

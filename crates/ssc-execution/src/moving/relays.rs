@@ -1,0 +1,109 @@
+//! The way back for a response whose caller or callee has moved.
+//!
+//! A *relay* awaits one response from one group, like an open call, and passes it on. So each stream carries only
+//! responses that its destination expects from it, and a stream repair ends exactly the calls that it has cut.
+
+use serde::{Deserialize, Serialize};
+use ssc_runtime::Handle;
+use ssc_types::{CallOutcome, FailureReason, GroupId, RequestId, StateError, StateWrite};
+
+use super::read_records;
+use crate::context::BlockContext;
+use crate::cost::STATE_ENTRY_FUEL;
+use crate::keys::{Key, Table, join_key, read_record};
+use crate::task::{CallOrigin, InvocationKey, Origin};
+use crate::transaction::build_failure;
+
+/// The service ID of a relay whose group has chosen its invocation ID. Its handle counts the hops of the call.
+const RELAY_SERVICE_ID: u64 = 0;
+/// The service ID of a relay for an open call that a move has brought. It has the invocation ID and the handle that
+/// the call had in the source.
+const MOVED_CALLER_ID: u64 = u64::MAX;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RelayTarget {
+    /// A call or a request that this group has accepted.
+    Origin(Origin),
+    /// An open call of this group, whose slot expects the response from `source`.
+    Slot { source: GroupId, invocation: InvocationKey, handle: Handle },
+}
+
+/// Returns how often the call `origin` has been forwarded.
+pub fn count_hops(origin: CallOrigin) -> u32 {
+    if origin.invocation.service_id == RELAY_SERVICE_ID { origin.handle } else { 0 }
+}
+
+/// Returns the address in the destination of a move for the responses to an invocation of the source.
+pub fn build_moved_caller_key(invocation_id: u64) -> InvocationKey {
+    InvocationKey { service_id: MOVED_CALLER_ID, invocation_id }
+}
+
+fn build_relay_key(peer: GroupId, invocation: InvocationKey, handle: Handle) -> Key {
+    Table::Relay.build_key(&[peer.0.into(), invocation.service_id, invocation.invocation_id, handle.into()])
+}
+
+fn build_foreign_request_key(id: &RequestId) -> Key {
+    join_key(&Table::ForeignRequest.build_key(&[]), &id.0)
+}
+
+impl BlockContext<'_> {
+    /// Returns a new address to which `peer` can send the one outcome for `target`.
+    pub(super) fn create_relay(&mut self, peer: GroupId, target: &RelayTarget, hop_count: u32) -> CallOrigin {
+        let invocation =
+            InvocationKey { service_id: RELAY_SERVICE_ID, invocation_id: self.state.counters.allocate_sequence() };
+        self.write_relay(peer, invocation, hop_count, target);
+        let generation = self.state.streams.get_generation(peer);
+        CallOrigin { group: self.group, invocation, handle: hop_count, is_one_way: false, generation }
+    }
+
+    pub(super) fn write_relay(&mut self, peer: GroupId, key: InvocationKey, handle: Handle, target: &RelayTarget) {
+        self.charge_fuel(STATE_ENTRY_FUEL);
+        self.tree.put_record(&build_relay_key(peer, key, handle), target, true);
+    }
+
+    /// Passes on a response that matches no invocation, if a relay awaits it.
+    #[cold]
+    pub fn relay_response(
+        &mut self,
+        peer: GroupId,
+        key: InvocationKey,
+        handle: Handle,
+        outcome: CallOutcome,
+    ) -> Result<(), StateError> {
+        self.complete_relay(&build_relay_key(peer, key, handle), outcome)
+    }
+
+    fn complete_relay(&mut self, relay_key: &[u8], outcome: CallOutcome) -> Result<(), StateError> {
+        let Some(target) = read_record(self.tree, relay_key)? else { return Ok(()) };
+        self.tree.delete(relay_key);
+        match target {
+            RelayTarget::Origin(Origin::Request(origin)) => self.complete_request(&origin, outcome),
+            RelayTarget::Origin(origin) => self.send_outcome(origin, outcome)?,
+            RelayTarget::Slot { source, invocation, handle } => {
+                self.deliver_response(source, invocation, handle, outcome)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_relays(&mut self, peer: GroupId) -> Result<(), StateError> {
+        for (key, _) in read_records::<RelayTarget>(self.tree, Table::Relay, &[peer.0.into()])? {
+            let message = format!("the stream to group {peer} was repaired after a move; it may or may not have run");
+            self.complete_relay(&key, build_failure(FailureReason::OutcomeUnknown, true, message))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn insert_foreign_request(&mut self, id: RequestId, relay: CallOrigin) {
+        self.tree.put_record(&build_foreign_request_key(&id), &(id, relay), false);
+        self.state.moves.foreign_requests.insert(id, relay);
+    }
+
+    /// Returns where the outcome of the request `id` goes, if another group has accepted it.
+    #[inline]
+    pub fn take_foreign_request(&mut self, id: &RequestId) -> Option<CallOrigin> {
+        let relay = self.state.moves.foreign_requests.remove(id)?;
+        self.tree.delete(&build_foreign_request_key(id));
+        Some(relay)
+    }
+}

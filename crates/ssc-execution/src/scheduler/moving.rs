@@ -1,0 +1,68 @@
+//! What a move does to queues. All of it happens before the first wave of a block.
+
+use std::cmp::Reverse;
+
+use ssc_types::{ServiceName, StateError, StateWrite};
+
+use super::{Scheduler, Status};
+use crate::task::{LaneId, Task};
+
+impl Scheduler {
+    /// Returns the size of the queued calls to `service`.
+    pub fn get_call_bytes(&self, service: &ServiceName) -> u64 {
+        self.find_record(service).map_or(0, |record| record.call_bytes)
+    }
+
+    /// Makes the queued calls of the selected services start before all their later calls, from whichever group.
+    pub fn seal_call_lanes(&mut self, is_selected: impl Fn(&ServiceName) -> bool) {
+        for index in 0..self.queues.len() {
+            let queue = &mut self.queues[index];
+            if queue.record.call_count == 0 || !is_selected(&queue.service) {
+                continue;
+            }
+            let lanes = &mut queue.record.lanes;
+            let next_rank =
+                if let Some(LaneId::SealedCalls(rank)) = lanes.last().map(|lane| lane.id) { rank + 1 } else { 0 };
+            for (rank, lane) in (next_rank..).zip(lanes.iter_mut().filter(|lane| matches!(lane.id, LaneId::Calls(_)))) {
+                lane.id = LaneId::SealedCalls(rank);
+            }
+            lanes.sort_unstable_by_key(|lane| lane.id);
+            queue.is_changed = true;
+            self.list_queue(index);
+        }
+    }
+
+    /// Ends the pause of `service`, which has a queue, and removes its tasks. The calls of each caller keep their order.
+    pub fn take_tasks(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<Vec<Task>, StateError> {
+        let index = self.indices[service];
+        self.list_queue(index);
+        let queue = &mut self.queues[index];
+        let mut record = std::mem::take(&mut queue.record);
+        if std::mem::take(&mut queue.status) != Status::Empty {
+            self.active_count -= 1;
+            self.heap.retain(|Reverse((.., other))| *other != index);
+            self.arrivals.retain(|(.., other)| *other != index);
+        }
+        self.request_bytes -= record.request_bytes;
+        self.paused_count -= u64::from(record.is_paused);
+        record.lanes.sort_by_key(|lane| !lane.id.is_sealed());
+        let mut tasks = Vec::new();
+        for lane in &mut record.lanes {
+            while !lane.is_empty() {
+                tasks.push(lane.pop_task(state)?);
+            }
+        }
+        Ok(tasks)
+    }
+
+    /// Pauses `service` outside its turn.
+    pub fn pause_service(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<(), StateError> {
+        let index = self.indices.get(service).copied().unwrap_or_else(|| self.create_queue(service));
+        let tasks = self.take_tasks(service, state)?;
+        let queue = &mut self.queues[index];
+        (queue.record.is_paused, queue.is_changed) = (true, true);
+        self.paused_count += 1;
+        tasks.into_iter().for_each(|task| self.push_task(service, task));
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Moves that do not happen, and the service that keeps running.
+
+use serde::de::IgnoredAny;
+use ssc_types::*;
+
+use super::*;
+
+#[track_caller]
+fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
+    let phase = cluster.wait_for_move(status, MoveStatus::has_ended).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains(expected_text)), "{phase:?}");
+}
+
+#[test]
+fn invalid_and_unauthorized_orders_are_rejected() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    let (order, slots) = (build_order(build_scope(&services[0]), 1), MoveScope::Slots { first: 0, last: 9 });
+    for (sender, action, expected_reason) in [
+        (USER, Action::StartMove(order.clone()), RejectionReason::NotAuthorized),
+        (USER, Action::PermitMove(order.scope.clone()), RejectionReason::NotAuthorized),
+        (OWNER, Action::StartMove(build_order(slots, 1)), RejectionReason::NotAuthorized),
+        (get_operator(), Action::PermitMove(MoveScope::Slots { first: 1, last: 0 }), RejectionReason::InvalidRequest),
+        (OWNER, Action::StartMove(build_order(order.scope.clone(), 2)), RejectionReason::InvalidRequest),
+        (
+            OWNER,
+            Action::StartMove(MoveOrder { max_bytes_per_second: 0, ..order.clone() }),
+            RejectionReason::InvalidRequest,
+        ),
+    ] {
+        let id = cluster.submit_action(GroupId(0), Some(sender), action);
+        assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), expected_reason);
+    }
+    let status = decode_reply(&cluster.run_as_operator(GroupId(0), Action::StartMove(order)));
+    expect_failed_move(&mut cluster, &status, "no owner or operator has permitted");
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn destination_without_space_refuses_the_offer_or_the_copy() {
+    let limits = Limits { group_storage_bytes: TEST_SERVICE.len() as u64 + 500_000, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1]);
+    let set_blob = |cluster: &mut Cluster, index: usize, bytes: usize| {
+        cluster.call_update::<Option<Bytes>>(&services[index], "replace_blob", (Bytes::from(vec![1; bytes]),))
+    };
+    let order = MoveOrder { max_bytes_per_second: 300_000, ..build_order(build_scope(&services[0]), 1) };
+    cluster.call_update::<IgnoredAny>(&services[0], "emit_events", ("event", 1, 5));
+    cluster.run_update(&services[0], "append_and_fail", ("logged", false, true));
+    set_blob(&mut cluster, 0, 300_000);
+    let status = cluster.start_move(GroupId(0), order.clone());
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    set_blob(&mut cluster, 1, 300_000);
+    expect_failed_move(&mut cluster, &status, "exceed the storage capacity of the group");
+
+    let status = cluster.start_move(GroupId(0), order);
+    expect_failed_move(&mut cluster, &status, "exceed the storage capacity of the group");
+    assert_eq!(cluster.describe_move(&status).copied_bytes, 0);
+
+    set_blob(&mut cluster, 1, 0);
+    cluster.move_service(&services[0], 1);
+    assert_eq!(set_blob(&mut cluster, 0, 0).unwrap().len(), 300_000);
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn service_runs_while_its_move_waits_for_a_group_and_after_its_cancellation() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 2]);
+    let order = MoveOrder { max_bytes_per_second: 300_000, ..build_order(build_scope(&services[0]), 1) };
+    cluster.groups[2].is_down = true;
+    let status = cluster.start_move(GroupId(0), order.clone());
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Waiting(GroupId(2)));
+    cluster.groups[2].is_down = false;
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    assert_eq!(cluster.start_move(GroupId(0), order.clone()).id, status.id);
+    cluster.groups[1].is_down = true;
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Waiting(GroupId(1)));
+    assert_eq!(cluster.call_update::<Result<u32, ssc_sdk::CallError>>(&services[1], "count_hops", (&services,)), Ok(2));
+
+    let outcome = cluster.run_as_operator(GroupId(0), Action::StartMove(build_order(order.scope.clone(), 2)));
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    cluster.move_service(&services[0], 0);
+    expect_failed_move(&mut cluster, &status, "cancelled");
+    cluster.groups[1].is_down = false;
+    cluster.drain_work();
+    assert_eq!(cluster.route_name(&services[0]), GroupId(0));
+    cluster.finish_move_test(&services);
+}
