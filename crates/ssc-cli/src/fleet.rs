@@ -11,7 +11,9 @@ use ssc_cluster::{
     coordinate_initialization, create_host_key, deal_host_directories, take_part_in_initialization,
     write_systemd_units,
 };
+use ssc_types::{Digest, Registry, ReplicaId};
 
+use crate::backup::OriginArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 
 #[derive(Args)]
@@ -34,6 +36,8 @@ pub struct ClusterDealArguments {
     /// The directory to create
     #[arg(long, value_name = "DIRECTORY", default_value = "cluster")]
     output_dir: PathBuf,
+    #[command(flatten)]
+    origin: OriginArguments,
 }
 
 #[derive(Args)]
@@ -66,19 +70,42 @@ pub struct NodeInitArguments {
     /// The parent of the data directories [default: data beside the cluster file]
     #[arg(long, value_name = "DIRECTORY")]
     data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    key_generation: KeyGenerationArguments,
+    /// This host replaces a lost one, so its replicas must recover from their peers before they vote
+    #[arg(long, conflicts_with = "inventory")]
+    replacement: bool,
+}
+
+#[derive(Args)]
+pub struct KeyGenerationArguments {
     /// Generate the keys and the cluster file with the other hosts of this inventory
     #[arg(long, value_name = "FILE", requires = "coordinator")]
     inventory: Option<PathBuf>,
     /// The address of `ssc cluster init`
     #[arg(long, value_name = "HOST:PORT", requires = "inventory")]
     coordinator: Option<String>,
-    /// This host replaces a lost one, so its replicas must recover from their peers before they vote
-    #[arg(long, conflicts_with = "inventory")]
-    replacement: bool,
 }
 
-fn load_plan(path: &Path) -> Result<ClusterPlan> {
-    ClusterPlan::new(&Inventory::load_file(path)?).with_context(|| path.display().to_string())
+impl KeyGenerationArguments {
+    /// Takes part in the key generation if the options ask for one, and returns the fingerprint of the cluster file.
+    pub async fn generate_keys(
+        &self,
+        cluster_path: &Path,
+        origin: Option<Registry>,
+        printer: Printer,
+    ) -> Result<Option<Digest>> {
+        let (Some(inventory), Some(address)) = (&self.inventory, &self.coordinator) else { return Ok(None) };
+        let plan = load_plan(inventory, origin)?;
+        let fingerprint =
+            compute_fingerprint(&take_part_in_initialization(&plan, cluster_path, address, print_diagnostic).await?);
+        printer.print_text(format_args!("the cluster file has fingerprint {fingerprint}"));
+        Ok(Some(fingerprint))
+    }
+}
+
+fn load_plan(path: &Path, origin: Option<Registry>) -> Result<ClusterPlan> {
+    ClusterPlan::new(&Inventory { origin, ..Inventory::load_file(path)? }).with_context(|| path.display().to_string())
 }
 
 /// Prints the replicas of each host of the inventory at `path`, and returns the same as JSON.
@@ -99,14 +126,19 @@ fn print_placement(path: &Path, printer: Printer) -> Result<Vec<Value>> {
 }
 
 pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Result<ExitStatus> {
-    let ClusterDealArguments { inventory, output_dir } = arguments.files;
+    let ClusterDealArguments { inventory, output_dir, origin } = arguments.files;
     let hosts = print_placement(&inventory, printer)?;
     let Some(address) = arguments.listen.filter(|_| !arguments.dry_run) else {
         printer.print_json(&json!({ "hosts": hosts }));
         return Ok(ExitStatus::Success);
     };
-    let registry =
-        coordinate_initialization(load_plan(&inventory)?.into(), &output_dir, &address, print_diagnostic).await?;
+    let registry = coordinate_initialization(
+        load_plan(&inventory, origin.load_origin().await?)?.into(),
+        &output_dir,
+        &address,
+        print_diagnostic,
+    )
+    .await?;
     let (cluster, fingerprint) = (registry.cluster, compute_fingerprint(&registry));
     printer.print_result(
         &json!({ "cluster": cluster, "fingerprint": fingerprint, "hosts": hosts }),
@@ -115,9 +147,11 @@ pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer)
     Ok(ExitStatus::Success)
 }
 
-pub fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer) -> Result<ExitStatus> {
+pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer) -> Result<ExitStatus> {
     let hosts = print_placement(&arguments.inventory, printer)?;
-    let cluster = deal_host_directories(&arguments.output_dir, &Inventory::load_file(&arguments.inventory)?)?.cluster;
+    let inventory =
+        Inventory { origin: arguments.origin.load_origin().await?, ..Inventory::load_file(&arguments.inventory)? };
+    let cluster = deal_host_directories(&arguments.output_dir, &inventory)?.cluster;
     printer.print_result(
         &json!({ "cluster": cluster, "hosts": hosts }),
         format_args!(
@@ -151,19 +185,23 @@ pub fn run_node_keygen(arguments: NodeKeygenArguments, printer: Printer) -> Resu
 }
 
 pub async fn run_node_init(arguments: NodeInitArguments, printer: Printer) -> Result<ExitStatus> {
-    let mut fingerprint = None;
-    if let Some((inventory, address)) = arguments.inventory.zip(arguments.coordinator) {
-        let plan = load_plan(&inventory)?;
-        let registry = take_part_in_initialization(&plan, &arguments.cluster, &address, print_diagnostic).await?;
-        let fingerprint = fingerprint.insert(compute_fingerprint(&registry));
-        printer.print_text(format_args!("the cluster file has fingerprint {fingerprint}"));
-    }
+    let fingerprint = arguments.key_generation.generate_keys(&arguments.cluster, None, printer).await?;
     let directory = HostDirectory::open(&arguments.cluster, arguments.data_dir.as_deref())?;
     let results = match directory.initialize_replicas(arguments.replacement).await {
         Err(ClusterError::AlreadyInitialized(_)) if fingerprint.is_some() => BTreeMap::new(),
         results => results?,
     };
-    for (replica, result) in &results {
+    print_initialization(&directory, &results, fingerprint, printer);
+    Ok(ExitStatus::Success)
+}
+
+pub fn print_initialization(
+    directory: &HostDirectory,
+    results: &BTreeMap<ReplicaId, Initialization>,
+    fingerprint: Option<Digest>,
+    printer: Printer,
+) {
+    for (replica, result) in results {
         let path = directory.get_data_path(*replica);
         printer.print_text(match result {
             Initialization::Initialized => format!("replica {replica}: initialized {}", path.display()),
@@ -173,5 +211,4 @@ pub async fn run_node_init(arguments: NodeInitArguments, printer: Printer) -> Re
     }
     let results = BTreeMap::from_iter(results.iter().map(|(replica, result)| (replica.to_string(), result)));
     printer.print_json(&json!({ "fingerprint": fingerprint, "replicas": results }));
-    Ok(ExitStatus::Success)
 }

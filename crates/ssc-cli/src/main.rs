@@ -1,5 +1,6 @@
 //! The `ssc` command. `docs/cli.md` describes its commands, output and exit codes.
 
+mod backup;
 mod cluster;
 mod dashboard;
 mod delegate;
@@ -115,6 +116,9 @@ enum Command {
     /// Operate the replicas of one host
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Create, verify, restore and prune backups of a whole cluster
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Convert the data directories of version 1 on this host, while the whole cluster is stopped
     Migrate(ssc_migration::MigrateArguments),
     /// Execute the log of a stopped replica again, and name the first block and keys that differ
@@ -212,7 +216,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => block_on(fleet::run_cluster_init(arguments, printer)),
-        Command::Cluster(ClusterCommand::Deal(arguments)) => fleet::run_cluster_deal(arguments, printer),
+        Command::Cluster(ClusterCommand::Deal(arguments)) => block_on(fleet::run_cluster_deal(arguments, printer)),
         Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
         Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
         Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),
@@ -222,6 +226,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Node(NodeCommand::Join(arguments)) => {
             run_node(block_on(registry::run_node_join(arguments, printer))?, printer)
         }
+        Command::Backup(command) => backup::run_backup_command(command, printer),
         Command::Migrate(arguments) => migrate::run_migrate(arguments, printer),
         Command::Replay(arguments) => replay::run_replay(arguments, printer),
         Command::Node(NodeCommand::Replace(arguments)) => block_on(registry::run_node_replace(arguments, printer)),

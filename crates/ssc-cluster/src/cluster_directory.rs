@@ -29,6 +29,8 @@ pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 pub(crate) const DEVELOPER_KEY_FILE: &str = "developer.key";
+/// The name of the cluster file of a restore until all keys are written. It marks those keys as disposable.
+const DEALING_FILE: &str = "cluster.toml.dealing";
 /// Creation waits for `fsync` most of the time, and concurrent calls share journal commits.
 const CREATION_THREAD_COUNT: usize = 32;
 
@@ -50,7 +52,34 @@ impl ClusterDirectory {
         base_port: u16,
         limits: Limits,
     ) -> Result<Self, ClusterError> {
-        let path = convert_to_absolute(path.as_ref())?;
+        Self::create_from_origin(path.as_ref(), group_sizes, base_port, limits, None)
+    }
+
+    /// Deals the keys of a cluster that inherits from the registry of a backup, unless `path` has a cluster. The result is
+    /// also a [`crate::HostDirectory`] that awaits its restore. The new developer key becomes an owner of all namespaces.
+    pub fn prepare_restore(path: &Path, origin: &Registry, group_size: Option<u8>) -> Result<Self, ClusterError> {
+        if Self::contains_cluster(path) {
+            return Self::open(path);
+        }
+        if path.join(DEALING_FILE).exists() {
+            // If this fails, the creation names the file that remains.
+            let _ = std::fs::remove_dir_all(path.join("keys"));
+            let _ = [DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE].map(|name| std::fs::remove_file(path.join(name)));
+            let _ = std::fs::remove_dir(path.join("data"));
+        }
+        let group_sizes =
+            Vec::from_iter(origin.groups.iter().map(|group| group_size.map_or(group.members.len(), usize::from)));
+        Self::create_from_origin(path, &group_sizes, 0, origin.limits.clone(), Some(origin))
+    }
+
+    fn create_from_origin(
+        path: &Path,
+        group_sizes: &[usize],
+        base_port: u16,
+        limits: Limits,
+        origin: Option<&Registry>,
+    ) -> Result<Self, ClusterError> {
+        let path = convert_to_absolute(path)?;
         validate_group_sizes(group_sizes)?;
         let mut entries = [CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE, "keys", "data"]
             .into_iter()
@@ -71,6 +100,13 @@ impl ClusterDirectory {
         let operator_key = SigningKey::generate();
         registry.operators = ssc_types::Operators::new([operator_key.get_public_key()]);
         registry.limits = limits;
+        if let Some(origin) = origin {
+            registry.namespaces = origin.namespaces.clone();
+            registry.namespaces.values_mut().for_each(|owners| owners.push(developer_key.get_public_key()));
+            registry = origin.build_restored_genesis(registry);
+            ssc_node::create_directory(&path, 0o777)?;
+            save_registry(path.join(DEALING_FILE), &registry)?;
+        }
         registry.validate()?;
 
         let directory = Self { path, registry: registry.into(), _port_reservation: reservation.into() };
@@ -84,8 +120,19 @@ impl ClusterDirectory {
         }
         save_signing_key(directory.get_developer_key_path(), &developer_key)?;
         save_signing_key(directory.path.join(OPERATOR_KEY_FILE), &operator_key)?;
+        if origin.is_some() {
+            crate::host_directory::create_permit(&directory.path)?;
+        }
         directory.initialize_replicas(&keys)?;
-        save_registry(directory.get_cluster_path(), &directory.registry)?;
+        let cluster_path = directory.get_cluster_path();
+        if origin.is_some() {
+            let result = std::fs::rename(directory.path.join(DEALING_FILE), &cluster_path);
+            result
+                .and_then(|()| ssc_client::sync_parent_directory(&cluster_path))
+                .map_err(|error| FileError::new(&cluster_path, error))?;
+        } else {
+            save_registry(cluster_path, &directory.registry)?;
+        }
         Ok(directory)
     }
 
@@ -158,6 +205,9 @@ impl ClusterDirectory {
 
     fn initialize_replica(&self, id: ReplicaId, keys: &ReplicaKeys) -> Result<(), FileError> {
         save_secret_file(&self.get_key_path(id), keys)?;
+        if self.registry.restored_from.is_some() {
+            return Ok(());
+        }
         let path = self.get_data_path(id);
         let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
         let config = ReplicaConfig {

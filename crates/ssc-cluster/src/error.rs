@@ -43,6 +43,9 @@ pub enum ClusterError {
         .0.display()
     )]
     AlreadyInitialized(PathBuf),
+    /// The cluster was created for a backup, so it has no empty state.
+    #[error("the cluster of {} starts from a backup; run `ssc backup restore` instead", .0.display())]
+    NeedsRestore(PathBuf),
     /// The ports are in use or out of range.
     #[error("cannot allocate ports: {0}")]
     Ports(String),

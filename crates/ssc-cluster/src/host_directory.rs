@@ -27,11 +27,13 @@ use ssc_node::{
     parse_replica_id,
 };
 use ssc_replica::{Replica, ReplicaConfig};
-use ssc_types::{GroupId, Registry, ReplicaId};
+use ssc_store::OsFileSystem;
+use ssc_types::{GroupId, Height, Registry, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::cluster_directory::{CLUSTER_FILE, DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE};
 use crate::initialization::build_host_key_path;
+use crate::restoration::{begin_restore, finish_restore};
 use crate::{ClusterError, Inventory};
 
 const PERMIT_TEXT: &str = "`ssc node init` deletes this file. Never restore it.\n";
@@ -149,17 +151,19 @@ impl HostDirectory {
         &self,
         is_replacement: bool,
     ) -> Result<BTreeMap<ReplicaId, Initialization>, ClusterError> {
-        let permit_path = self.path.join(PERMIT_FILE);
-        if !permit_path.exists() {
+        if !self.path.join(PERMIT_FILE).exists() {
             return Err(ClusterError::AlreadyInitialized(self.cluster_path.clone()));
         }
-        let active_groups = if is_replacement { Vec::new() } else { self.find_active_groups().await? };
+        if self.registry.restored_from.is_some() && !is_replacement {
+            return Err(ClusterError::NeedsRestore(self.cluster_path.clone()));
+        }
+        let heights = if is_replacement { BTreeMap::new() } else { self.fetch_heights().await? };
         create_directory(&self.data_path, 0o700)?;
         let mut results = BTreeMap::new();
         for &id in &self.replicas {
             let result = if has_entries(&self.get_data_path(id)) {
                 Initialization::Kept
-            } else if is_replacement || active_groups.contains(&id.group) {
+            } else if is_replacement || heights.get(&id.group) > Some(&0) {
                 Initialization::Recovers
             } else {
                 self.initialize_replica(id)?;
@@ -167,16 +171,54 @@ impl HostDirectory {
             };
             results.insert(id, result);
         }
-        for path in [build_host_key_path(&self.cluster_path), permit_path].iter().filter(|path| path.exists()) {
+        self.delete_permit()?;
+        Ok(results)
+    }
+
+    /// Locks and returns the data directories that a restore has yet to fill. There are none once the permit is used.
+    pub fn begin_restore(&self) -> Result<Vec<(ReplicaId, Arc<OsFileSystem>)>, FileError> {
+        let mut directories = Vec::new();
+        for &id in self.replicas.iter().filter(|_| self.path.join(PERMIT_FILE).exists()) {
+            create_directory(&self.data_path, 0o700)?;
+            directories.extend(
+                begin_restore(&self.get_data_path(id), self.registry.cluster)?.map(|directory| (id, directory.into())),
+            );
+        }
+        Ok(directories)
+    }
+
+    /// As [`Self::initialize_replicas`], for the directories of [`Self::begin_restore`] with the heights of their checkpoints.
+    pub async fn finish_restore(
+        &self,
+        directories: Vec<(ReplicaId, Arc<OsFileSystem>, Height)>,
+    ) -> Result<BTreeMap<ReplicaId, Initialization>, ClusterError> {
+        let (heights, mut results) = (self.fetch_heights().await?, BTreeMap::new());
+        for (id, file_system, height) in directories {
+            let (path, is_group_active) = (self.get_data_path(id), heights.get(&id.group) > Some(&height));
+            if !is_group_active {
+                Replica::initialize(file_system.clone(), &self.load_config(id)?)
+                    .map_err(|error| FileError::new(&path, error))?;
+            }
+            finish_restore(&path, self.registry.cluster)?;
+            results.insert(id, if is_group_active { Initialization::Recovers } else { Initialization::Initialized });
+        }
+        self.delete_permit()?;
+        Ok(results)
+    }
+
+    fn delete_permit(&self) -> Result<(), FileError> {
+        for path in
+            [build_host_key_path(&self.cluster_path), self.path.join(PERMIT_FILE)].iter().filter(|path| path.exists())
+        {
             fs::remove_file(path)
                 .and_then(|()| sync_parent_directory(path))
                 .map_err(|error| FileError::new(path, format_args!("cannot delete the file: {error}")))?;
         }
-        Ok(results)
+        Ok(())
     }
 
-    /// Returns the groups of this host in which a reachable member reports a certified block.
-    async fn find_active_groups(&self) -> Result<Vec<GroupId>, ClusterError> {
+    /// Returns the highest height that a reachable member reports, for each group of this host.
+    async fn fetch_heights(&self) -> Result<BTreeMap<GroupId, Height>, ClusterError> {
         let client = Client::new(self.registry.clone(), ClientSettings { max_thread_count: 1, ..Default::default() })?;
         let mut requests = JoinSet::new();
         for (peer, _) in self.registry.iter_replicas() {
@@ -184,11 +226,13 @@ impl HostDirectory {
                 let client = client.clone();
                 requests.spawn(async move {
                     let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status(peer)).await.ok()?.ok()?;
-                    (status.height > 0).then_some(peer.group)
+                    Some((peer.group, status.height))
                 });
             }
         }
-        Ok(requests.join_all().await.into_iter().flatten().collect())
+        let mut heights = Vec::from_iter(requests.join_all().await.into_iter().flatten());
+        heights.sort_unstable();
+        Ok(heights.into_iter().collect())
     }
 
     fn initialize_replica(&self, id: ReplicaId) -> Result<(), FileError> {

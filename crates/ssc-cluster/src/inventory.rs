@@ -55,6 +55,9 @@ pub struct Inventory {
     /// The hosts.
     #[serde(default, rename = "host")]
     pub hosts: Vec<Host>,
+    /// The registry of the backup that the cluster restores.
+    #[serde(skip)]
+    pub origin: Option<Registry>,
 }
 
 /// One machine of an [`Inventory`].
@@ -139,6 +142,12 @@ pub enum InventoryError {
     GroupCount(usize),
     #[error("replicas_per_group is {0}; expected one of {GROUP_SIZES:?}")]
     GroupSize(usize),
+    #[error("groups must be {0}, as in the backup")]
+    BackupGroupCount(usize),
+    #[error(
+        "a restored cluster has the limits of its backup; remove [limits], and use `ssc registry set-limits` later"
+    )]
+    BackupLimits,
     #[error("invalid host name {0:?}: expected a letter or digit, followed by letters, digits, '-', '_' and '.'")]
     HostName(String),
     #[error("host {host} has address {address:?}; expected a host name or an IP address, without a port")]
@@ -243,6 +252,16 @@ impl Inventory {
             namespaces: self.namespaces.iter().map(|name| (name.clone(), self.developer_keys.clone())).collect(),
             limits: self.limits.clone(),
             groups,
+        };
+        let registry = match &self.origin {
+            None => registry,
+            Some(origin) if origin.groups.len() != self.groups => {
+                return Err(InventoryError::BackupGroupCount(origin.groups.len()));
+            }
+            Some(origin) if self.limits != Limits::default() && self.limits != origin.limits => {
+                return Err(InventoryError::BackupLimits);
+            }
+            Some(origin) => origin.build_restored_genesis(registry),
         };
         registry.validate()?;
         Ok(registry)

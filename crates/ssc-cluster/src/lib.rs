@@ -10,6 +10,7 @@ mod host_process;
 mod initialization;
 mod inventory;
 mod local_cluster;
+mod restoration;
 mod supervisor;
 mod systemd;
 

@@ -46,6 +46,8 @@ pub enum Property {
     Events,
     /// An imported service has the storage, timers, events and idempotency keys of one instant of its source.
     Exports,
+    /// A complete backup is fresh, consistent and restorable, and a healthy cluster completes one.
+    Backups,
     /// Block time is near the true time.
     BlockTime,
     /// A replacement ends unless a next member is faulty, all correct ones hold the new key, and old secrets are erased.

@@ -77,6 +77,8 @@ pub struct Clients {
     pub clock_offset_ms: i64,
     /// By operation.
     pub records: Vec<Record>,
+    /// The records of an earlier cluster that bind the one that was restored from it.
+    pub inherited_records: Vec<Record>,
     /// The verified events that arrived during leases on permanent services.
     pub live_batches: Vec<(ServiceIndex, EventBatch)>,
     attempts: Vec<Attempts>,

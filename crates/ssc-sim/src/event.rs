@@ -89,6 +89,10 @@ impl EventQueue {
         self.skipped_wall_ms += duration_ms;
     }
 
+    pub fn clear_events(&mut self) {
+        self.events.clear();
+    }
+
     pub fn schedule_at(&mut self, time: Duration, event: Event) {
         self.scheduled_count += 1;
         self.events.insert((time.max(self.now), self.scheduled_count), event);

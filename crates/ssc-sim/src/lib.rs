@@ -5,6 +5,7 @@
 //!
 #![doc = include_str!("simulator.md")]
 
+mod backup;
 mod byzantine;
 mod checker;
 mod client;
@@ -71,6 +72,11 @@ pub fn run_overload_seed(case: OverloadCase, seed: u64) -> SeedReport {
 /// Runs `case` with the delays of `seed`.
 pub fn run_disk_seed(case: DiskCase, seed: u64) -> SeedReport {
     run_simulation(seed, |simulation| simulation.run_disk_case(case))
+}
+
+/// Takes backups under the faults of `seed`, and runs the seed on a cluster that is restored from one of them.
+pub fn run_backup_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, Simulation::run_backup_scenario)
 }
 
 fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {

@@ -15,6 +15,7 @@ use ssc_types::{
     Timestamp, codec,
 };
 
+use crate::backup::BackupAnswers;
 use crate::byzantine::Adversary;
 use crate::checker::{Property, Violation, check_state_files, require};
 use crate::cpu::{Cpu, CpuUsage};
@@ -33,6 +34,7 @@ pub enum Input {
     Disconnected { connection: ConnectionId, peer: ReplicaId },
     PeerMessage { connection: ConnectionId, sender: ProcessIndex, message: Bytes },
     ClientMessage(ClientId, Box<ClientMessage>),
+    BackupCommand(ClientId, ssc_types::BackupCommand),
     JobResult(Box<JobResult>),
     History(RegistryHistory),
 }
@@ -390,6 +392,9 @@ impl Simulation {
                 }
             }
             Input::ClientMessage(client, message) => replica.handle_client_message(now, client, *message),
+            Input::BackupCommand(client, command) => {
+                replica.handle_backup_command(now, client, Some(self.scenario.user_key.get_public_key()), command);
+            }
             Input::JobResult(result) => replica.handle_job_result(now, *result),
             Input::History(history) => replica.merge_history(now, &history),
         }
@@ -413,6 +418,9 @@ impl Simulation {
                 self.schedule_connection_update(self.scenario.network_delay * 4);
             }
             Action::Disconnect(peer) => _ = running.dialed_peers.remove(&peer),
+            Action::SendClient { client, message } if BackupAnswers::is_recipient(client) => {
+                self.backup_answers.insert_message(client, message)
+            }
             Action::SendClient { mut message, .. } => {
                 (self.queue.get_time(), &message).hash(&mut self.trace_hasher);
                 if let Some(adversary) = &self.processes[index].adversary {

@@ -112,7 +112,7 @@ impl Scenario {
         service >= self.permanent_service_count
     }
 
-    fn create_processes(&self, random: &mut Random, keys: Vec<Vec<ReplicaKeys>>) -> Vec<Process> {
+    pub fn create_processes(&self, random: &mut Random, keys: Vec<Vec<ReplicaKeys>>) -> Vec<Process> {
         let settings = draw_settings(random);
         let mut processes = Vec::new();
         for ((group, entry), keys) in self.registry.iter_groups().zip(keys) {

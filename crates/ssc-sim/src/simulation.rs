@@ -45,6 +45,7 @@ pub struct Simulation {
     /// The time from the end of the faults to the convergence of all replicas and streams.
     pub recovery_duration: Duration,
     pub workload: Workload,
+    pub backup_answers: crate::backup::BackupAnswers,
 }
 
 impl Simulation {
@@ -65,6 +66,7 @@ impl Simulation {
             occurrence_counts: BTreeMap::new(),
             recovery_duration: Duration::ZERO,
             workload: Workload::default(),
+            backup_answers: Default::default(),
         }
     }
 
@@ -157,6 +159,7 @@ impl Simulation {
     }
 
     pub fn deploy_services(&mut self) -> Result<(), Violation> {
+        let first_upload = self.clients.records.len();
         for index in 0..self.scenario.registry.groups.len() {
             self.schedule_operation(
                 POLL_INTERVAL,
@@ -167,7 +170,7 @@ impl Simulation {
         (0..self.scenario.services.len())
             .for_each(|service| self.schedule_operation(Duration::ZERO, Operation::Deploy { service, version: 0 }));
         self.wait_for_operations("the deployments")?;
-        let failure = self.clients.records.iter().find(|record| record.get_reply().is_none());
+        let failure = self.clients.records[first_upload..].iter().find(|record| record.get_reply().is_none());
         require!(failure.is_none(), Property::NoCrash, "the deployment failed: {failure:?}");
         Ok(())
     }
@@ -259,6 +262,7 @@ impl Simulation {
         for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
             self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
         }
+        records.append(&mut self.clients.inherited_records);
         let live_batches = std::mem::take(&mut self.clients.live_batches);
         let max_retained_event_count = self.scenario.registry.limits.max_retained_event_count;
         Ok(History { records, journals, live_batches, max_retained_event_count })

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointId, Digest, Height, PublicKey, Registry, Timestamp};
+use crate::{CheckpointId, Digest, Group, Height, PublicKey, Registry, Timestamp};
 
 /// The size of the parts in which a backup reads a file.
 pub const BACKUP_PART_BYTES: usize = 512 << 10;
@@ -48,6 +48,23 @@ impl Registry {
     /// Returns whether `key` may read all data. An operator may if it could make itself a backup key.
     pub fn may_create_backup(&self, key: &PublicKey) -> bool {
         self.backup_keys.contains(key) || (self.operators.threshold == 1 && self.operators.keys.contains(key))
+    }
+
+    /// Returns the genesis with the ID, the members and the privileged keys of `fresh`, and all else from this registry of a
+    /// backup. Both have the same number of groups. A namespace that both list gets the owners in `fresh`.
+    pub fn build_restored_genesis(&self, fresh: Self) -> Self {
+        let Self { cluster, operators, monitors, backup_keys, namespaces, groups, .. } = fresh;
+        let groups = self.groups.iter().zip(groups);
+        let groups = groups.map(|(old, Group { key, members, .. })| Group {
+            epoch: 0,
+            key,
+            members,
+            next_members: None,
+            ..old.clone()
+        });
+        let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
+        let (groups, update_digest) = (groups.collect(), Digest::default());
+        Self { cluster, update_digest, operators, monitors, backup_keys, namespaces, groups, ..self.clone() }
     }
 
     /// Returns whether this is the registry with which its cluster was created, and not an exported one.

@@ -18,7 +18,7 @@ use ssc_types::{GroupId, Operators, PublicKey, Registry, RegistryChange, Replica
 
 pub use self::membership::{JoinArguments, ReplaceArguments, run_node_join, run_node_replace};
 use self::proposal::{describe_update, load_proposal, save_proposal, sign_update};
-use self::session::Session;
+pub use self::session::Session;
 pub use self::stream_repair::{RepairArguments, run_stream_repair};
 use self::submission::{SubmitOptions, UpdateOptions};
 use crate::cluster::ClusterArguments;

@@ -10,7 +10,7 @@ use crate::harness::{COUNTER_MODULE, Process, wait_until};
 use crate::hosts::Hosts;
 
 /// Adds the keys of a developer, an operator and all hosts to the inventory.
-fn prepare_hosts() -> Hosts {
+pub fn prepare_hosts() -> Hosts {
     let hosts = Hosts::prepare();
     fs::create_dir(hosts.cluster.get_path(".ssc")).unwrap();
     let mut inventory = fs::read_to_string(hosts.cluster.get_path("inventory.toml")).unwrap() + "[host_keys]\n";

@@ -1,5 +1,6 @@
 //! Tests of the `ssc` binary, with one real process per replica.
 
+mod backup;
 mod bad_input;
 mod calls;
 mod clock;

@@ -50,6 +50,10 @@ impl ReplicaChecker {
         self.headers[group.to_index()].last_key_value().map_or(0, |(&height, _)| height)
     }
 
+    pub fn get_certified_header(&self, group: GroupId) -> Option<&Header> {
+        self.headers[group.to_index()].values().next_back()
+    }
+
     pub fn count_blocks(&self) -> u64 {
         (0..self.headers.len()).map(|index| self.get_certified_height(GroupId(index as u16))).sum()
     }

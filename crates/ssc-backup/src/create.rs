@@ -1,0 +1,211 @@
+//! The steps of a backup: pin the checkpoints, copy the logs up to a cut, copy the files, and write the index.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{join_all, try_join_all};
+use ssc_crypto::SigningKey;
+use ssc_types::{AdminError, BackupCommand, Bytes, Certificate, CheckpointId, Digest, Epoch, GroupId, Height, codec};
+use tokio::sync::Semaphore;
+
+use crate::cut::select_cut;
+use crate::file_copy::FileCopy;
+use crate::index::{GroupIndex, GroupKeys, Index};
+use crate::log_copy::LogCopy;
+use crate::source::{GroupSource, SourceFailure};
+use crate::store::build_file_name;
+use crate::{Backup, BackupStore, ClusterAccess, Progress};
+
+/// The number of tables of all groups that are in memory.
+const MAX_BUFFERED_FILE_COUNT: usize = 24;
+/// The number of windows without a cut after which the backup fails.
+const MAX_WINDOW_COUNT: usize = 64;
+
+/// How a backup reads the cluster.
+#[derive(Clone, Debug)]
+pub struct BackupSettings {
+    /// The backup key, which signs the index.
+    pub key: SigningKey,
+    /// The highest rate at which all members of one group together are read.
+    pub max_bytes_per_s: NonZeroU64,
+    /// Whether files that the store already lists are copied again, which repairs damaged ones.
+    pub is_full: bool,
+}
+
+/// The store, and the files that it has.
+pub(crate) struct Destination<'a> {
+    pub store: &'a BackupStore,
+    pub file_permits: Semaphore,
+    progress: &'a Progress,
+    file_lengths: RefCell<BTreeMap<Digest, u64>>,
+}
+
+impl Destination<'_> {
+    /// Adds a file of at least `min_length` to the backup, and returns whether it has to be written.
+    pub fn add_file(&self, digest: Digest, min_length: u64) -> bool {
+        self.progress.add_total_bytes(min_length);
+        let is_stored = self.file_lengths.borrow().get(&digest).is_some_and(|length| *length >= min_length);
+        if is_stored {
+            self.progress.finish_file(min_length, false);
+        }
+        !is_stored
+    }
+
+    pub async fn write_file(&self, digest: Digest, bytes: Bytes) -> Result<()> {
+        let length = bytes.len() as u64;
+        self.store.write_object(&build_file_name(digest), bytes).await?;
+        self.file_lengths.borrow_mut().insert(digest, length);
+        self.progress.finish_file(length, true);
+        Ok(())
+    }
+}
+
+/// A checkpoint, and the member that keeps its files.
+#[derive(Clone, Copy)]
+struct Pin {
+    checkpoint: CheckpointId,
+    rotation: usize,
+}
+
+/// Writes a backup that has every block that was certified before the call. The caller holds [`crate::LockKind::Create`].
+///
+/// If a pinning member fails, `report_retry` gets the cause, and another attempt keeps the files that have been copied.
+pub async fn create_backup(
+    cluster: &impl ClusterAccess,
+    store: &BackupStore,
+    settings: &BackupSettings,
+    progress: &Progress,
+    report_retry: impl Fn(&anyhow::Error),
+) -> Result<Backup> {
+    ensure!(
+        cluster.get_history().get_registry().may_create_backup(&settings.key.get_public_key()),
+        AdminError::BackupDenied
+    );
+    let file_lengths = RefCell::new(if settings.is_full { BTreeMap::new() } else { store.list_files().await? });
+    let destination =
+        Destination { store, file_permits: Semaphore::new(MAX_BUFFERED_FILE_COUNT), progress, file_lengths };
+    let mut failure_counts = BTreeMap::<GroupId, usize>::new();
+    loop {
+        progress.begin_attempt();
+        let sources = Vec::from_iter(
+            (cluster.get_history().get_registry().iter_groups())
+                .map(|(id, group)| GroupSource::new(cluster, id, group.members.len(), settings.max_bytes_per_s)),
+        );
+        certify_new_blocks(&sources).await?;
+        let get_rotation = |group: GroupId| group.to_index() + failure_counts.get(&group).unwrap_or(&0);
+        let results = join_all(sources.iter().map(|source| pin_checkpoint(source, get_rotation(source.group)))).await;
+        let pins = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
+        let result = async { copy_groups(&sources, &collect_results(results)?, &destination).await }.await;
+        let releases = sources.iter().zip(pins).filter_map(|(source, pin)| {
+            pin.map(|pin| source.run_command(pin.rotation, BackupCommand::ReleaseCheckpoint(pin.checkpoint), 0))
+        });
+        // A pin that is not released expires.
+        join_all(releases).await;
+        let errors = match result {
+            Ok(Some(index)) => return store.write_index(index, &settings.key).await,
+            Ok(None) => continue,
+            Err(Failures(errors)) => errors,
+        };
+        for error in errors {
+            let Some(&SourceFailure(group)) = error.downcast_ref() else { return Err(error) };
+            let failure_count = failure_counts.entry(group).or_default();
+            *failure_count += 1;
+            if *failure_count > sources[group.to_index()].member_count + 1 {
+                return Err(error);
+            }
+            report_retry(&error);
+        }
+    }
+}
+
+/// The errors of all groups in one step.
+struct Failures(Vec<anyhow::Error>);
+
+impl From<anyhow::Error> for Failures {
+    fn from(error: anyhow::Error) -> Self {
+        Self(vec![error])
+    }
+}
+
+fn collect_results<T>(results: Vec<Result<T>>) -> Result<Vec<T>, Failures> {
+    let mut errors = Vec::new();
+    let values = results.into_iter().filter_map(|result| result.map_err(|error| errors.push(error)).ok()).collect();
+    if errors.is_empty() { Ok(values) } else { Err(Failures(errors)) }
+}
+
+async fn certify_new_blocks<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> Result<Vec<(Epoch, Height)>> {
+    let certify_block = async |&GroupSource { cluster, group, .. }: &GroupSource<'_, C>| {
+        let block = cluster.certify_new_block(group).await;
+        block.with_context(|| format!("group {group} certifies no block, so it may have no quorum"))
+    };
+    try_join_all(sources.iter().map(certify_block)).await
+}
+
+async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotation: usize) -> Result<Pin> {
+    let request_pin = async |rotation| {
+        let certificate: Certificate =
+            codec::decode(&source.run_command(rotation, BackupCommand::PinCheckpoint, 0).await?)?;
+        let registry = source.cluster.get_history().get_registry().clone();
+        GroupKeys::new(&registry, &registry.clone().into()).verify_certificate(source.group, &certificate)?;
+        Ok(certificate.header.checkpoint)
+    };
+    Ok(Pin { checkpoint: source.try_members(&mut rotation, request_pin).await?, rotation })
+}
+
+/// Returns `None` if the cluster has gained a group before the cut.
+async fn copy_groups(
+    sources: &[GroupSource<'_, impl ClusterAccess>],
+    pins: &[Pin],
+    destination: &Destination<'_>,
+) -> Result<Option<Index>, Failures> {
+    let mut logs = Vec::from_iter(
+        sources.iter().zip(pins).map(|(source, pin)| LogCopy::new(source, destination, pin.rotation, pin.checkpoint)),
+    );
+    let cut = copy_logs(sources, &mut logs).await?;
+    let mut history = sources[0].cluster.get_history();
+    // A block may contain stale or forged records, which execution ignores too.
+    logs.iter().flat_map(|log| &log.records).for_each(|record| drop(history.add_record(record.clone())));
+    if history.get_registry().groups.len() != sources.len() {
+        return Ok(None);
+    }
+    // A failure in one group does not stop the others, whose files the next attempt reuses.
+    let copies = sources.iter().zip(pins).zip(logs).zip(cut).map(async |(((source, pin), mut log), cut)| {
+        if !log.is_checkpoint_named {
+            return Err(
+                anyhow::anyhow!("the log does not name the pinned checkpoint").context(SourceFailure(source.group))
+            );
+        }
+        log.store_part().await?;
+        let table_bytes =
+            FileCopy { source, destination, pin_rotation: pin.rotation }.copy_checkpoint(pin.checkpoint).await?;
+        Ok(GroupIndex {
+            checkpoint: pin.checkpoint,
+            log_parts: log.parts,
+            cut,
+            size_bytes: table_bytes + log.size_bytes,
+        })
+    });
+    Ok(Some(Index { groups: collect_results(join_all(copies).await)?, records: history.get_records().to_vec() }))
+}
+
+/// Copies the logs beyond a consistent cut, and returns that cut.
+async fn copy_logs<C: ClusterAccess>(
+    sources: &[GroupSource<'_, C>],
+    logs: &mut [LogCopy<'_, C>],
+) -> Result<Vec<Certificate>, Failures> {
+    for _ in 0..MAX_WINDOW_COUNT {
+        let first_blocks = certify_new_blocks(sources).await?;
+        let last_blocks = certify_new_blocks(sources).await?;
+        let windows = logs.iter_mut().zip(first_blocks).zip(last_blocks);
+        collect_results(
+            join_all(windows.map(|((log, (_, first_height)), last)| log.copy_window(first_height, last))).await,
+        )?;
+        if let Some(cut) = select_cut(&Vec::from_iter(logs.iter().map(|log| &log.window))) {
+            return Ok(cut);
+        }
+    }
+    Err(anyhow::anyhow!("each of {MAX_WINDOW_COUNT} attempts to find a cut has met a view change; see `ssc status`")
+        .into())
+}

@@ -1,0 +1,159 @@
+//! The objects of one cluster in a directory or a bucket. Each is written atomically.
+//!
+//! ```text
+//! CLUSTER/cluster.toml   a copy for operators, which no command trusts or reads
+//! CLUSTER/backups/ID     a signed index, written after all its files
+//! CLUSTER/files/DIGEST   a table, a manifest or a part of a log, shared by all backups
+//! CLUSTER/locks/NAME     a running command
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{FutureExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use ssc_types::{Bytes, Digest, Registry};
+use tokio::runtime::Handle;
+
+/// Twice the size of the largest table. A larger object is not read.
+pub(crate) const MAX_OBJECT_BYTES: u64 = 512 << 20;
+
+/// The backups of one cluster.
+#[derive(Clone)]
+pub struct BackupStore {
+    objects: Arc<dyn ObjectStore>,
+    pub(crate) genesis: Arc<Registry>,
+    /// The directory or the URL of the objects.
+    pub(crate) location: String,
+    directory: Option<PathBuf>,
+    /// Runs the requests of blocking callers. A store in memory needs none.
+    runtime: Option<Handle>,
+}
+
+pub(crate) fn build_file_name(digest: Digest) -> String {
+    format!("files/{digest}")
+}
+
+impl BackupStore {
+    /// Opens a directory or `s3://BUCKET/PREFIX` on the current multi-threaded runtime. `genesis` is the trusted cluster
+    /// file. With `may_create`, a missing directory is created.
+    pub fn open(location: &str, genesis: Arc<Registry>, may_create: bool) -> Result<Self> {
+        ensure!(
+            genesis.is_genesis(),
+            "backups need the cluster file with which the cluster was created, not an exported one"
+        );
+        ensure!(!location.is_empty(), "the location of the store is empty");
+        let location = format!("{}/{}", location.trim_end_matches('/'), genesis.cluster);
+        let (objects, directory): (Arc<dyn ObjectStore>, _) = match location.split_once(":/") {
+            Some(("s3", path))
+                if let Some((bucket, prefix)) = path.strip_prefix('/').and_then(|path| path.split_once('/'))
+                    && !bucket.is_empty() =>
+            {
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+                (Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?)), None)
+            }
+            Some(_) => bail!("the store must be a directory or s3://BUCKET/PREFIX"),
+            None => {
+                if may_create {
+                    create_private_directory(&location).with_context(|| format!("cannot create {location}"))?;
+                }
+                ensure!(fs::exists(&location)?, "the store has no backups of this cluster: {location} does not exist");
+                (
+                    Arc::new(LocalFileSystem::new_with_prefix(&location)?.with_fsync(true)),
+                    Some(PathBuf::from(&location)),
+                )
+            }
+        };
+        Ok(Self { objects, genesis, location, directory, runtime: Some(Handle::current()) })
+    }
+
+    /// Returns an empty store in memory.
+    pub fn create_in_memory(genesis: Arc<Registry>) -> Self {
+        Self { objects: Arc::new(InMemory::new()), genesis, location: "memory".into(), directory: None, runtime: None }
+    }
+
+    pub(crate) async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let result = self.objects.put(&name.into(), bytes.into()).await;
+        result.map(drop).with_context(|| format!("cannot write {}/{name}", self.location))
+    }
+
+    pub(crate) async fn read_object(&self, name: &str) -> Result<Bytes> {
+        let read = async {
+            let object = match self.objects.get(&name.into()).await {
+                Err(object_store::Error::NotFound { .. }) => bail!("it is missing"),
+                object => object?,
+            };
+            ensure!(object.meta.size <= MAX_OBJECT_BYTES, "it has more than {MAX_OBJECT_BYTES} bytes");
+            Ok(object.bytes().await?)
+        };
+        read.await.with_context(|| format!("cannot read {}/{name}", self.location))
+    }
+
+    /// Reads the file with `digest`, unverified, from a thread outside the runtime.
+    pub(crate) fn read_file_blocking(&self, digest: Digest) -> Result<Bytes> {
+        let name = build_file_name(digest);
+        match &self.runtime {
+            Some(runtime) => runtime.block_on(self.read_object(&name)),
+            None => self.read_object(&name).now_or_never().expect("a store in memory never waits"),
+        }
+    }
+
+    pub(crate) fn describe_damage(&self, digest: Digest) -> String {
+        format!("{}/{} is damaged", self.location, build_file_name(digest))
+    }
+
+    /// Succeeds if the object does not exist.
+    pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
+        match self.objects.delete(&Path::parse(name)?).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result.with_context(|| format!("cannot delete {}/{name}", self.location)),
+        }
+    }
+
+    pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
+        let objects = self.objects.list(Some(&prefix.into())).try_collect().await;
+        objects.with_context(|| format!("cannot list {}/{prefix}", self.location))
+    }
+
+    /// Returns the length of each file.
+    pub(crate) async fn list_files(&self) -> Result<BTreeMap<Digest, u64>> {
+        let objects = self.list_objects("files").await?.into_iter();
+        Ok(objects.filter_map(|object| Some((object.location.filename()?.parse().ok()?, object.size))).collect())
+    }
+
+    /// Deletes what interrupted writes have left in a directory. `object_store` names those files `NAME#N`, and hides them.
+    pub(crate) fn delete_partial_files(&self) -> Result<()> {
+        let Some(Ok(entries)) = self.directory.as_ref().map(|path| fs::read_dir(path.join("files"))) else {
+            return Ok(());
+        };
+        for entry in entries {
+            let entry = entry?;
+            if entry
+                .file_name()
+                .to_string_lossy()
+                .split_once('#')
+                .is_some_and(|(name, _)| name.parse::<Digest>().is_ok())
+            {
+                fs::remove_file(entry.path()).with_context(|| format!("cannot delete {}", entry.path().display()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Durably creates `path` and its missing ancestors, which only the owner can enter.
+fn create_private_directory(path: &str) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}

@@ -1,0 +1,68 @@
+//! The connection through which a backup reads a real cluster.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ssc_backup::ClusterAccess;
+use ssc_client::{Client, ClientSettings, PreparedRequest, RegistryHistory, SigningKey};
+use ssc_types::{
+    Action, BackupCommand, Bytes, Digest, Epoch, GroupId, Height, MonotonicTime, Nonce, ReplicaId, RequestReference,
+    Timestamp,
+};
+use tokio::time::Instant;
+
+use crate::cluster::ClusterArguments;
+use crate::registry::Session;
+
+/// It covers several view changes.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct ClientAccess {
+    /// It is connected to all members, so it has the records that any of them knows.
+    public_client: Client,
+    /// It proves the backup key.
+    backup_client: Client,
+    start_time: Instant,
+}
+
+impl ClientAccess {
+    pub async fn connect(cluster: &ClusterArguments, key: &SigningKey) -> Result<Self> {
+        let public_client = Session::connect(cluster).await?.client;
+        let settings = ClientSettings { admin_key: Some(key.clone()), ..ClientSettings::default() };
+        let backup_client = Client::new(cluster.load_history()?.0, settings)?;
+        Ok(Self { public_client, backup_client, start_time: Instant::now() })
+    }
+}
+
+impl ClusterAccess for ClientAccess {
+    fn get_time(&self) -> MonotonicTime {
+        self.start_time.elapsed()
+    }
+
+    async fn sleep_until(&self, time: MonotonicTime) {
+        // The timer would round a time in the past up to its next millisecond.
+        if time > self.get_time() {
+            tokio::time::sleep_until(self.start_time + time).await;
+        }
+    }
+
+    fn get_history(&self) -> RegistryHistory {
+        self.backup_client.merge_history(&self.public_client.get_history());
+        self.backup_client.get_history()
+    }
+
+    async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)> {
+        // An expired lookup needs neither a service nor room for a record, and its certified refusal covers its nonce.
+        let (nonce, expiry, key) = (Nonce(rand::random()), Timestamp(0), SigningKey::generate());
+        let action = Action::Lookup(RequestReference { nonce, expiry, action_digest: Digest::default() });
+        let cluster = self.public_client.get_registry().cluster;
+        let request = PreparedRequest::new(cluster, group, Some(&key), action, nonce, expiry);
+        let replies = tokio::time::timeout(BLOCK_TIMEOUT, self.public_client.relay(request)).await;
+        let replies = replies.ok().with_context(|| format!("no reply arrived within {BLOCK_TIMEOUT:?}"))??;
+        Ok((replies.header.epoch, replies.header.height))
+    }
+
+    async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+        Ok(self.backup_client.run_backup_command(replica, command).await?)
+    }
+}

@@ -1,0 +1,166 @@
+//! `ssc backup restore`, and `ssc backup verify`, which rehearses it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use ssc_backup::{Backup, BackupId, BackupStore, GroupRestore, Progress, check_streams, run_in_threads};
+use ssc_client::load_registry;
+use ssc_cluster::{ClusterDirectory, HostDirectory};
+use ssc_store::{FileSystem, OsFileSystem};
+use ssc_types::{GroupId, Registry};
+
+use super::{StoreArguments, describe_backup, show_progress};
+use crate::fleet::{KeyGenerationArguments, print_initialization};
+use crate::output::{ExitStatus, Printer};
+
+/// The number of data directories in progress, and of files in progress in each.
+const DIRECTORY_CONCURRENCY: usize = 8;
+const FILE_CONCURRENCY: usize = 4;
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// The ID of the backup [default: the newest]
+    backup: Option<BackupId>,
+    #[command(flatten)]
+    store: StoreArguments,
+    /// The directory for a temporary copy of one group at a time [default: TMPDIR]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_dir: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The ID of the backup
+    backup: BackupId,
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables
+    #[arg(long, value_name = "LOCATION")]
+    store: String,
+    /// The cluster file of the cluster that was backed up, against which the backup is verified
+    #[arg(long, value_name = "FILE")]
+    source: PathBuf,
+    /// The new cluster file in the directory of this host
+    #[arg(long, value_name = "FILE", required_unless_present = "local")]
+    cluster: Option<PathBuf>,
+    /// The parent of the data directories [default: data beside the new cluster file]
+    #[arg(long, value_name = "DIRECTORY")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    key_generation: KeyGenerationArguments,
+    /// Create a whole cluster on this host in this directory, for `ssc dev --data-dir`
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["cluster", "data_dir", "inventory"])]
+    local: Option<PathBuf>,
+    /// The number of replicas per group of that cluster [default: as in the backup]
+    #[arg(long, value_name = "N", requires = "local", conflicts_with = "cluster")]
+    replicas: Option<u8>,
+}
+
+/// The options with which the creation of a cluster names a backup.
+#[derive(Args)]
+pub struct OriginArguments {
+    /// Create the cluster for `ssc backup restore` of this backup, with its routing and limits
+    #[arg(long, value_name = "BACKUP", requires_all = ["store", "source"])]
+    restore: Option<BackupId>,
+    /// The store of that backup
+    #[arg(long, value_name = "LOCATION", requires = "restore")]
+    store: Option<String>,
+    /// The cluster file of the cluster that was backed up
+    #[arg(long, value_name = "FILE", requires = "restore")]
+    source: Option<PathBuf>,
+}
+
+impl OriginArguments {
+    /// Returns the registry from which the new cluster inherits, if it restores a backup.
+    pub async fn load_origin(&self) -> Result<Option<Registry>> {
+        let (Some(id), Some(store), Some(source)) = (self.restore, &self.store, &self.source) else { return Ok(None) };
+        Ok(Some(Restore::open(store, source, id).await?.backup.build_origin()))
+    }
+}
+
+struct Restore {
+    store: BackupStore,
+    backup: Backup,
+    progress: Progress,
+}
+
+impl Restore {
+    async fn open(location: &str, source_path: &Path, id: BackupId) -> Result<Self> {
+        let store = BackupStore::open(location, load_registry(source_path)?.into(), false)?;
+        Ok(Self { backup: store.load_backup(id).await?, store, progress: Progress::default() })
+    }
+
+    fn select_group(&self, group: GroupId, file_system: Arc<dyn FileSystem>) -> GroupRestore<'_> {
+        let Self { store, backup, progress } = self;
+        GroupRestore { store, backup, group, file_system, thread_count: FILE_CONCURRENCY, progress }
+    }
+}
+
+pub async fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<ExitStatus> {
+    let store = arguments.store.open_store(false)?;
+    let backup = match arguments.backup {
+        Some(id) => store.load_backup(id).await?,
+        None => {
+            // An invalid index may be that of the newest backup.
+            let backups = store.list_backups().await?.into_iter().map(|(_, backup)| backup);
+            backups.collect::<Result<Vec<_>>>()?.pop().context("the store has no complete backup of this cluster")?
+        }
+    };
+    let restore = Restore { store, backup, progress: Progress::default() };
+    let (sizes, work_path) = (restore.backup.list_sizes(), arguments.work_dir.unwrap_or_else(std::env::temp_dir));
+    restore.progress.add_total_bytes(sizes.iter().sum());
+    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    let work = tempfile::Builder::new().prefix("ssc-verify-").permissions(permissions).tempdir_in(&work_path)?;
+    let (state_path, mut signals) = (work.path().join("state"), crate::signal::StopSignals::install()?);
+    let interrupted_path = work.path().to_owned();
+    tokio::spawn(async move {
+        signals.wait_for_signal().await;
+        // The verifying threads may still add files.
+        let _ = (0..100).find(|_| std::fs::remove_dir_all(&interrupted_path).is_ok());
+        std::process::exit(ExitStatus::Error as i32);
+    });
+    let verify_group = |&group: &GroupId| {
+        let streams = restore.select_group(group, Arc::new(OsFileSystem::open(&state_path)?)).verify_group();
+        std::fs::remove_dir_all(&state_path)?;
+        streams.with_context(|| format!("group {group} of backup {} is not restorable", restore.backup.get_id()))
+    };
+    let groups = Vec::from_iter((0..).map(GroupId).take(sizes.len()));
+    check_streams(&show_progress(&restore.progress, async { run_in_threads(&groups, 1, verify_group) }).await?)?;
+    let (report, text) = describe_backup(&restore.backup);
+    printer.print_result(&report, format_args!("{text}, intact and consistent"));
+    Ok(ExitStatus::Success)
+}
+
+pub async fn run_restore(arguments: RestoreArguments, printer: Printer) -> Result<ExitStatus> {
+    let restore = Restore::open(&arguments.store, &arguments.source, arguments.backup).await?;
+    let origin = restore.backup.build_origin();
+    let local_cluster = arguments
+        .local
+        .map(|path| ClusterDirectory::prepare_restore(&path, &origin, arguments.replicas))
+        .transpose()?;
+    let cluster_path = local_cluster.as_ref().map(ClusterDirectory::get_cluster_path).or(arguments.cluster);
+    let cluster_path = cluster_path.context("--cluster or --local is required")?;
+    let fingerprint = arguments.key_generation.generate_keys(&cluster_path, Some(origin.clone()), printer).await?;
+    let host = HostDirectory::open(&cluster_path, arguments.data_dir.as_deref())?;
+    ensure!(
+        host.get_registry().restored_from == origin.restored_from,
+        "{} was not created for this backup; create the cluster with `ssc cluster init --restore {}`",
+        cluster_path.display(),
+        arguments.backup
+    );
+    let (directories, sizes) = (host.begin_restore()?, restore.backup.list_sizes());
+    restore.progress.add_total_bytes(directories.iter().map(|(id, _)| sizes[id.group.to_index()]).sum());
+    let work = async {
+        run_in_threads(&directories, DIRECTORY_CONCURRENCY, |(id, file_system)| {
+            let checkpoint =
+                restore.select_group(id.group, file_system.clone()).restore_group(host.get_registry().cluster);
+            Ok((*id, file_system.clone(), checkpoint.with_context(|| format!("cannot restore replica {id}"))?.height))
+        })
+    };
+    let results = host.finish_restore(show_progress(&restore.progress, work).await?).await?;
+    if results.is_empty() {
+        printer.print_text("the replicas of this host are already restored");
+    }
+    print_initialization(&host, &results, fingerprint, printer);
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,188 @@
+//! `ssc backup` on running clusters.
+
+mod refusals;
+mod s3_server;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use ssc_client::{PreparedRequest, build_call, verify_replies};
+use ssc_types::{GroupId, Limits, RequestOutcome, UnknownReason};
+use tokio::runtime::Runtime;
+
+use crate::harness::{COUNTER_MODULE, Cluster, Process, Service, TEST_MODULE, wait_until};
+
+const TRANSFER_CONCURRENCY: usize = 24;
+
+fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+/// Its groups take checkpoints and trim their logs within a test.
+fn start_cluster(group_sizes: &[usize]) -> Cluster {
+    Cluster::start_with_limits(
+        group_sizes,
+        Limits { flush_bytes: 128 << 10, flush_log_bytes: 512 << 10, ..Limits::default() },
+    )
+}
+
+fn get_backup_id(report: &Value) -> String {
+    report["backup"].as_str().unwrap().into()
+}
+
+#[track_caller]
+fn create_backup(cluster: &Cluster) -> String {
+    get_backup_id(&cluster.run_line("backup create --store store").parse_json(0))
+}
+
+fn build_restore_line(source: &Cluster, id: &str) -> String {
+    let [store_path, source_path] = ["store", ".ssc/cluster.toml"].map(|path| source.get_path(path));
+    format!("backup restore {id} --store {} --source {}", store_path.display(), source_path.display())
+}
+
+fn sum_counts(counters: &[Service]) -> u64 {
+    counters.iter().map(|counter| counter.query("get_count", json!([])).as_u64().unwrap()).sum()
+}
+
+fn describe_service(cluster: &Cluster, service: &Service) -> Value {
+    cluster.run_line(&format!("service describe {}", service.name)).parse_json(0)
+}
+
+/// Moves money around `counters` until `runtime` is dropped, and returns the number of finished transfers.
+fn start_transfers(runtime: &Runtime, cluster: &Cluster, counters: &[Service]) -> Arc<AtomicU64> {
+    let (client, key, transfer_count) = (cluster.create_client(), cluster.load_key(), Arc::new(AtomicU64::new(0)));
+    for index in 0..TRANSFER_CONCURRENCY {
+        let [sender, recipient] = [index, index + 1].map(|index| &counters[index % counters.len()].name);
+        let call = build_call(sender, "move_to", &(recipient, 1 + index)).unwrap();
+        let (client, key, transfer_count) = (client.clone(), key.clone(), transfer_count.clone());
+        runtime.spawn(async move {
+            while client.update(&key, call.clone()).await.is_ok() {
+                transfer_count.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+    }
+    transfer_count
+}
+
+#[test]
+fn backup_under_load_restores_money_and_unfinished_work_under_a_new_identity() {
+    let (mut old, runtime) = (start_cluster(&[4, 4, 1]), create_runtime());
+    let counters = [0, 1, 2].map(|group| old.deploy("counter", group, COUNTER_MODULE));
+    let build_deposit_line =
+        |counter: &Service| format!("call {} add [1000000] --idempotency-key deposit", counter.name);
+    counters.iter().for_each(|counter| drop(old.run_line(&build_deposit_line(counter)).parse_json(0)));
+    let [caller, callee] = [0, 1].map(|group| old.deploy("service", group, TEST_MODULE));
+    old.run_line("registry rotate-key 0").parse_json(0);
+    old.kill_replicas(5..6);
+    old.run_line(&format!("service pause {}", callee.name)).parse_json(0);
+    let fan_out_line =
+        format!("call {} append_to_all [[\"{}\"],3] --idempotency-key fan-out", caller.name, callee.name);
+    let fan_out = Process::spawn(old.build_command().args(fan_out_line.split(' ')));
+    wait_until("the calls are queued", || describe_service(&old, &callee)["queued_call_count"] == 3);
+    let transfer_count = start_transfers(&runtime, &old, &counters);
+    wait_until("the groups have taken checkpoints", || transfer_count.load(Ordering::Relaxed) > 3000);
+    create_backup(&old);
+
+    let settings = ssc_client::ClientSettings { request_lifetime: Duration::from_secs(5), ..Default::default() };
+    let (client, key) = (ssc_client::Client::new(old.load_registry().into(), settings).unwrap(), old.load_key());
+    let request = client.prepare_update(&key, build_call(&counters[2].name, "add", &(7,)).unwrap());
+    let replies = runtime.block_on(client.relay(request.clone())).unwrap();
+    caller.call("set_timers", json!([3000, false]));
+    let id = create_backup(&old);
+    assert_eq!(get_backup_id(&old.run_line("backup verify --store store").parse_json(0)), id);
+    counters[0].call("add", json!([500]));
+    drop((runtime, fan_out));
+    old.stop_dev(Signal::TERM);
+
+    let (mut new, mut delay) = (Cluster::prepare(), Duration::from_millis(5));
+    let restore_line = build_restore_line(&old, &id) + " --local .ssc --replicas 4";
+    wait_until("a restore finishes before it is killed", || {
+        let process = Process::spawn(new.build_command().args(restore_line.split(' ')));
+        delay += delay / 2;
+        std::thread::sleep(delay);
+        let exit_code = process.stop(Signal::KILL).exit_code;
+        exit_code.inspect(|code| assert_eq!(*code, 0)).is_some()
+    });
+    new.start_dev(&[]);
+    // Idempotency keys belong to the account.
+    std::fs::copy(old.get_path(".ssc/developer.key"), new.get_path(".ssc/developer.key")).unwrap();
+    let counters = [0, 1, 2].map(|group| new.open_service("counter", group));
+    let [caller, callee] = [0, 1].map(|group| new.open_service("service", group));
+    new.run_line(&format!("service resume {}", callee.name)).parse_json(0);
+    assert_eq!(new.run_line(&fan_out_line).parse_json(0)["reply"], json!([{ "Ok": 1 }, { "Ok": 2 }, { "Ok": 3 }]));
+    assert_eq!(callee.list_lines(), ["0", "1", "2"]);
+    assert_eq!(new.run_line(&build_deposit_line(&counters[1])).parse_json(0)["reply"], 1_000_000);
+    wait_until("the transfers and the timers finish", || {
+        let mut descriptions = counters.iter().chain([&caller]).map(|service| describe_service(&new, service));
+        descriptions.all(|description| description["suspended_bytes"] == 0 && description["timer_count"] == 0)
+    });
+    assert_eq!(sum_counts(&counters), 3_000_007);
+    assert_eq!(caller.list_lines().iter().filter(|line| *line == "timer").count(), 1);
+
+    let (runtime, client, registry, group) = (create_runtime(), new.create_client(), new.load_registry(), GroupId(2));
+    let find_request = |_| Some((request.get_id(), request.get_request().nonce));
+    assert!(verify_replies(&old.load_registry(), group, &replies, find_request).is_ok());
+    assert!(verify_replies(&registry, group, &replies, find_request).is_err());
+    let replayed = PreparedRequest::from_request(registry.cluster, group, request.get_request().clone());
+    let error = runtime.block_on(client.submit(replayed)).unwrap_err().to_string();
+    assert!(error.contains("signature"), "{error}");
+    let look_up = || runtime.block_on(client.lookup(&key, group, request.get_reference())).unwrap().outcome;
+    wait_until("the old request expires", || look_up() != RequestOutcome::Unknown(UnknownReason::NotReceived));
+    assert_eq!(look_up(), RequestOutcome::Unknown(UnknownReason::RetentionPassed));
+
+    new.run_line("registry rotate-key 0").parse_json(0);
+    counters[0].call("move_to", json!([counters[1].name, 1]));
+    assert_eq!(create_backup(&new), get_backup_id(&new.run_line("backup verify --store store").parse_json(0)));
+}
+
+#[test]
+fn hosts_generate_new_keys_and_restore_from_s3() {
+    let (old, hosts, runtime) = (start_cluster(&[1, 1]), crate::key_generation::prepare_hosts(), create_runtime());
+    let environment = s3_server::start_s3_server(&runtime);
+    let start_command = |cluster: &Cluster, line: &str| {
+        let mut command = cluster.build_command();
+        command.env_clear().envs(environment.clone()).args(line.split(' ')).args([
+            "--json",
+            "--store",
+            "s3://bucket/a/b",
+        ]);
+        Process::spawn(&mut command)
+    };
+    let run_on_old = |line| start_command(&old, line).wait_for_exit().parse_json(0);
+    let counters = [0, 1].map(|group| old.deploy("counter", group, COUNTER_MODULE));
+    let first_id = get_backup_id(&run_on_old("backup create"));
+    (0..20).for_each(|_| drop(counters[0].call("add", json!([1]))));
+    let id = get_backup_id(&run_on_old("backup create"));
+    assert_eq!(run_on_old("backup prune --keep 1")["deleted_backups"], json!([first_id]));
+    assert_eq!(run_on_old("backup list")["backups"], json!([run_on_old("backup verify")]));
+
+    let (new, address) = (&hosts.cluster, &hosts.coordinator_address);
+    let source = format!("--source {}", old.get_path(".ssc/cluster.toml").display());
+    let coordinator = start_command(
+        new,
+        &format!("cluster init inventory.toml --output-dir public --listen {address} --restore {id} {source}"),
+    );
+    let start_restore = |host: usize| {
+        let options =
+            format!("--cluster .ssc/hosts/h{host}/cluster.toml --inventory inventory.toml --coordinator {address}");
+        start_command(new, &format!("backup restore {id} {source} {options}"))
+    };
+    for process in [0, 1, 2, 3].map(start_restore).into_iter().chain([coordinator]) {
+        process.wait_for_exit().parse_json(0);
+    }
+    std::fs::copy(new.get_path("public/cluster.toml"), new.get_path(".ssc/cluster.toml")).unwrap();
+    let _processes = [0, 1, 2].map(|host| hosts.start_host(host));
+    assert_eq!(new.open_service("counter", 0).call("move_to", json!([counters[1].name, 20])), json!({ "Ok": 20 }));
+
+    // A host that gets its permit back must not claim that it has never voted.
+    std::fs::remove_dir_all(new.get_path(".ssc/hosts/h3/data")).unwrap();
+    std::fs::write(new.get_path(".ssc/hosts/h3/keys/uninitialized"), "").unwrap();
+    hosts.run_on_host(3, &["node", "init"]).assert_error(1, "run `ssc backup restore` instead");
+    let output = start_restore(3).wait_for_exit();
+    assert_eq!(output.parse_json(0)["replicas"], json!({ "0.3": "recovers", "1.3": "recovers" }));
+    let _process = hosts.start_host(3);
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+}

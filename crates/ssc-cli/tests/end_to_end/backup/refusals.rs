@@ -1,0 +1,152 @@
+//! Wrong keys, damaged stores and groups without quorum.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+use ssc_client::{Client, ClientError, ClientSettings};
+use ssc_types::{AdminError, BackupCommand, GroupId, Limits, ReplicaId};
+
+use super::{build_restore_line, create_backup, create_runtime, get_backup_id, start_cluster};
+use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
+
+fn get_store_path(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.get_path(&format!("store/{}/{name}", cluster.load_registry().cluster))
+}
+
+fn list_files(cluster: &Cluster) -> Vec<PathBuf> {
+    fs::read_dir(get_store_path(cluster, "files")).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn damaged_incomplete_and_mixed_backups_are_refused() {
+    let (cluster, target) = (start_cluster(&[1, 1]), Cluster::prepare());
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    wait_until("a checkpoint is durable", || {
+        service.call("append", json!(["line"]));
+        cluster.fetch_statuses(0)[0]["checkpoint_height"] != 0
+    });
+    let id = create_backup(&cluster);
+    let verify = || cluster.run_line(&format!("backup verify {id} --store store"));
+    let restore = |id, options| target.run_line(&(build_restore_line(&cluster, id) + options));
+    let (index_path, files) = (get_store_path(&cluster, &format!("backups/{id}")), list_files(&cluster));
+    assert!(files.len() >= 4, "expected a manifest, a table and two logs: {files:?}");
+    for path in files.iter().chain([&index_path]) {
+        let (mut bytes, name) = (fs::read(path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let (original, middle) = (bytes.clone(), bytes.len() / 2);
+        bytes[middle] ^= 1;
+        for damaged in [&bytes[..], &original[..original.len() - 1]] {
+            fs::write(path, damaged).unwrap();
+            verify().assert_error(1, name);
+        }
+        restore(&id, " --local refused").assert_error(1, name);
+        let _ = fs::remove_dir_all(target.get_path("refused"));
+        fs::remove_file(path).unwrap();
+        verify().assert_error(1, "is missing");
+        if *path != index_path {
+            cluster.run_line("backup prune --keep 1 --store store").assert_error(1, "nothing is pruned");
+        }
+        fs::write(path, original).unwrap();
+    }
+
+    let report = cluster.run_line("backup create --store store").parse_json(0);
+    assert!(2 * report["copied_bytes"].as_u64().unwrap() < report["size_bytes"].as_u64().unwrap(), "{report}");
+    let second_id = get_backup_id(&report);
+    restore(&id, " --local .ssc").parse_json(0);
+    restore(&second_id, " --cluster .ssc/cluster.toml").assert_error(1, "was not created for this backup");
+    fs::write(target.get_path(".ssc/keys/uninitialized"), "").unwrap();
+    fs::create_dir_all(target.get_path("used/1.0/other")).unwrap();
+    restore(&id, " --cluster .ssc/cluster.toml --data-dir used").assert_error(1, "needs an empty data directory");
+    cluster
+        .run_line(&(build_restore_line(&cluster, &id) + " --local .ssc"))
+        .assert_error(1, "was not created for this backup");
+    fs::create_dir(target.get_path("store")).unwrap();
+    std::os::unix::fs::symlink(get_store_path(&cluster, ""), get_store_path(&target, "").components().as_path())
+        .unwrap();
+    target.run_line(&format!("backup verify {id} --store store")).assert_error(1, "its signature is invalid");
+
+    for path in files {
+        fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+    }
+    let repaired_id = get_backup_id(&cluster.run_line("backup create --full --store store").parse_json(0));
+    let file_count = list_files(&cluster).len();
+    assert_eq!(
+        cluster.run_line("backup prune --keep 1 --store store").parse_json(0)["deleted_backups"],
+        json!([id, second_id])
+    );
+    assert!(list_files(&cluster).len() < file_count);
+    cluster.run_line("backup verify --store store").parse_json(0);
+    fs::copy(get_store_path(&cluster, &format!("backups/{repaired_id}")), index_path).unwrap();
+    verify().assert_error(1, &format!("is that of backup {repaired_id}"));
+}
+
+#[test]
+fn backup_needs_a_listed_key_and_a_quorum_in_every_group() {
+    let cluster = start_cluster(&[1, 4]);
+    let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+    let (runtime, key) = (create_runtime(), cluster.load_key());
+    let is_denied = |admin_key| {
+        let client =
+            Client::new(cluster.load_registry().into(), ClientSettings { admin_key, ..Default::default() }).unwrap();
+        let command = BackupCommand::ReadLog { start_height: 1, skipped_batch_count: 0 };
+        let result = runtime.block_on(client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command));
+        matches!(result, Err(ClientError::Admin { error: AdminError::BackupDenied, .. }))
+    };
+    assert!(is_denied(None) && is_denied(Some(key.clone())));
+    let create = || cluster.run_line("backup create --store store --key .ssc/developer.key");
+    create().assert_error(1, "set-backup-keys");
+    cluster.run_line(&format!("registry set-backup-keys {}", key.get_public_key())).parse_json(0);
+    assert!(!is_denied(Some(key.clone())));
+    let id = get_backup_id(&create().parse_json(0));
+    let operator = ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap();
+    cluster
+        .run_line(&format!("registry set-operators {} {}", operator.get_public_key(), key.get_public_key()))
+        .parse_json(0);
+    assert!(is_denied(Some(operator)));
+    for (store, expected_text) in
+        [("missing", "has no backups of this cluster"), ("ftp://a/b", "must be a directory or s3://")]
+    {
+        cluster.run_line(&format!("backup list --store {store}")).assert_error(1, expected_text);
+    }
+
+    cluster.kill_replicas(1..3);
+    create().assert_error(1, "group 1 certifies no block");
+    assert_eq!(counter.call("add", json!([1])), 1);
+    assert_eq!(get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)), id);
+}
+
+#[test]
+fn prune_waits_for_a_running_backup_until_its_lock_expires() {
+    let cluster = start_cluster(&[1]);
+    let ids = [(); 2].map(|()| create_backup(&cluster));
+    let lock = fs::File::create(get_store_path(&cluster, "locks/create-1")).unwrap();
+    let (mut command, log_path) = (cluster.build_command(), cluster.get_path("prune.log"));
+    let prune = Process::spawn(
+        command
+            .args("backup prune --keep 1 --store store --json".split(' '))
+            .stderr(fs::File::create(&log_path).unwrap()),
+    );
+    wait_until("the prune waits", || fs::read_to_string(&log_path).unwrap().contains("waiting for another command"));
+    assert!(get_store_path(&cluster, &format!("backups/{}", ids[0])).exists());
+    lock.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(prune.wait_for_exit().parse_json(0)["deleted_backups"], json!([ids[0]]));
+}
+
+#[test]
+fn blocks_and_tables_that_exceed_one_answer_are_copied_in_parts() {
+    let cluster = Cluster::start_with_limits(&[4], Limits { max_block_bytes: 8 << 20, ..Limits::default() });
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    let call = ssc_client::build_call(&service.name, "append", &("x".repeat(900_000),)).unwrap();
+    create_runtime().block_on(async {
+        let updates = tokio::task::JoinSet::from_iter((0..16).map(|_| {
+            let (client, key, call) = (cluster.create_client(), cluster.load_key(), call.clone());
+            async move {
+                for _ in 0..4 {
+                    client.update(&key, call.clone()).await.unwrap().get_reply().unwrap();
+                }
+            }
+        }));
+        updates.join_all().await
+    });
+    assert_eq!(create_backup(&cluster), get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)));
+}

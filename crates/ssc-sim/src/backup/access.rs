@@ -1,0 +1,199 @@
+//! Runs the asynchronous code of a backup against the simulated cluster.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use ssc_backup::ClusterAccess;
+use ssc_crypto::RegistryHistory;
+use ssc_replica::{ClientId, LoggedBlock};
+use ssc_types::{AdminReply, BackupCommand, Bytes, Epoch, GroupId, Height, ReplicaId, ServerMessage, codec};
+
+use crate::checker::Violation;
+use crate::event::ProcessIndex;
+use crate::process::Input;
+use crate::simulation::Simulation;
+use crate::workload::Operation;
+
+/// Each command has its own client from this ID on.
+const FIRST_CLIENT_ID: u64 = 1 << 32;
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The answers to backup commands that the backup has yet to receive.
+#[derive(Default)]
+pub struct BackupAnswers {
+    command_count: u64,
+    messages: BTreeMap<ClientId, Bytes>,
+}
+
+impl BackupAnswers {
+    pub fn is_recipient(client: ClientId) -> bool {
+        client.0 >= FIRST_CLIENT_ID
+    }
+
+    pub fn insert_message(&mut self, client: ClientId, message: Bytes) {
+        self.messages.insert(client, message);
+    }
+}
+
+enum Call {
+    Read(GroupId),
+    Reading {
+        group: GroupId,
+        operation: usize,
+    },
+    Command(ReplicaId, BackupCommand),
+    Running {
+        process: ProcessIndex,
+        client: ClientId,
+    },
+    /// The result, and the time of its arrival.
+    Finished(Result<Bytes>, Duration),
+}
+
+pub struct SimulatedAccess {
+    time: Cell<Duration>,
+    history: RefCell<RegistryHistory>,
+    call_count: Cell<u64>,
+    calls: RefCell<BTreeMap<u64, Call>>,
+}
+
+async fn wait_for_value<T>(mut find_value: impl FnMut() -> Option<T>) -> T {
+    std::future::poll_fn(|context| {
+        context.waker().wake_by_ref();
+        find_value().map_or(Poll::Pending, Poll::Ready)
+    })
+    .await
+}
+
+impl SimulatedAccess {
+    async fn run_call(&self, call: Call, timeout: Duration) -> Result<Bytes> {
+        let (id, deadline) = (self.call_count.replace(self.call_count.get() + 1), self.time.get() + timeout);
+        self.calls.borrow_mut().insert(id, call);
+        let has_arrived = || matches!(self.calls.borrow()[&id], Call::Finished(_, time) if time <= self.time.get());
+        wait_for_value(|| (has_arrived() || self.time.get() >= deadline).then_some(())).await;
+        match self.calls.borrow_mut().remove(&id) {
+            Some(Call::Finished(result, _)) => result,
+            _ => Err(anyhow!("no answer arrived within {timeout:?}")),
+        }
+    }
+}
+
+impl ClusterAccess for SimulatedAccess {
+    fn get_time(&self) -> Duration {
+        self.time.get()
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        wait_for_value(|| (self.time.get() >= time).then_some(())).await;
+    }
+
+    fn get_history(&self) -> RegistryHistory {
+        self.history.borrow().clone()
+    }
+
+    async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)> {
+        Ok(codec::decode(&self.run_call(Call::Read(group), READ_TIMEOUT).await?)?)
+    }
+
+    async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+        self.run_call(Call::Command(replica, command), COMMAND_TIMEOUT).await
+    }
+}
+
+impl Simulation {
+    /// Runs the simulation until `command` finishes. Returns `None` if it is killed at `kill_time`.
+    pub fn run_backup_client<T>(
+        &mut self,
+        kill_time: Duration,
+        command: impl AsyncFnOnce(&SimulatedAccess) -> T,
+    ) -> Result<Option<T>, Violation> {
+        let history = RefCell::new(self.scenario.registry.clone().into());
+        let access =
+            SimulatedAccess { time: Cell::default(), history, call_count: Cell::default(), calls: RefCell::default() };
+        let mut future = pin!(command(&access));
+        while self.queue.get_time() < kill_time {
+            access.time.set(self.queue.get_time());
+            for process in
+                self.processes.iter().filter(|process| process.is_responsive() && process.adversary.is_none())
+            {
+                access.history.borrow_mut().merge(&process.history);
+            }
+            if let Poll::Ready(result) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                return Ok(Some(result));
+            }
+            access.calls.borrow_mut().values_mut().for_each(|call| self.advance_call(call, &access.history.borrow()));
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(None)
+    }
+
+    fn advance_call(&mut self, call: &mut Call, history: &RegistryHistory) {
+        let time = self.queue.get_time();
+        match *call {
+            Call::Read(group) => {
+                let service = (0..).find(|service| self.scenario.get_service_group(*service) == group);
+                *call = Call::Reading { group, operation: self.clients.records.len() };
+                // Uneven delays make the fresh heights of the groups inconsistent.
+                let delay = self.random.draw_duration_ms(1, 500);
+                self.schedule_operation(delay, Operation::Read(service.expect("each group has a permanent service")));
+            }
+            Call::Reading { group, operation } if self.clients.records[operation].completion.is_some() => {
+                let header = self.replica_checker.get_certified_header(group).expect("the group has answered");
+                *call = Call::Finished(Ok(codec::encode(&(header.epoch, header.height))), time);
+            }
+            Call::Command(replica, command) => {
+                let key = history.get_registry().get_member(replica).map(|member| member.key);
+                let has_key =
+                    |index: &ProcessIndex| Some(self.processes[*index].config.keys.identity.get_public_key()) == key;
+                let process = self.random.draw_item(&Vec::from_iter((0..self.processes.len()).filter(has_key)));
+                self.backup_answers.command_count += 1;
+                let client = ClientId(FIRST_CLIENT_ID + self.backup_answers.command_count);
+                self.push_input(process, Input::BackupCommand(client, command));
+                *call = Call::Running { process, client };
+            }
+            Call::Running { process, client } if let Some(message) = self.backup_answers.messages.remove(&client) => {
+                let result = match codec::decode(&message).expect("replicas encode valid messages") {
+                    ServerMessage::Admin(Ok(AdminReply::Data(data))) if self.processes[process].adversary.is_some() => {
+                        Ok(self.forge_answer(data))
+                    }
+                    ServerMessage::Admin(Ok(AdminReply::Data(data))) => Ok(data),
+                    message => Err(anyhow!("{message:?}")),
+                };
+                *call = Call::Finished(result, time + 2 * self.draw_network_delay(process));
+            }
+            _ => {}
+        }
+    }
+
+    fn forge_answer(&mut self, data: Bytes) -> Bytes {
+        if data.is_empty() || self.random.draw_bool(0.5) {
+            return data;
+        }
+        self.count_occurrence("forged_backup_answer");
+        if let Ok(mut blocks) = codec::decode::<Vec<LoggedBlock>>(&data)
+            && !blocks.is_empty()
+            && self.random.draw_bool(0.8)
+        {
+            let index = self.random.draw_index(blocks.len());
+            match self.random.draw_index(5) {
+                0 => drop(blocks.remove(index)),
+                1 => blocks.truncate(index),
+                2 => drop(blocks[index].batches.pop()),
+                3 => {
+                    blocks[index].certificate.iter_mut().for_each(|certificate| certificate.header.reply_root.0[0] ^= 1)
+                }
+                _ => blocks.iter_mut().rev().skip(1).for_each(|block| block.certificate = None),
+            }
+            return codec::encode(&blocks);
+        }
+        let mut bytes = data.to_vec();
+        bytes[self.random.draw_index(data.len())] ^= 1;
+        bytes.into()
+    }
+}
