@@ -9,10 +9,11 @@ mod plan;
 
 use plan::QueriedService;
 pub use plan::{Read, ReadPlan, plan_reads};
+use smallvec::SmallVec;
 use ssc_runtime::{End, Entry, Method, MethodKind, Module};
 use ssc_types::{
     Action, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
-    StateError, SubscriptionRequest, UnknownReason,
+    StateError, SubscriptionRequest, UnknownReason, prefetch_value,
 };
 
 use crate::ExecutionError;
@@ -23,6 +24,7 @@ use crate::host::TransactionState;
 use crate::invocation::Slots;
 use crate::query_cache::QueryResult;
 use crate::requests::{build_rejection, measure_outcome};
+use crate::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::services::Service;
 use crate::speculation::Speculator;
 use crate::task::RequestOrigin;
@@ -64,10 +66,8 @@ pub fn answer_reads(
     plan.group_by_service();
     plan.link_identical_queries();
     let short_query_fuel = context.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
-    if !speculator.speculate_queries(context, &mut plan, short_query_fuel, context.limits.max_block_fuel) {
-        let ids = Vec::from_iter(plan.services.iter().filter_map(|service| Some(service.record?.id)));
-        context.state.service_states.prefetch_services(&ids);
-    }
+    let is_speculated =
+        speculator.speculate_queries(context, &mut plan, short_query_fuel, context.limits.max_block_fuel);
     // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
     let half_bytes = context.limits.max_block_reply_bytes.div_ceil(2);
     let max_bytes =
@@ -75,11 +75,17 @@ pub fn answer_reads(
     let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
     let mut pass = QueryPass { is_first: true, services, shared_outcomes, ..QueryPass::default() };
     let mut remaining = Vec::new();
-    for read in &mut reads {
-        if let Some(outcome) = check_freshness(context, &read.origin, read.request)? {
-            context.output.replies.push_reply(&read.origin, outcome);
-        } else if !answer_read(context, read, &mut pass, max_bytes)? {
-            remaining.push(read);
+    for reads in reads.chunks_mut(PREFETCHED_SERVICE_COUNT) {
+        reads.iter().for_each(|read| prefetch_value(read.request));
+        if !is_speculated {
+            prefetch_queries(context, reads, &pass.services);
+        }
+        for read in reads {
+            if let Some(outcome) = check_freshness(context, &read.origin, read.request)? {
+                context.output.replies.push_reply(&read.origin, outcome);
+            } else if !answer_read(context, read, &mut pass, max_bytes)? {
+                remaining.push(read);
+            }
         }
     }
     pass.is_first = false;
@@ -89,6 +95,15 @@ pub fn answer_reads(
         }
     }
     Ok(context.state.service_states.flush_writes(context.tree)?)
+}
+
+/// Loads the rows and the arguments of `reads` into the CPU cache, so that their misses overlap.
+fn prefetch_queries(context: &BlockContext, reads: &[Read], services: &[QueriedService]) {
+    let mut ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
+        reads.iter().filter_map(|read| Some(services[read.service_index?].record.as_ref()?.id)).collect();
+    ids.dedup();
+    context.state.service_states.prefetch_services(&ids);
+    reads.iter().filter_map(|read| read.request.action.get_query()?.argument.first()).for_each(prefetch_value);
 }
 
 /// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.

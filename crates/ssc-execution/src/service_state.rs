@@ -138,6 +138,8 @@ pub struct ServiceStates {
     active: ServiceState,
     /// It is current only after a flush.
     pub queries: QueryCache,
+    /// Whether another thread applies the writes of a flush, so that this one must not wait for the memtable.
+    pub has_write_applier: bool,
 }
 
 impl ServiceStates {
@@ -146,6 +148,7 @@ impl ServiceStates {
         Self {
             rows: RowCaches { caches: HashMap::default(), taken_count: 0, budget },
             active: ServiceState::default(),
+            has_write_applier: false,
             queries: QueryCache::new(cache_bytes / QUERY_CACHE_DIVISOR),
         }
     }
@@ -262,10 +265,12 @@ impl ServiceStates {
         let (active, budget) = (&mut self.active, &mut self.rows.budget);
         active.discard_uncommitted(state, id, budget)?;
         if std::mem::take(&mut active.committed_count) > 0 {
-            if active.is_log_in_rows {
+            if !active.is_log_in_rows {
+                active.prepare_flush(id, budget);
+            }
+            if self.has_write_applier {
                 state.submit_writes(&mut active.write_set);
             } else {
-                active.prepare_flush(id, budget);
                 state.apply_writes(&mut active.write_set);
             }
             self.queries.invalidate_service(id);

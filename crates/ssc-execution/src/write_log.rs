@@ -103,10 +103,9 @@ impl WriteLog {
         }
     }
 
-    /// Loads the first writes into the CPU cache.
+    /// Loads what [`Self::clear_writes`] reads into the CPU cache.
     pub fn prefetch_writes(&self) {
         prefetch_value(&self.writes[..self.writes.len().min(RETAINED_WRITE_COUNT)]);
-        prefetch_value(&self.data[..self.data.len().min(MAX_INLINE_VALUE_BYTES)]);
     }
 
     pub fn get_stored_entry(&self, index: usize) -> StoredEntry {

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashMapExt};
-use ssc_types::{Action, CallOutcome, Digest, Request, StateError};
+use ssc_types::{Action, CallOutcome, Digest, Request, StateError, prefetch_value};
 
 use super::QueryUsage;
 use crate::context::BlockContext;
@@ -14,6 +14,8 @@ use crate::task::RequestOrigin;
 
 /// Reads change their order only within groups of this size, so a full budget still refuses about the last ones.
 const GROUPED_READ_COUNT: usize = 512;
+/// The distance at which requests are loaded into the CPU cache.
+const LOOKAHEAD_COUNT: usize = 16;
 
 pub struct Read<'a> {
     pub origin: RequestOrigin,
@@ -55,6 +57,10 @@ impl ReadPlan<'_> {
     pub(super) fn link_identical_queries(&mut self) {
         let mut first_indices = HashMap::with_capacity(self.reads.len());
         for index in 0..self.reads.len() {
+            self.reads.get(index + LOOKAHEAD_COUNT).inspect(|read| prefetch_value(read.request));
+            let later_call =
+                self.reads.get(index + LOOKAHEAD_COUNT / 2).and_then(|read| read.request.action.get_query());
+            later_call.and_then(|call| call.argument.first()).inspect(|byte| prefetch_value(*byte));
             let Read { request, service_index, .. } = self.reads[index];
             let Some(call) = request.action.get_query().filter(|_| request.authentication.is_none()) else { continue };
             match first_indices.entry((service_index, &call.method, &call.argument)) {

@@ -126,11 +126,14 @@ impl WorkerPool {
             run_own_work(self);
             return drain_queues(count);
         };
+        let run_thread = || drain_queues(threads.current_thread_index().expect("the pool runs the closure"));
         // Any thread may run any closure, so the scope does not wait for a thread that has not got a core yet.
         threads.in_place_scope(|scope| {
-            for _ in 0..count {
-                scope.spawn(|_| drain_queues(threads.current_thread_index().expect("the pool runs the closure")));
-            }
+            // Waking a thread takes as long as several transactions, so the first one wakes the others.
+            scope.spawn(|scope| {
+                (1..count).for_each(|_| scope.spawn(|_| run_thread()));
+                run_thread();
+            });
             let mut next_queues = queues.iter().cycle();
             run_own_work(&mut (threads, || {
                 let job = next_queues.by_ref().take(count).find_map(|queue| queue.lock_value().next());

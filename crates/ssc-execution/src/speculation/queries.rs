@@ -49,6 +49,8 @@ impl Speculator {
                 jobs.iter_mut().map(|job| (job.0.id, job)),
                 |worker, (service, rows, reads)| {
                     let log = &mut WriteLog::default();
+                    reads.iter().take(4).for_each(|(_, read)| ssc_types::prefetch_value(read.request));
+                    rows.prefetch_pages();
                     for (_, read) in reads.iter_mut() {
                         read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
                     }

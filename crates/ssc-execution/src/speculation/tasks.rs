@@ -4,6 +4,7 @@
 //! stops at a miss, and a turn that no worker has started runs without a speculation. While misses are frequent, all
 //! threads instead speculate with the state tree, and the serial execution follows.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use ssc_types::ServiceName;
@@ -13,6 +14,7 @@ use super::record::Input;
 use super::{Speculator, Worker, share_tree};
 use crate::ExecutionError;
 use crate::context::BlockContext;
+use crate::group_state::GroupState;
 use crate::scheduler::{LentTasks, QueueIndex};
 use crate::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
 use crate::services::Service;
@@ -31,6 +33,9 @@ const POLL_COUNT: usize = 4096;
 
 /// A worker applies the submitted writes after each this much fuel of the serial execution.
 const APPLY_INTERVAL_FUEL: u64 = 2_000_000;
+
+/// Workers learn of this many prepared turns at once.
+const PREPARED_BATCH_COUNT: usize = 8;
 
 /// The turn of one service.
 #[derive(Default)]
@@ -63,6 +68,8 @@ impl Worker<'_> {
         let Some((name, mut service)) = turn.service.take() else { return };
         let (state, mut turn_fuel) = (&mut turn.state, 0);
         self.budget.miss_count = 0;
+        turn.tasks.prefetch_tasks();
+        state.rows.prefetch_pages();
         for input in turn.inputs.drain(..) {
             if turn_fuel >= turn.max_fuel
                 || state.log.get_write_count() > MAX_COMMITTED_WRITE_COUNT
@@ -82,6 +89,35 @@ impl Worker<'_> {
         }
         state.prepare_flush(service.id, self.budget);
         turn.has_missed = Some(self.budget.miss_count > 0);
+    }
+}
+
+/// Lets all workers continue when it is dropped, also after a panic.
+struct Preparation<'a>(&'a AtomicUsize);
+
+impl Drop for Preparation<'_> {
+    fn drop(&mut self) {
+        self.0.store(usize::MAX, Ordering::Release);
+    }
+}
+
+/// Moves the tasks and the rows of `queues` to their `jobs`, and reports the progress in `prepared_count`.
+fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[TurnJob], prepared_count: &AtomicUsize) {
+    let preparation = Preparation(prepared_count);
+    for (index, (job, queue)) in jobs.iter().zip(queues).enumerate() {
+        if index.is_multiple_of(PREPARED_BATCH_COUNT) {
+            preparation.0.store(index, Ordering::Release);
+        }
+        jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+        let turn = &mut *job.lock_turn();
+        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
+        let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
+        turn.service = predict_turn(context, *queue, max_count as usize, &mut turn.inputs);
+        turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
+        if let Some(id) = turn.state.service_id {
+            turn.state.rows = context.state.service_states.rows.take_rows(id);
+            context.state.scheduler.lend_tasks(*queue, &mut turn.tasks);
+        }
     }
 }
 
@@ -163,35 +199,40 @@ impl Speculator {
     ) -> Result<(), ExecutionError> {
         let mut spare_jobs = std::mem::take(&mut self.jobs);
         spare_jobs.resize_with(spare_jobs.len().max(queues.len()), TurnJob::default);
-        let mut service_ids = Vec::with_capacity(queues.len());
-        for (index, queue) in queues.iter().enumerate() {
-            spare_jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
-            let turn = spare_jobs[index].0.get_mut().expect("no worker has panicked");
-            turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
-            let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
-            turn.service = predict_turn(context, *queue, max_count as usize, &mut turn.inputs);
-            turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
-            if let Some(id) = turn.state.service_id {
-                turn.state.rows = context.state.service_states.rows.take_rows(id);
-                context.state.scheduler.lend_tasks(*queue, &mut turn.tasks);
-            }
-            service_ids.push(turn.state.service_id);
-        }
         let jobs = &spare_jobs[..queues.len()];
-        let keyed_jobs = service_ids.into_iter().zip(jobs).filter_map(|(id, job)| Some((id?, job)));
+        let GroupState { scheduler, services, .. } = &mut *context.state;
+        let keyed_jobs = Vec::from_iter(queues.iter().enumerate().filter_map(|(index, queue)| {
+            Some((services.find_service(context.tree, scheduler.get_service(*queue)).ok()??.id, index))
+        }));
         let needs_tree = self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
+        // Threads wake and run the first turns while this one prepares the others.
+        let (prepares_first, prepared_count) = (needs_tree || self.pool.shuffle_seed.is_some(), &AtomicUsize::new(0));
+        if prepares_first {
+            prepare_turns(context, queues, jobs, prepared_count);
+        }
+        let run_job = |worker: &mut Worker, index: usize| {
+            while prepared_count.load(Ordering::Acquire) <= index {
+                std::thread::yield_now();
+            }
+            worker.run_turn(&jobs[index]);
+        };
         let remaining_fuel = budget.max_fuel - context.output.statistics.fuel_used;
         let (max_fuel, mut result) = (remaining_fuel.min(context.limits.max_block_fuel - self.task_fuel), Ok(true));
+        context.state.service_states.has_write_applier = true;
         self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
             if needs_tree {
-                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs, Worker::run_turn, |_| ());
+                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs.into_iter(), run_job, |_| ());
                 result = merge_turns(context, queues, jobs, budget, pool);
             } else {
-                pool.run_jobs(workers, keyed_jobs, Worker::run_turn, |access| {
+                pool.run_jobs(workers, keyed_jobs.into_iter(), run_job, |access| {
+                    if !prepares_first {
+                        prepare_turns(context, queues, jobs, prepared_count);
+                    }
                     result = merge_turns(context, queues, jobs, budget, access);
                 });
             }
         });
+        context.state.service_states.has_write_applier = false;
         // After an error, the jobs still hold the states of services, so they are not reused.
         (self.needs_tree, self.jobs) = (result?, spare_jobs);
         Ok(())
