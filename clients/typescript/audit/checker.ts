@@ -26,6 +26,7 @@ export const RULES = [
   "Revocation",
   "Handover",
   "Drain",
+  "Backup",
 ] as const;
 
 export type Rule = (typeof RULES)[number];
@@ -98,19 +99,36 @@ class Checker {
   }
 
   checkRules(): Violation[] {
-    const { services, operations, verificationErrors } = this.record;
-    this.buildTraces();
-    operations.forEach((operation) => this.checkOperation(operation));
-    this.traces.forEach((trace, id) => this.checkTrace(id, trace));
-    services.forEach((service) => this.checkLog(service));
-    const totalBalance = services.reduce((sum, { final }) => sum + final.balance, 0);
-    this.requireRule("Conservation", totalBalance === 0, { totalBalance });
+    const { operations, verificationErrors } = this.record;
+    this.checkLogs(operations);
     this.requireRule("Certification", verificationErrors.length === 0, verificationErrors);
     this.checkFreshness();
     this.checkSubscriptions();
     this.checkOutages();
     this.checkMembers();
+    this.checkRestores();
     return this.violations;
+  }
+
+  /** Checks the logs against each other, and against the answers of `operations`. */
+  private checkLogs(operations: Operation[]): void {
+    this.buildTraces();
+    operations.forEach((operation) => this.checkOperation(operation));
+    this.traces.forEach((trace, id) => this.checkTrace(id, trace));
+    this.record.services.forEach((service) => this.checkLog(service));
+    const totalBalance = this.record.services.reduce((sum, { final }) => sum + final.balance, 0);
+    this.requireRule("Conservation", totalBalance === 0, { totalBalance });
+  }
+
+  /** A restored cluster finishes all that it has started, and is bound by the answers from before its backup. */
+  private checkRestores(): void {
+    for (const { backup, startMs, services } of this.record.restores) {
+      const checker = new Checker({ ...this.record, services });
+      checker.checkLogs(
+        this.record.operations.filter(({ answers }) => answers.every(({ timeMs }) => timeMs < startMs)),
+      );
+      checker.violations.forEach((violation) => this.requireRule("Backup", false, backup, violation));
+    }
   }
 
   private requireRule(rule: Rule, isKept: boolean, ...evidence: unknown[]): void {

@@ -10,6 +10,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as delay } from "node:timers/promises";
 
+import { Backups } from "./backups.js";
 import { checkRecord } from "./checker.js";
 import { Cluster } from "./cluster.js";
 import { Context, printProgress } from "./context.js";
@@ -56,7 +57,9 @@ class Audit {
       const workload = new Workload(context, operations, round);
       const injector = cluster && new FaultInjector(context, cluster, gateways[1]!, workload, round);
       workload.startWorkers();
+      const backups = cluster && new Backups(context, cluster.clusterPath, round);
       await (injector?.injectFaults() ?? delay(round > roundCount ? CLOSING_ROUND_MS : durationMs / roundCount));
+      await backups?.stopBackups();
       const sampleLatencies = await monitor?.runFaultFreeInterval();
       await workload.stopWorkers();
       sampleLatencies?.(operations.record);
@@ -64,7 +67,8 @@ class Audit {
       if (isLast) await monitor?.stopSampling();
       // After a restart, the logs come from the disks.
       await injector?.restartReplicas(isLast ? cluster!.replicas : undefined);
-      await this.checkRound(operations);
+      const checkRound = (readLogs?: () => Promise<boolean[]>) => this.checkRound(operations, readLogs);
+      await (backups?.checkRestore(operations.record, checkRound) ?? checkRound());
       await workload.stopSubscribers();
       coverage.addRecord(operations.record);
       printProgress(`round ${round} has ${operations.record.operations.length} operations and no violation`);
@@ -79,10 +83,11 @@ class Audit {
   }
 
   /** Reads the logs until the last one-way calls, timers and events have arrived. No other violation can disappear. */
-  private async checkRound(operations: Operations): Promise<void> {
+  private async checkRound(operations: Operations, readRestoredLogs?: () => Promise<boolean[]>): Promise<void> {
     const { record } = operations;
     for (const deadlineMs = performance.now() + this.context.options.timeoutMs; ; await delay(200)) {
       const haveGrown = await Promise.all(record.services.map((_, service) => operations.readLog(service)));
+      haveGrown.push(...((await readRestoredLogs?.()) ?? []));
       const isLate = performance.now() > deadlineMs;
       if (haveGrown.includes(true) && !isLate) continue;
       const violations = checkRecord(record);

@@ -37,6 +37,7 @@ import {
   type RoundRecord,
   type Subscription,
   createRecord,
+  type Service,
 } from "./record.js";
 
 type DelegationMisuse = (typeof DELEGATION_MISUSES)[number];
@@ -230,14 +231,7 @@ export class Operations {
 
   /** Appends the unread entries of the log of `service` to the record, and returns whether there were any. */
   async readLog(service: number): Promise<boolean> {
-    const record = this.record.services[service]!;
-    for (const oldLength = record.log.length; ;) {
-      const call = this.getCalls(service).getPage(record.initial.position.length + record.log.length);
-      const { entries, ...final } = await retryExpired(() => this.clients[0]!.query(call, { isAnonymous: true }));
-      record.log.push(...entries);
-      record.final = final;
-      if (entries.length === 0) return record.log.length > oldLength;
-    }
+    return readServiceLog(this.clients[0]!, this.record.services[service]!);
   }
 
   /** Removes the checked entries from the services, and starts the record of the next round. */
@@ -352,5 +346,16 @@ async function retryExpired<T>(sendRequest: () => Promise<T>): Promise<T> {
     } catch (error) {
       if (!(error instanceof ExpiredError)) throw error;
     }
+  }
+}
+
+/** Appends the new entries to the log of `service`, and returns whether there were any. */
+export async function readServiceLog(client: Client, service: Service): Promise<boolean> {
+  for (const oldLength = service.log.length; ;) {
+    const call = new AccountCalls(service.name).getPage(service.initial.position.length + service.log.length);
+    const { entries, ...final } = await retryExpired(() => client.query(call, { isAnonymous: true }));
+    service.log.push(...entries);
+    service.final = final;
+    if (entries.length === 0) return service.log.length > oldLength;
   }
 }

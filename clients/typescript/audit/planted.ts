@@ -5,7 +5,7 @@ import { RULES, type Rule, checkRecord } from "./checker.js";
 import { ID_STRIDE, type Operation, type RoundRecord } from "./record.js";
 
 /** These rules have evidence only if the audit injects the faults. */
-const FAULT_RULES: Rule[] = ["Quorum", "Isolation", "CatchUp", "Handover", "Drain"];
+const FAULT_RULES: Rule[] = ["Quorum", "Isolation", "CatchUp", "Handover", "Drain", "Backup"];
 
 /** Changes a record and restores it, which is faster than a copy. */
 class Editor {
@@ -277,6 +277,26 @@ const MUTATIONS: Mutation[] = [
         it.record.drains.find(({ hasOtherQuorum }) => !hasOtherQuorum),
         () => ({ isAccepted: true, phase: "draining" }),
       ),
+  ],
+  [
+    "a backup lacks an acknowledged update",
+    "Backup",
+    (it) =>
+      it.changeFields(it.record.restores[0], ({ services }) => ({
+        startMs: Infinity,
+        services: services.map((service) => ({ ...service, log: [], final: service.initial })),
+      })),
+  ],
+  [
+    "a backup has a later state of one service",
+    "Backup",
+    (it) =>
+      it.changeFields(it.record.restores[0], () => ({
+        startMs: 0,
+        services: it.record.services.map((service, index) =>
+          index > 0 ? { ...service, log: [], final: service.initial } : service,
+        ),
+      })),
   ],
 ];
 

@@ -109,6 +109,8 @@ export interface RoundRecord {
   recoveries: Recovery[];
   handovers: Handover[];
   drains: Drain[];
+  /** The logs of each restored cluster, and when the command that created its backup started. */
+  restores: { backup: string; startMs: number; services: Service[] }[];
 }
 
 /** Returns the record of a round that starts where the logs of `services` end. */
@@ -127,5 +129,6 @@ export function createRecord(services: Service[]): RoundRecord {
     recoveries: [],
     handovers: [],
     drains: [],
+    restores: [],
   };
 }
