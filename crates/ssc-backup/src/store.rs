@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
+use std::io::Read;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
 use ssc_types::{Bytes, Digest, Registry};
 use tokio::runtime::Handle;
 
@@ -93,7 +94,11 @@ impl BackupStore {
                 object => object?,
             };
             ensure!(object.meta.size <= MAX_OBJECT_BYTES, "it has more than {MAX_OBJECT_BYTES} bytes");
-            Ok(object.bytes().await?)
+            // `bytes` would read a file on another thread, and the allocator keeps a large buffer that this one frees.
+            let GetResultPayload::File(file, _) = &object.payload else { return Ok(object.bytes().await?) };
+            let mut bytes = Vec::with_capacity(object.meta.size as usize);
+            file.take(object.meta.size).read_to_end(&mut bytes)?;
+            Ok(bytes.into())
         };
         read.await.with_context(|| format!("cannot read {}/{name}", self.location))
     }
