@@ -42,6 +42,7 @@ class Group:
 
     def create_cluster(self) -> None:
         options = ["--groups=1", f"--replicas={self.arguments.replica_count}", f"--data-dir={self.directory}"]
+        options.append(f"--base-port={self.arguments.base_port}")
         with subprocess.Popen([self.arguments.ssc, "dev", "--json", *options], stdout=subprocess.PIPE) as process:
             assert process.stdout is not None
             process.stdout.readline()
@@ -105,10 +106,10 @@ def measure_sync(group: Group) -> None:
         sync_count = (group.directory / f"{last}.log").read_text().count("the state is complete")
         sizes_mb = [group.measure_directory_mb(member) for member in (0, last)]
         print(f"{time.monotonic() - start_time:.0f} s: {sizes_mb} MB, peak {peak_mb} MB, {sync_count} complete syncs")
+        print(*(f"  {problem['message']}\n" for problem in group.run_command("status")["problems"]), sep="", end="")
     for thread in threads:
         thread.join()
     print(f"wrote {next(seeds) * group.call_bytes / (time.monotonic() - start_time) / 1e6:.1f} MB/s")
-    print(group.run_command("status")["problems"])
 
 
 def measure_deletion(group: Group) -> None:
@@ -156,6 +157,7 @@ def main() -> None:
     parser.add_argument("--ssc", default="ssc")
     parser.add_argument("--module", default=str(Path(__file__).parent / "rows"))
     parser.add_argument("--replica-count", type=int, default=4)
+    parser.add_argument("--base-port", type=int, default=25000)
     parser.add_argument("--live-mb", type=int, default=1000)
     parser.add_argument("--value-bytes", type=int, default=1000)
     parser.add_argument("--write-mb-per-s", type=float, default=20)

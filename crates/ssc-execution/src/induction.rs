@@ -51,7 +51,9 @@ impl BlockContext<'_> {
                                 continue;
                             }
                         }
-                        if self.state.moves.may_divert_calls() {
+                        if let Err(outcome) = self.check_queued_call(&callee, call.payload.argument.len()) {
+                            self.send_response(call.origin, outcome)?;
+                        } else if self.state.moves.may_divert_calls() {
                             self.dispatch_call(callee, call, None)?;
                         } else {
                             self.state.scheduler.push_task(&callee, Task::Call(call));

@@ -164,7 +164,7 @@ impl Replica {
             unverified_batches: UnverifiedBatches::new(id.member, group),
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
-            write_throttle: WriteThrottle::new(now.monotonic),
+            write_throttle: WriteThrottle::new(now.monotonic, &config.registry.limits),
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
             leader_monitor: LeaderMonitor::default(),
             consensus,

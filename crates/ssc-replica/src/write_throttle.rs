@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use ssc_store::CheckpointBacklog;
-use ssc_types::{MonotonicTime, MovingAverage};
+use ssc_store::{CheckpointBacklog, SizeScale};
+use ssc_types::{Limits, MonotonicTime, MovingAverage};
 
 use crate::batch::{BYTES_PER_COST_US, MAX_BLOCK_COST_US, estimate_cost_us};
 
@@ -19,6 +19,8 @@ const ACCEPTED_STALL: Duration = Duration::from_millis(50);
 const TARGET_INTERVAL: Duration = Duration::from_millis(80);
 /// The files are planned to take this much longer than estimated, so that an error shortens the last intervals.
 const SAFETY_FACTOR: f64 = 1.6;
+/// That factor lengthens an interval by at most this.
+const MAX_SAFETY_MARGIN: Duration = Duration::from_millis(80);
 /// The size of a batch, as a fraction of that of a block which meets the target.
 const MIN_BATCH_DIVISOR: u64 = 4;
 const MAX_BATCH_DIVISOR: u64 = 16;
@@ -45,10 +47,12 @@ pub(crate) struct WriteThrottle {
     max_batch_cost_us: u64,
     remaining_slow_count: u32,
     are_peers_slow: bool,
+    max_block_bytes: u64,
+    size_scale: SizeScale,
 }
 
 impl WriteThrottle {
-    pub fn new(now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime, limits: &Limits) -> Self {
         Self {
             backlog: CheckpointBacklog::default(),
             observation_time: now,
@@ -59,6 +63,8 @@ impl WriteThrottle {
             max_batch_cost_us: MAX_BLOCK_COST_US,
             remaining_slow_count: 0,
             are_peers_slow: false,
+            max_block_bytes: limits.max_block_bytes,
+            size_scale: SizeScale::default(),
         }
     }
 
@@ -74,6 +80,15 @@ impl WriteThrottle {
     /// States whether 2f peers report a slow disk.
     pub fn set_peers_slow(&mut self, are_peers_slow: bool) {
         self.are_peers_slow = are_peers_slow;
+    }
+
+    pub fn set_size_scale(&mut self, scale: SizeScale) {
+        self.size_scale = scale;
+    }
+
+    /// Returns the size of a full block on fast disks. Checkpoints are at least 9 blocks apart, so small ones need small blocks.
+    pub fn compute_full_block_bytes(&self) -> u64 {
+        self.size_scale.scale_bytes(self.max_block_bytes).div_ceil(1 + u64::from(self.size_scale.is_reduced()))
     }
 
     /// Returns the cost at which an own batch is full.
@@ -100,7 +115,8 @@ impl WriteThrottle {
         let written_bytes = if self.written_bytes > 0 { self.written_bytes } else { pending_bytes.div_ceil(4) };
         let pending_s = self.writing_duration.as_secs_f64() * pending_bytes as f64 / written_bytes as f64;
         let block_count = (remaining_fraction / block_fraction).max(min_block_count as f64) + 1.0;
-        let interval_s = (SAFETY_FACTOR * pending_s - ACCEPTED_STALL.as_secs_f64()) / block_count;
+        let planned_s = (SAFETY_FACTOR * pending_s).min(pending_s + MAX_SAFETY_MARGIN.as_secs_f64() * block_count);
+        let interval_s = (planned_s - ACCEPTED_STALL.as_secs_f64()) / block_count;
         Duration::from_secs_f64(interval_s.clamp(0.0, MAX_INTERVAL.as_secs_f64()))
     }
 
@@ -165,7 +181,7 @@ mod tests {
     fn create_throttle(pending_bytes: u64) -> WriteThrottle {
         let backlog =
             CheckpointBacklog { pending_bytes, remaining_fraction: 0.45, block_fraction: 0.05, ..Default::default() };
-        let mut throttle = WriteThrottle::new(Duration::ZERO);
+        let mut throttle = WriteThrottle::new(Duration::ZERO, &Limits::default());
         throttle.observe_backlog(Duration::ZERO, backlog);
         throttle.observe_execution(
             Duration::from_secs(1),

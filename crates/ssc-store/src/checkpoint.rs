@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{CheckpointId, Digest, Height, Timestamp, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::StoreError;
 use crate::blob::{BlobWriter, TEMPORARY_PREFIX, format_blob_name, read_blob};
 use crate::file_system::Directory;
 use crate::table::{Geometry, Run, Table, compare_keys, find_table};
+use crate::{SizeScale, StoreError};
 
 /// The version of the formats of manifests and tables, and of the flush and compaction plan.
 /// A change to any of them changes checkpoint roots, so a group must activate it at an agreed height.
@@ -69,6 +69,10 @@ pub(crate) struct Forecast {
     pub naming_time: Timestamp,
     /// The size of the tables of its predecessor, plus that of the memtable.
     pub table_bytes: u64,
+    /// It applies to the tables of its flush and of its merge steps.
+    pub size_scale: SizeScale,
+    /// Almost nothing was written since its predecessor.
+    pub follows_pause: bool,
 }
 
 /// The default is the empty state at height 0.
@@ -76,7 +80,7 @@ pub(crate) struct Forecast {
 pub(crate) struct Manifest {
     pub chain: ChainState,
     pub annotation: Bytes,
-    /// The bytes that the next step of each merge writes, if its inputs hold no garbage.
+    /// The bytes that the next step of a merge writes, if it is the only one and its inputs hold no garbage.
     pub step_bytes: u64,
     /// Newest first.
     pub levels: Vec<Level>,
@@ -85,6 +89,8 @@ pub(crate) struct Manifest {
     pub review_time: Timestamp,
     /// The length of the newest run if this checkpoint has flushed it, and otherwise 0.
     pub flushed_table_count: u32,
+    /// The size of all blocks and tables that a member has written up to this checkpoint.
+    pub written_bytes: u64,
 }
 
 impl Manifest {

@@ -24,6 +24,7 @@ pub use file_system::{DiskSpace, File, FileSystem, MemoryFileSystem, MemorySnaps
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
-    BlockInfo, BlockSummary, CheckpointBacklog, DiskUsage, RecordedWrite, StateEntry, StateTree, TreeJob,
-    TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier, WriteSet, read_state_file,
+    BlockInfo, BlockSummary, CheckpointBacklog, RecordedWrite, SizeScale, StateEntry, StateTree, TreeJob,
+    TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier, WriteSet, estimate_headroom_bytes,
+    read_state_file,
 };

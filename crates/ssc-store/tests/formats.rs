@@ -47,8 +47,8 @@ fn state_digest_and_checkpoint_root_are_unchanged() {
     let summary = summary.unwrap();
     expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"]
         .assert_eq(&summary.state_digest.to_string());
-    expect!["245fe0bef21f52468bb9bf0d5abfd6b8b9d216d228bec47426793578e2d5667d"]
+    expect!["119617badd4efdd8876432ce5afe271473b3a9d763e21c29882b20178e1d0714"]
         .assert_eq(&summary.checkpoint.root.to_string());
-    expect!["f94611d6a9590dcc4586e6e823b89028cdbc1f8e05fd25ab0a1f835a4139ef09"]
+    expect!["be6f35cd69272e18702f7932ba665d59ae5c7917a870970bed1dc77418de2939"]
         .assert_eq(&hash_file(&file_system, "checkpoint"));
 }

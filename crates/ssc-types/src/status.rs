@@ -89,6 +89,17 @@ pub struct SyncProgress {
     pub total_bytes: u64,
     /// The part of it that is not yet on the local disk.
     pub missing_bytes: u64,
+    /// Set while the sync makes no progress, because it is slower than the group.
+    pub insufficient_rates: Option<SyncRates>,
+}
+
+/// The recent write rates of a syncing replica and of the other members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRates {
+    /// The rate at which the replica has fetched or computed state files.
+    pub own_bytes_per_s: u64,
+    /// The rate at which every member must write its log, flushes and merges.
+    pub group_bytes_per_s: u64,
 }
 
 /// Counters since the start of the process.

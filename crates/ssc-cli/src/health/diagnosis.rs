@@ -16,6 +16,8 @@ const MAX_BLOCK_AGE_MS: u64 = 30_000;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
 /// The use of a disk or of the storage capacity from which it is reported.
 const MAX_USED_FRACTION: f64 = 0.8;
+/// The disk space that a group requires for a further megabyte of storage.
+const DISK_BYTES_PER_STORED_MB: u64 = 1_550_000;
 /// The items of a list that a message names.
 const MAX_NAMED_COUNT: usize = 8;
 
@@ -173,14 +175,18 @@ fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, Strin
             details.disk_required_bytes as f64 / details.disk_capacity_bytes.max(1) as f64
     {
         let (severity, effect) = if used_fraction >= 1.0 {
-            (Severity::Critical, "and refuses")
+            (Severity::Critical, "refuses".into())
         } else {
-            (Severity::Warning, "and at 100% refuses")
+            let remaining_mb = (details.disk_capacity_bytes - details.disk_required_bytes) / DISK_BYTES_PER_STORED_MB;
+            (Severity::Warning, format!("after about {remaining_mb} MB more it refuses"))
         };
-        let percent = 100.0 * used_fraction;
+        let (percent, stored_mb) = (100.0 * used_fraction, details.storage_bytes / 1_000_000);
         findings.push((
             severity,
-            format!("group {group} needs {percent:.0}% of its disk space, {effect} writes that grow"),
+            format!(
+                "group {group} stores {stored_mb} MB; with the reserve for its log and merges it needs {percent:.0}% \
+                 of its disk space, and {effect} writes that grow"
+            ),
         ));
     }
     findings
@@ -206,7 +212,15 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
             return vec![(Severity::Warning, message)];
         }
         ReplicaPhase::Starting => predicates.push("has started and waits for the state of 2f peers".into()),
-        ReplicaPhase::Syncing => predicates.push("fetches the state from its peers, and does not vote yet".into()),
+        ReplicaPhase::Syncing => predicates.push(match status.sync.and_then(|sync| sync.insufficient_rates) {
+            Some(rates) => format!(
+                "cannot finish its state sync: it stores {:.1} MB/s, and each member writes {:.1} MB/s. Give it a \
+                 faster disk or link, or reduce the writes",
+                rates.own_bytes_per_s as f64 / 1e6,
+                rates.group_bytes_per_s as f64 / 1e6
+            ),
+            None => "fetches the state from its peers, and does not vote yet".into(),
+        }),
         ReplicaPhase::CatchingUp => predicates.push(format!("is catching up from height {}", status.height)),
         ReplicaPhase::Recovering => {
             predicates.push("has lost its safety record, and votes once its rejoin is certified".into())

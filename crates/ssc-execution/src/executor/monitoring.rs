@@ -62,7 +62,9 @@ impl Executor {
 
     /// Returns the disk space that each replica needs for the group to accept growth.
     pub fn compute_required_disk_bytes(&self) -> u64 {
-        self.state.as_ref().map_or(0, |state| state.compute_required_disk_bytes(&self.tree, 0))
+        let scale =
+            ssc_store::SizeScale::from_capacity(&self.get_registry().limits, self.compute_disk_capacity_bytes());
+        self.state.as_ref().map_or(0, |state| state.compute_required_disk_bytes(&self.tree, scale, 0))
     }
 
     /// Returns the disk space that the group assumes for each replica.

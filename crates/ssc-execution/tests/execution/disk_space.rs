@@ -11,7 +11,7 @@ const OVERLOADED: RequestOutcome = RequestOutcome::Unknown(UnknownReason::Overlo
 
 impl Cluster {
     fn sign_report(&self, capacity_bytes: u64) -> DiskReport {
-        let (_, keys) = ssc_crypto::deal_cluster(&[1], |id| id.to_string(), [3; 32]);
+        let (_, keys) = ssc_crypto::deal_cluster(&vec![1; self.groups.len()], |id| id.to_string(), [3; 32]);
         let height = self.groups[0].replica.executor.get_header().height;
         DiskReport::sign(&keys[0][0].identity, self.registry.cluster, GroupId(0), height, capacity_bytes)
     }
@@ -77,6 +77,29 @@ fn started_work_and_deletions_finish_without_any_space() {
     assert!(lines.contains(&"refund".into()) && lines.contains(&"timer".into()), "{lines:?}");
     // The records of refused requests are bounded too.
     assert!((0..1000).any(|_| cluster.run_update(&service, "append", ("new",)) == OVERLOADED));
+    cluster.finish_test();
+}
+
+#[test]
+fn calls_to_a_paused_service_fail_before_they_fill_the_disks() {
+    let (mut cluster, [callee, caller]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.set_capacity(8 << 20);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let arguments = (&callee, "append_and_fail", ("x".repeat(200_000), false, false));
+    let ids = Vec::from_iter((0..60).map(|_| {
+        cluster.run_rounds(2);
+        cluster.submit_update(&caller, "forward", &arguments)
+    }));
+    cluster.run_rounds(10);
+    let file_bytes = cluster.groups[0].replica.executor.get_tree().get_file_bytes();
+    assert!(file_bytes < 7 << 20, "the state has {file_bytes} bytes");
+
+    cluster.call_command::<()>(&callee, Command::Resume);
+    let results: Vec<Result<Result<(), String>, ssc_sdk::CallError>> =
+        ids.into_iter().map(|id| cluster.wait_for_reply(id)).collect();
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    assert!((20..58).contains(&errors.len()), "{} calls failed", errors.len());
+    assert!(errors.iter().all(|error| format!("{error:?}").contains("the disks of the group are full")), "{errors:?}");
     cluster.finish_test();
 }
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES};
-use ssc_store::DiskSpace;
+use ssc_store::{DiskSpace, SizeScale};
 use ssc_types::{Height, MonotonicTime, Now};
 
 use super::Replica;
@@ -50,7 +50,14 @@ fn is_significant(change_bytes: u64, capacity_bytes: u64, required_bytes: u64) -
 }
 
 impl Replica {
+    /// Returns the factor by which the disks of the group shrink its checkpoints.
+    pub(super) fn compute_size_scale(&self) -> SizeScale {
+        let capacity_bytes = self.state.get_executor_status().map_or(u64::MAX, |status| status.disk_capacity_bytes);
+        SizeScale::from_capacity(&self.config.registry.limits, capacity_bytes)
+    }
+
     pub(super) fn monitor_disk(&mut self, now: Now) {
+        self.write_throttle.set_size_scale(self.compute_size_scale());
         let Some(pipeline) = self.state.get_pipeline().filter(|_| self.availability.is_serving) else { return };
         let (executor, height) = (&pipeline.executor, pipeline.get_applied_header().height);
         let required_bytes = executor.get_status().required_disk_bytes;

@@ -133,7 +133,7 @@ impl Replica {
         }
         // A peer that fetches old blocks after a state sync still needs its lease.
         if let Some((height, _)) = block
-            && height.saturating_add(BLOCKS_PER_ANSWER) < self.log.get_certified_height()
+            && height < self.log.get_certified_height()
             && let Some(pipeline) = self.state.get_pipeline_mut()
         {
             let lease = SyncLease::LogAfter(height.saturating_sub(BLOCKS_PER_ANSWER));

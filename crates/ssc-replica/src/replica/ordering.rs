@@ -184,7 +184,7 @@ impl Replica {
             self.pacer.observe_block_cost(cost_us);
             let has_capacity = self.write_throttle.find_max_block_bytes().is_none()
                 && 2 * cost_us < MAX_BLOCK_COST_US
-                && 2 * list.compute_size() < self.config.registry.limits.max_block_bytes;
+                && 2 * list.compute_size() < self.write_throttle.compute_full_block_bytes();
             self.leader_monitor.observe_commit(now.monotonic, has_capacity, &arrivals);
         }
         // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
@@ -244,7 +244,7 @@ impl Replica {
             }
             let max_bytes = self.write_throttle.find_max_block_bytes().unwrap_or(u64::MAX);
             list.batches =
-                self.pool.select_batches(&proposed, max_bytes.min(self.config.registry.limits.max_block_bytes));
+                self.pool.select_batches(&proposed, max_bytes.min(self.write_throttle.compute_full_block_bytes()));
         }
         self.consensus.propose(now, list.encode());
     }

@@ -8,7 +8,9 @@ use ssc_types::{CheckpointId, Digest};
 
 use super::merging::run_local_merge_steps;
 use crate::StoreError;
-use crate::blob::{ChunkList, format_blob_name, format_partial_name, remove_temporary_files, remove_unlisted_blobs};
+use crate::blob::{
+    ChunkList, StagedBlob, format_blob_name, format_partial_name, remove_temporary_files, remove_unlisted_blobs,
+};
 use crate::checkpoint::{Checkpoint, SYNC_MARKER_NAME, read_pointer, remove_pointer, write_pointer};
 use crate::file_system::{Directory, NamedFile};
 use crate::job_scope::{JobToken, ScopedResult};
@@ -69,7 +71,7 @@ pub(super) enum Output {
     MissingChunks { digest: Digest, blob: PartialBlob, indices: Vec<usize> },
     Written { byte_count: usize },
     Complete(Digest),
-    Merged(Vec<Digest>),
+    Merged(Vec<StagedBlob>),
     Collected,
     Published,
 }

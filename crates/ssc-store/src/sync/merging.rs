@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ssc_types::Digest;
 
 use crate::StoreError;
-use crate::blob::{list_complete_blobs, remove_temporary_files};
+use crate::blob::{StagedBlob, list_complete_blobs, remove_temporary_files};
 use crate::checkpoint::{Manifest, Merge};
 use crate::file_system::Directory;
 use crate::job_scope::JobToken;
@@ -20,7 +20,7 @@ pub(super) fn run_local_merge_steps(
     manifest: &Manifest,
     successor: &Manifest,
     token: &JobToken,
-) -> Result<Vec<Digest>, StoreError> {
+) -> Result<Vec<StagedBlob>, StoreError> {
     let expected_blobs: BTreeSet<Digest> = successor.iter_tables().map(|table| table.digest).collect();
     let (local_blobs, mut manifest, mut installed) = (list_complete_blobs(directory)?, manifest.clone(), Vec::new());
     // A step depends on the levels after its own, which are still complete when it runs.
@@ -34,9 +34,9 @@ pub(super) fn run_local_merge_steps(
             Err(StoreError::CorruptFile(_)) => continue,
             result => result?.staged_blobs,
         };
-        for blob in staged_blobs.iter().filter(|blob| expected_blobs.contains(&blob.digest)) {
+        for blob in staged_blobs.into_iter().filter(|blob| expected_blobs.contains(&blob.digest)) {
             blob.install(directory)?;
-            installed.push(blob.digest);
+            installed.push(blob);
         }
     }
     remove_temporary_files(directory).map(|()| installed)

@@ -11,6 +11,7 @@ mod job;
 mod merging;
 mod peer;
 mod protocol;
+mod rate_monitor;
 mod target;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use job::{Output, Task};
 pub use job::{SyncJob, SyncJobResult};
 use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
+use rate_monitor::RateMonitor;
 use ssc_types::{CheckpointId, Digest, Limits, MemberIndex, MonotonicTime, SyncProgress};
 use target::Target;
 
@@ -45,7 +47,7 @@ pub struct SyncSettings {
     pub max_active_files: usize,
     /// No requests are sent while this many received bytes wait for the disk.
     pub max_buffered_bytes: usize,
-    /// Once this many bytes are fetched, the sync deletes the files of the local checkpoint that the target lacks.
+    /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks.
     pub max_duplicate_bytes: u64,
     /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
@@ -87,6 +89,8 @@ pub struct StateSync {
     target: Option<Target>,
     /// The newest certified checkpoint.
     newest: CheckpointId,
+    /// When it was reported.
+    newest_time: MonotonicTime,
     /// The known checkpoints after the target.
     newer_checkpoints: BTreeSet<CheckpointId>,
     /// The checkpoint whose manifest is being loaded.
@@ -103,6 +107,9 @@ pub struct StateSync {
     is_job_in_flight: bool,
     buffered_bytes: usize,
     fetched_bytes: u64,
+    /// The size of the tables that local merge steps have installed.
+    merged_bytes: u64,
+    rate_monitor: RateMonitor,
     /// The time from which `max_bytes_per_s` allows the next request.
     next_request_time: MonotonicTime,
     now: MonotonicTime,
@@ -124,6 +131,7 @@ impl StateSync {
             phase: Phase::Fetching,
             target: None,
             newest: target,
+            newest_time: MonotonicTime::ZERO,
             candidate: None,
             newer_checkpoints: BTreeSet::new(),
             is_jumping: false,
@@ -135,6 +143,8 @@ impl StateSync {
             is_job_in_flight: false,
             buffered_bytes: 0,
             fetched_bytes: 0,
+            merged_bytes: 0,
+            rate_monitor: RateMonitor::default(),
             next_request_time: MonotonicTime::ZERO,
             now: MonotonicTime::ZERO,
         }
@@ -151,7 +161,7 @@ impl StateSync {
     /// Reports a certified checkpoint. The sync moves towards it if it is newer.
     pub fn set_target(&mut self, checkpoint: CheckpointId) {
         if checkpoint > self.newest {
-            self.newest = checkpoint;
+            (self.newest, self.newest_time) = (checkpoint, self.now);
             self.newer_checkpoints.insert(checkpoint);
             if self.newer_checkpoints.len() > MAX_NEWER_CHECKPOINT_COUNT {
                 self.newer_checkpoints.pop_first();
@@ -184,6 +194,10 @@ impl StateSync {
             checkpoint_height: self.get_target().height,
             total_bytes: tables.map(|(_, table)| table.length).sum(),
             missing_bytes: incomplete_bytes.saturating_sub(started.map(|download| download.present_bytes).sum()),
+            insufficient_rates: self
+                .rate_monitor
+                .insufficient_rates
+                .filter(|_| self.now < self.newest_time + rate_monitor::WINDOW),
         }
     }
 
@@ -318,8 +332,9 @@ impl StateSync {
             }
             Output::Written { byte_count } => self.buffered_bytes -= byte_count,
             Output::Complete(digest) => self.finish_download(digest),
-            Output::Merged(digests) => {
-                self.complete_blobs.extend(digests);
+            Output::Merged(blobs) => {
+                self.merged_bytes += blobs.iter().map(|blob| blob.length).sum::<u64>();
+                self.complete_blobs.extend(blobs.iter().map(|blob| blob.digest));
                 self.advance_target();
             }
             Output::Published => self.phase = Phase::Complete,
@@ -370,7 +385,7 @@ impl StateSync {
             self.phase = Phase::Publishing;
             return;
         }
-        if self.keeps_local_checkpoint && self.fetched_bytes > self.settings.max_duplicate_bytes {
+        if self.keeps_local_checkpoint && self.fetched_bytes + self.merged_bytes > self.settings.max_duplicate_bytes {
             self.keeps_local_checkpoint = false;
             self.collect_garbage();
         }

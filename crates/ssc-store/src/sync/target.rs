@@ -167,8 +167,14 @@ impl StateSync {
 
     fn replace_target(&mut self, target: Target) {
         self.newer_checkpoints.retain(|id| Some(*id) > target.get_id());
+        let moved_checkpoint = target.checkpoint.clone().filter(|_| target.mode != Mode::Holding);
         self.target = Some(target);
         self.collect_garbage();
+        if let Some(checkpoint) = moved_checkpoint {
+            let (stored_bytes, missing_bytes) =
+                (self.fetched_bytes + self.merged_bytes, self.get_progress().missing_bytes);
+            self.rate_monitor.observe_target(self.now, &checkpoint.manifest, stored_bytes, missing_bytes);
+        }
     }
 
     /// Returns whether a blob that `is_needed` accepts is missing on most peers, or none of them sends it.

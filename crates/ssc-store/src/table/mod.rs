@@ -26,6 +26,8 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, Limits, Timestamp};
 pub(crate) use writer::TableWriter;
 
+const MIN_TABLE_BYTES: u64 = 1 << 10;
+
 /// The expiry of entries that do not expire.
 pub(crate) const NO_EXPIRY: Timestamp = Timestamp(u64::MAX);
 
@@ -108,7 +110,11 @@ impl Geometry {
         Self {
             block_bytes: (limits.flush_bytes / 32).clamp(128, 4 << 10) as usize,
             chunk_bytes: (limits.flush_bytes / 8).clamp(1 << 10, 256 << 10) as usize,
-            table_bytes: limits.flush_bytes.clamp(1 << 10, 256 << 20),
+            table_bytes: limits.flush_bytes.clamp(MIN_TABLE_BYTES, 256 << 20),
         }
+    }
+
+    pub fn scale_tables(self, scale: crate::SizeScale) -> Self {
+        Self { table_bytes: scale.scale_bytes(self.table_bytes).max(MIN_TABLE_BYTES), ..self }
     }
 }

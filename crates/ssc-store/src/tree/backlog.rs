@@ -42,7 +42,7 @@ impl StateTree {
             // The backlog includes the next flush, which has not started.
             None => (
                 Some(self.checkpointer.newest.manifest.review_time.add_ms(STEP_INTERVAL_MS)),
-                backlog.pending_bytes.saturating_sub(self.limits.flush_bytes - 1),
+                backlog.pending_bytes.saturating_sub(self.schedule.get_flush_bytes(&self.limits) - 1),
             ),
         };
         let remaining_ms = deadline.map_or(u64::MAX, |time| time.get_ms_since(self.chain.time));
@@ -58,7 +58,7 @@ impl StateTree {
         let pending_bytes = match self.checkpointer.estimate_job_bytes() {
             0 => 0,
             bytes if is_frozen => bytes.saturating_sub(running_bytes).max(1),
-            bytes => bytes.saturating_sub(running_bytes) + self.limits.flush_bytes,
+            bytes => bytes.saturating_sub(running_bytes) + self.schedule.get_flush_bytes(&self.limits),
         };
         let (remaining_fraction, min_block_count) = self.schedule.measure_naming_distance(&self.limits, is_frozen);
         CheckpointBacklog {

@@ -13,6 +13,7 @@ use ssc_types::CheckpointId;
 use super::compaction::RunExtension;
 use super::job::{Output, Seal, Task};
 use super::memtable::Memtable;
+use super::plan::estimate_step_input;
 use super::retention::Retention;
 use crate::StoreError;
 use crate::checkpoint::{ChainState, Checkpoint, Forecast};
@@ -98,12 +99,7 @@ impl Checkpointer {
         let manifest = &self.newest.manifest;
         let steps = self.steps.iter().filter(|(_, step)| step.get_result().is_none());
         let step_sizes =
-            steps.filter_map(|(level_index, _)| manifest.levels[*level_index].merge.as_ref()).map(|merge| {
-                let mut lengths = merge.inputs.iter().flatten().map(|table| table.get_length());
-                let input_bytes =
-                    lengths.try_fold(0, |sum, length| Some(sum + length).filter(|sum| *sum < manifest.step_bytes));
-                input_bytes.unwrap_or(manifest.step_bytes)
-            });
+            steps.map(|(level_index, _)| estimate_step_input(&manifest.levels[*level_index], manifest.step_bytes));
         let flush = self.frozen.as_ref().filter(|frozen| frozen.flush.get_result().is_none());
         step_sizes.sum::<u64>() + flush.map_or(0, |frozen| frozen.memtable.get_size())
     }
@@ -154,7 +150,11 @@ impl Checkpointer {
 
     fn poll_flush(&mut self) -> Option<Task> {
         let frozen = self.frozen.as_mut().filter(|frozen| frozen.annotation.is_some())?;
-        frozen.flush.try_start().then(|| Task::Flush { memtable: frozen.memtable.clone(), time: frozen.chain.time })
+        frozen.flush.try_start().then(|| Task::Flush {
+            memtable: frozen.memtable.clone(),
+            time: frozen.chain.time,
+            size_scale: frozen.forecast.size_scale,
+        })
     }
 
     fn poll_exclusive_task(&mut self) -> Option<Task> {
@@ -176,6 +176,8 @@ impl Checkpointer {
                 chain: frozen.chain,
                 forecast: frozen.forecast,
                 annotation,
+                log_bytes: frozen.log_bytes,
+                entry_count: frozen.memtable.count_entries() as u64,
                 flush: flush.clone(),
                 steps,
             }))

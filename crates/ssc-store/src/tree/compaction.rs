@@ -130,6 +130,7 @@ pub(crate) fn run_merge_step(
     token: &JobToken,
 ) -> Result<RunExtension, StoreError> {
     let merge = manifest.levels[level_index].merge.as_ref().expect("steps are planned only for merges");
+    let geometry = geometry.scale_tables(manifest.forecast.size_scale);
     let reader = TableReader::new(directory.clone(), 0, 2 * merge.inputs.len());
     let mut sources = Vec::new();
     for run in &merge.inputs {

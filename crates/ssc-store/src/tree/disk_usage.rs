@@ -1,9 +1,9 @@
 //! The disk space of the state, as all replicas compute it.
 
-use ssc_types::Limits;
+use ssc_types::GroupId;
 
-use super::StateTree;
 use super::retention::LEASED_TABLE_DIVISOR;
+use super::{SizeScale, StateTree};
 
 /// The output of merge steps whose inputs are not deleted yet, in units of `flush_bytes`, and as a fraction of the state.
 /// The fraction covers the further merges that run at the same time in a larger state.
@@ -12,28 +12,26 @@ const STEP_STATE_DIVISOR: u64 = 16;
 /// Two flushes, and the default of [`super::TreeSettings::lease_bytes`], in units of `flush_bytes`.
 const FIXED_FLUSH_COUNT: u64 = 8;
 
-/// The disk space of a state tree. It depends on the executed blocks alone.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DiskUsage {
-    /// The size of the tables, garbage included, and of the writes that are not in tables yet.
-    pub file_bytes: u64,
-    /// An estimate of the further space that flushes, merges and leases take at their peak.
-    pub headroom_bytes: u64,
-}
-
-impl DiskUsage {
-    /// Returns the usage of a tree with `file_bytes`.
-    pub fn estimate(limits: &Limits, file_bytes: u64) -> Self {
-        let flush_bytes = limits.flush_bytes;
-        let step_bytes = file_bytes.min(STEP_FLUSH_COUNT * flush_bytes) + file_bytes / STEP_STATE_DIVISOR;
-        let headroom_bytes = step_bytes + file_bytes / LEASED_TABLE_DIVISOR + FIXED_FLUSH_COUNT * flush_bytes;
-        Self { file_bytes, headroom_bytes }
-    }
+/// Returns an estimate of the space that flushes, merges and leases take at their peak, beside tables and memtables of
+/// `file_bytes`. `flush_bytes` is the limit after its [`super::SizeScale`].
+pub fn estimate_headroom_bytes(flush_bytes: u64, file_bytes: u64) -> u64 {
+    let step_bytes = file_bytes.min(STEP_FLUSH_COUNT * flush_bytes) + file_bytes / STEP_STATE_DIVISOR;
+    step_bytes + file_bytes / LEASED_TABLE_DIVISOR + FIXED_FLUSH_COUNT * flush_bytes
 }
 
 impl StateTree {
-    /// Returns the disk space after the newest finished block.
-    pub fn get_disk_usage(&self) -> DiskUsage {
-        DiskUsage::estimate(&self.limits, self.schedule.get_state_bytes())
+    /// Returns the size of the tables, garbage included, and of the writes that are not in tables yet, after the newest
+    /// finished block. It depends on the executed blocks alone.
+    pub fn get_file_bytes(&self) -> u64 {
+        self.schedule.get_state_bytes()
+    }
+
+    /// Adapts the checkpoints to disks of `capacity_bytes`, and shifts them against those of other groups. All replicas must
+    /// call it with the same arguments in every block that executes. Returns the factor that applies to their sizes.
+    pub fn adapt_checkpoints(&mut self, group: GroupId, capacity_bytes: u64) -> SizeScale {
+        assert!(self.open_block.is_some(), "a capacity of {capacity_bytes} bytes is set outside a block");
+        self.schedule.set_group(group);
+        self.schedule.size_scale = SizeScale::from_capacity(&self.limits, capacity_bytes);
+        self.schedule.size_scale
     }
 }

@@ -34,6 +34,10 @@ pub(super) struct GarbageEstimate {
 }
 
 impl GarbageEstimate {
+    pub fn get_total_bytes(&self) -> u64 {
+        self.merging_bytes + self.get_unplanned_bytes()
+    }
+
     /// Returns the size of the garbage that no merge in progress removes.
     pub fn get_unplanned_bytes(&self) -> u64 {
         self.level_ranges.len() as u64 * self.sample_bytes

@@ -10,12 +10,12 @@ use super::compaction::{RunExtension, flush_memtable, run_merge_step};
 use super::garbage::estimate_garbage;
 use super::memtable::Memtable;
 use super::plan::{Planner, advance_levels};
-use crate::StoreError;
 use crate::blob::remove_unlisted_blobs;
 use crate::checkpoint::{ChainState, Checkpoint, Forecast, Manifest, write_pointer};
 use crate::file_system::Directory;
 use crate::job_scope::{JobToken, ScopedResult};
 use crate::table::{Geometry, Table, TableMetadata, compute_run_bytes};
+use crate::{SizeScale, StoreError};
 
 /// Blocking work of the state tree. Pass its result to [`super::StateTree::handle_job_result`].
 pub struct TreeJob {
@@ -34,6 +34,7 @@ pub(super) enum Task {
     Flush {
         memtable: Arc<Memtable>,
         time: Timestamp,
+        size_scale: SizeScale,
     },
     MergeStep {
         level_index: usize,
@@ -55,6 +56,9 @@ pub(super) struct Seal {
     pub chain: ChainState,
     pub forecast: Forecast,
     pub annotation: Bytes,
+    pub log_bytes: u64,
+    /// The number of entries of the flushed memtable.
+    pub entry_count: u64,
     pub flush: RunExtension,
     pub steps: Vec<RunExtension>,
 }
@@ -105,8 +109,9 @@ impl Task {
             result => result,
         };
         match self {
-            Task::Flush { memtable, time } => {
-                flush_memtable(directory, geometry, base, &memtable, time, token).map(Output::Flushed)
+            Task::Flush { memtable, time, size_scale } => {
+                flush_memtable(directory, geometry.scale_tables(size_scale), base, &memtable, time, token)
+                    .map(Output::Flushed)
             }
             Task::MergeStep { level_index } => {
                 let result = run_merge_step(directory, geometry, base, level_index, token);
@@ -139,6 +144,7 @@ impl Seal {
         previous: &Manifest,
         token: &JobToken,
     ) -> Result<Output, StoreError> {
+        let geometry = geometry.scale_tables(self.forecast.size_scale);
         let (time, mut written_bytes) = (self.chain.time, 0);
         for blob in self.steps.iter().chain([&self.flush]).flat_map(|extension| &extension.staged_blobs) {
             blob.install(directory)?;
@@ -147,20 +153,23 @@ impl Seal {
         let mut levels = advance_levels(&previous.levels, &self.flush, &self.steps);
         let planner = Planner {
             geometry,
+            is_size_reduced: self.forecast.size_scale.is_reduced(),
             previous_step_bytes: previous.step_bytes,
             garbage: estimate_garbage(directory, geometry, &levels, time, token)?,
             flushed_bytes: compute_run_bytes(&self.flush.tables),
+            flushed_entry_count: self.entry_count,
             interval_ms: time.get_ms_since(previous.chain.time),
         };
         planner.start_merges(&mut levels);
         let manifest = Manifest {
             chain: self.chain,
             annotation: self.annotation.clone(),
-            step_bytes: planner.compute_step_bytes(),
+            step_bytes: planner.compute_step_bytes(&levels),
             review_time: planner.compute_review_time(&levels, time),
             levels,
             forecast: self.forecast,
             flushed_table_count: self.flush.tables.len() as u32,
+            written_bytes: previous.written_bytes.saturating_add(self.log_bytes).saturating_add(written_bytes),
         };
         let checkpoint = Box::new(Checkpoint::write(directory, manifest, geometry)?);
         directory.sync()?;

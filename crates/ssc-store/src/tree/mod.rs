@@ -29,6 +29,7 @@ mod record_arena;
 mod record_index;
 mod retention;
 mod schedule;
+mod size_scale;
 mod transfer;
 mod write_buffer;
 mod write_digest;
@@ -43,7 +44,7 @@ pub use backlog::CheckpointBacklog;
 use bytes::Bytes;
 use checkpointer::Checkpointer;
 pub(crate) use compaction::run_merge_step;
-pub use disk_usage::DiskUsage;
+pub use disk_usage::estimate_headroom_bytes;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
@@ -51,6 +52,7 @@ pub use migration::{StateEntry, read_state_file};
 use parking_lot::RwLock;
 use retention::Retention;
 use schedule::Schedule;
+pub use size_scale::SizeScale;
 use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, Timestamp};
 use write_buffer::WriteBuffer;
 pub use write_digest::RecordedWrite;
@@ -173,8 +175,6 @@ pub struct StateTree {
     /// The jobs have paused between the last two executing blocks.
     are_jobs_ahead: bool,
     open_block: Option<BlockInfo>,
-    /// The result of [`Self::decide_checkpoint`] for the open block.
-    checkpoint_decision: Option<bool>,
     /// Oldest first. The last one is the open block, if there is one.
     uncommitted_blocks: VecDeque<UncommittedBlock>,
 }
@@ -222,7 +222,6 @@ impl StateTree {
             block_fraction: 0.0,
             are_jobs_ahead: false,
             open_block: None,
-            checkpoint_decision: None,
             uncommitted_blocks: VecDeque::new(),
         })
     }
@@ -290,29 +289,7 @@ impl StateTree {
         self.chain.time = self.chain.time.max(block.time);
         self.visit_buffers(|buffer| buffer.begin_block(block.height));
         self.reader.halve_recent_disk_read_count();
-        (self.open_block, self.checkpoint_decision) = (Some(block), None);
-    }
-
-    /// Returns whether a checkpoint is taken after the open block. Later writes of the block do not change that.
-    ///
-    /// `deferred_bytes` is the size of the records that the caller keeps outside the tree, and must be the same on all
-    /// replicas. It counts like the memtable. If the result is true, the caller must write those records in this block.
-    pub fn decide_checkpoint(&mut self, deferred_bytes: u64) -> bool {
-        let block = self.open_block.expect("a block has begun");
-        self.schedule.deferred_bytes = deferred_bytes;
-        let mut schedule = self.schedule;
-        schedule.add_block(&self.limits, block, [&self.borrow_buffer(&[]), &self.write_applier.borrow_buffer()]);
-        let is_due = !block.executes_nothing && schedule.is_checkpoint_due(&self.limits, self.chain.time);
-        if is_due {
-            self.schedule.deferred_bytes = 0;
-        }
-        *self.checkpoint_decision.insert(is_due)
-    }
-
-    /// Makes the state digest of the open block cover `data`, which is not stored.
-    pub fn add_to_digest(&mut self, data: &[u8]) {
-        assert!(self.open_block.is_some(), "{} bytes are digested outside a block", data.len());
-        self.write_buffer.get_mut().hasher.add_unstored_data(data);
+        self.open_block = Some(block);
     }
 
     /// Adds to the fuel that a replay of the open block uses, which brings the next checkpoint forward.
@@ -354,8 +331,7 @@ impl StateTree {
             self.block_fraction =
                 self.schedule.compute_fraction(&self.limits) - previous_schedule.compute_fraction(&self.limits);
         }
-        let is_due = || !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time);
-        if self.checkpoint_decision.unwrap_or_else(is_due) {
+        if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time) {
             let memtable = Memtable::take_entries(buffers.map(|buffer| &mut buffer.memtable));
             let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);
             self.checkpointer.freeze(memtable, self.chain, forecast, self.schedule.log_bytes);

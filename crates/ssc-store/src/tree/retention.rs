@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, codec};
 
+use crate::SizeScale;
 use crate::checkpoint::Checkpoint;
 
 /// Leases pin up to this fraction of the size of the tables, beside [`super::TreeSettings::lease_bytes`].
@@ -41,6 +42,7 @@ struct Superseded {
 pub(super) struct Retention {
     lease_timeout: Duration,
     lease_bytes: u64,
+    size_scale: SizeScale,
     newest_height: Height,
     newest_blobs: BTreeMap<Digest, Blob>,
     /// Oldest first.
@@ -57,6 +59,7 @@ impl Retention {
 
     /// Adds the newest checkpoint, whose blocks since the previous one have `log_bytes`.
     pub fn add_checkpoint(&mut self, Checkpoint { id, manifest }: &Checkpoint, log_bytes: u64) {
+        self.size_scale = manifest.forecast.size_scale;
         let mut blobs = std::mem::take(&mut self.newest_blobs);
         let root = (id.root, codec::compute_encoded_size(manifest) as u64, Some(id.height));
         let flushed =
@@ -84,7 +87,7 @@ impl Retention {
         let is_essential = |blob: &Blob| blob.origin_height >= Some(file_height.min(predecessor_height));
 
         let table_bytes: u64 = self.newest_blobs.values().map(|blob| blob.length).sum();
-        let mut budget_bytes = self.lease_bytes + table_bytes / LEASED_TABLE_DIVISOR;
+        let mut budget_bytes = self.size_scale.scale_bytes(self.lease_bytes) + table_bytes / LEASED_TABLE_DIVISOR;
         let mut try_charge = |bytes| budget_bytes.checked_sub(bytes).map(|rest| budget_bytes = rest).is_some();
         let kept = self.superseded.range(..old_count).rev().take_while(|old| {
             let essential_bytes: u64 =

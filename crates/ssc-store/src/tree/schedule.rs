@@ -1,12 +1,16 @@
 //! Decides, from the log alone, at which heights checkpoints are taken and named.
 //!
-//! In a busy group the size of the writes decides. In a quiet one block time does, for as long as there is space to
+//! In a busy group the size of the writes decides. In an idle one block time does, for as long as there is space to
 //! reclaim. The schedule uses the tables of a manifest only once a header names it, when every replica has them.
+//!
+//! Groups that share hosts and get the same load would all flush at once. So each group has a *phase*, which shortens
+//! its first interval after a pause of the writes, and shifts the times of its timed checkpoints.
 
-use ssc_types::{Limits, Timestamp};
+use ssc_types::{GroupId, Limits, Timestamp};
 
 use super::plan::{NEVER, REVIEW_DELAY_MS, STEP_INTERVAL_MS, compute_min_garbage_bytes};
 use super::write_buffer::WriteBuffer;
+use crate::SizeScale;
 use crate::checkpoint::{Forecast, Manifest};
 use crate::table::Geometry;
 
@@ -24,6 +28,13 @@ const FUEL_PER_LOG_BYTE: u64 = 128;
 /// must not cause the next checkpoint.
 const MIN_REVIEWED_ENTRY_COUNT: usize = 8;
 
+/// A phase is a fraction with this denominator.
+const PHASE_COUNT: u64 = 1 << 16;
+/// The golden ratio in that unit. Its multiples spread any number of consecutive groups evenly.
+const PHASE_PER_GROUP: u64 = 40_503;
+/// The writes have paused if a checkpoint is taken with less than this fraction of those that cause one.
+const PAUSE_DIVISOR: u64 = 16;
+
 /// The progress since the last checkpoint was taken.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
@@ -35,11 +46,12 @@ pub(super) struct Schedule {
     checkpoint_time: Timestamp,
     /// The size of the tables of that checkpoint. It is an estimate until the checkpoint is named.
     table_bytes: u64,
+    /// See [`Forecast::follows_pause`].
+    follows_pause: bool,
+    phase: u64,
+    pub size_scale: SizeScale,
     executing_block_count: u64,
-    /// The size of the memtable, plus `deferred_bytes`.
     memtable_bytes: u64,
-    /// The size of the records that execution writes only in a block that takes a checkpoint.
-    pub deferred_bytes: u64,
     pub log_bytes: u64,
     pub replay_fuel: u64,
     written_bytes: u64,
@@ -48,7 +60,7 @@ pub(super) struct Schedule {
 impl Schedule {
     /// Returns the schedule of the empty state.
     pub fn at_genesis() -> Self {
-        Self { has_unnamed_checkpoint: false, ..Self::after_checkpoint(Forecast::default()) }
+        Self { has_unnamed_checkpoint: false, follows_pause: true, ..Self::after_checkpoint(Forecast::default()) }
     }
 
     /// Returns the schedule right after a checkpoint was taken.
@@ -58,10 +70,12 @@ impl Schedule {
             naming_time: forecast.naming_time,
             checkpoint_time: NEVER,
             table_bytes: forecast.table_bytes,
+            follows_pause: forecast.follows_pause,
+            phase: 0,
+            size_scale: forecast.size_scale,
             executing_block_count: 0,
             log_bytes: 0,
             memtable_bytes: 0,
-            deferred_bytes: 0,
             replay_fuel: 0,
             written_bytes: 0,
         }
@@ -70,9 +84,34 @@ impl Schedule {
     /// Returns the forecast for a checkpoint that is taken at block time `time`.
     pub fn compute_forecast(&self, limits: &Limits, time: Timestamp) -> Forecast {
         let table_bytes = self.get_state_bytes();
-        let flush_ms = REVIEW_DELAY_MS.saturating_mul(self.memtable_bytes) / limits.flush_bytes.max(1);
+        let flush_ms = REVIEW_DELAY_MS.saturating_mul(self.memtable_bytes) / self.get_flush_bytes(limits);
         let naming_time = time.add_ms(flush_ms.clamp(STEP_INTERVAL_MS, REVIEW_DELAY_MS));
-        Forecast { naming_time: if can_hold_garbage(limits, table_bytes) { naming_time } else { NEVER }, table_bytes }
+        Forecast {
+            naming_time: if can_hold_garbage(limits, table_bytes) { naming_time } else { NEVER },
+            table_bytes,
+            size_scale: self.size_scale,
+            follows_pause: !self.has_reached_fraction(limits, PAUSE_DIVISOR),
+        }
+    }
+
+    pub fn set_group(&mut self, group: GroupId) {
+        self.phase = u64::from(group.0) * PHASE_PER_GROUP % PHASE_COUNT;
+    }
+
+    /// Returns the size of the memtable that causes the next checkpoint.
+    pub fn get_flush_bytes(&self, limits: &Limits) -> u64 {
+        self.adapt_limit(limits.flush_bytes)
+    }
+
+    fn adapt_limit(&self, limit_bytes: u64) -> u64 {
+        let bytes = self.size_scale.scale_bytes(limit_bytes);
+        bytes - u64::from(self.follows_pause) * (bytes / 4 * 3) * self.phase / PHASE_COUNT
+    }
+
+    /// Returns the time of the group's phase that is closest to [`REVIEW_DELAY_MS`] after `time`.
+    fn compute_review_time(&self, time: Timestamp) -> Timestamp {
+        let (earliest_time, phase_ms) = (time.add_ms(REVIEW_DELAY_MS / 2), REVIEW_DELAY_MS * self.phase / PHASE_COUNT);
+        earliest_time.add_ms((REVIEW_DELAY_MS + phase_ms - earliest_time.0 % REVIEW_DELAY_MS) % REVIEW_DELAY_MS)
     }
 
     /// Returns the size of the tables and the memtables.
@@ -108,8 +147,8 @@ impl Schedule {
     /// Returns each size that causes a checkpoint, with its limit.
     fn list_progress(&self, limits: &Limits) -> [(u64, u64); 2] {
         [
-            (self.memtable_bytes.max(self.written_bytes / WRITTEN_BYTES_DIVISOR), limits.flush_bytes),
-            (self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE), limits.flush_log_bytes),
+            (self.memtable_bytes.max(self.written_bytes / WRITTEN_BYTES_DIVISOR), self.get_flush_bytes(limits)),
+            (self.log_bytes.max(self.replay_fuel / FUEL_PER_LOG_BYTE), self.adapt_limit(limits.flush_log_bytes)),
         ]
     }
 
@@ -141,11 +180,10 @@ impl Schedule {
         self.executing_block_count += u64::from(!block.executes_nothing);
         self.log_bytes = self.log_bytes.saturating_add(block.log_bytes);
         self.written_bytes += buffers.iter().map(|buffer| buffer.written_bytes).sum::<u64>();
-        self.memtable_bytes =
-            buffers.iter().map(|buffer| buffer.memtable.get_size()).sum::<u64>() + self.deferred_bytes;
+        self.memtable_bytes = buffers.iter().map(|buffer| buffer.memtable.get_size()).sum();
         let entry_count: usize = buffers.iter().map(|buffer| buffer.memtable.count_entries()).sum();
         if entry_count >= MIN_REVIEWED_ENTRY_COUNT && can_hold_garbage(limits, self.table_bytes) {
-            self.checkpoint_time = self.checkpoint_time.min(block.time.add_ms(REVIEW_DELAY_MS));
+            self.checkpoint_time = self.checkpoint_time.min(self.compute_review_time(block.time));
         }
     }
 }

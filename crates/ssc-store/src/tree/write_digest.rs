@@ -7,8 +7,6 @@ use crate::table::{Entry, NO_EXPIRY};
 
 /// BLAKE3 is several times faster on inputs of this size than on single entries.
 const BUFFER_BYTES: usize = 32 << 10;
-/// The first byte of a write is below this one.
-const UNSTORED_DATA_TAG: u8 = 8;
 
 /// One write, with all that the state digest covers of it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -47,18 +45,7 @@ impl WriteHasher {
             self.buffer.put_u64_le(entry.expiry.0);
         }
         self.buffer.extend_from_slice(key);
-        self.append_data(value);
-    }
-
-    pub fn add_unstored_data(&mut self, data: &[u8]) {
-        self.buffer.put_u8(UNSTORED_DATA_TAG);
-        self.buffer.put_u64_le(data.len() as u64);
-        self.append_data(data);
-    }
-
-    #[inline]
-    fn append_data(&mut self, data: &[u8]) {
-        self.buffer.extend_from_slice(data);
+        self.buffer.extend_from_slice(value);
         if self.buffer.len() >= BUFFER_BYTES {
             // Updates of whole multiples keep the input aligned with the subtrees that BLAKE3 hashes in parallel.
             let length = self.buffer.len() / BUFFER_BYTES * BUFFER_BYTES;

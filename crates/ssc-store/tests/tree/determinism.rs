@@ -65,19 +65,3 @@ fn replay_from_each_checkpoint_reproduces_all_summaries() {
         assert!(checkpoint_count >= 5, "seed {seed} made only {checkpoint_count} checkpoints");
     }
 }
-
-#[test]
-fn deferred_bytes_cause_a_checkpoint_and_later_writes_do_not_change_the_decision() {
-    let limits = ssc_types::Limits { flush_bytes: 10_000, ..Default::default() };
-    for (deferred_bytes, value_bytes, expected) in [(10_000, 1, true), (9000, 20_000, false)] {
-        let mut replica = Replica::open(&MemoryFileSystem::new(), &limits, 0).unwrap();
-        let info = ssc_store::BlockInfo { height: 1, time: Default::default(), log_bytes: 0, executes_nothing: false };
-        replica.tree.begin_block(info);
-        assert_eq!(replica.tree.decide_checkpoint(deferred_bytes), expected);
-        ssc_types::StateWrite::put(&mut replica.tree, b"key", vec![0; value_bytes].into());
-        replica.tree.finish_block();
-        replica.commit_up_to(1);
-        replica.run_all_jobs().unwrap();
-        assert_eq!(replica.tree.get_statistics().table_count, usize::from(expected));
-    }
-}

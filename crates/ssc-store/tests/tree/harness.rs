@@ -7,9 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{
-    BlockInfo, BlockSummary, DiskUsage, FileSystem, MemoryFileSystem, StateTree, StoreError, TreeJob, TreeSettings,
-};
+use ssc_store::{BlockInfo, BlockSummary, FileSystem, MemoryFileSystem, StateTree, StoreError, TreeJob, TreeSettings};
 use ssc_types::{Direction, Height, Limits, MemoryState, StateError, StateRead, StateWrite, Timestamp};
 
 pub const MAX_UNCOMMITTED_BLOCKS: u64 = 4;
@@ -160,8 +158,8 @@ impl Replica {
         Ok(())
     }
 
-    fn get_schedule(&self) -> (DiskUsage, Option<Timestamp>) {
-        (self.tree.get_disk_usage(), self.tree.get_next_work_time())
+    fn get_schedule(&self) -> (u64, Option<Timestamp>) {
+        (self.tree.get_file_bytes(), self.tree.get_next_work_time())
     }
 
     pub fn commit_up_to(&mut self, height: Height) {
@@ -223,7 +221,7 @@ pub struct History {
     pub blocks: Vec<Block>,
     pub summaries: Vec<BlockSummary>,
     /// The disk usage and the next work time after each block.
-    pub schedules: Vec<(DiskUsage, Option<Timestamp>)>,
+    pub schedules: Vec<(u64, Option<Timestamp>)>,
     pub state: MemoryState,
     /// Every state file that ever existed.
     pub files: BTreeMap<String, Vec<u8>>,

@@ -6,6 +6,7 @@ mod growth;
 mod harness;
 mod network;
 mod pacing;
+mod schedule;
 mod space;
 mod sync;
 mod tombstones;

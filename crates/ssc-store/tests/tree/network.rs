@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{BlobPart, StateSync, StoreError, SyncResponse};
+use ssc_store::{BlobPart, MemoryFileSystem, StateSync, StoreError, SyncJob, SyncJobResult, SyncResponse};
 use ssc_types::{MemberIndex, MonotonicTime};
 
 use crate::harness::Replica;
@@ -34,6 +34,11 @@ pub struct Network {
     /// The number of responses that arrive per tick.
     pub responses_per_tick: usize,
     pub received_bytes: u64,
+    /// The file system of the requester and its write rate in bytes per second, if that is limited.
+    pub disk: Option<(MemoryFileSystem, u64)>,
+    /// The result of the job that runs until `disk_idle_time`.
+    job_result: Option<SyncJobResult>,
+    disk_idle_time: MonotonicTime,
     behaviors: Vec<Behavior>,
     in_flight: Vec<(MonotonicTime, MemberIndex, SyncResponse)>,
     random: ChaCha8Rng,
@@ -46,6 +51,9 @@ impl Network {
             now: Duration::ZERO,
             responses_per_tick: usize::MAX,
             received_bytes: 0,
+            disk: None,
+            job_result: None,
+            disk_idle_time: Duration::ZERO,
             behaviors,
             in_flight: Vec::new(),
             random,
@@ -71,7 +79,16 @@ impl Network {
             self.received_bytes += response.data.as_ref().map_or(0, |data| data.len() as u64);
             sync.handle_response(peer, self.now, response);
         }
-        job.map_or(Ok(()), |job| sync.handle_job_result(self.now, job.run()))
+        job.into_iter().for_each(|job| self.run_job(job));
+        let result = self.job_result.take_if(|_| self.disk_idle_time <= self.now);
+        result.map_or(Ok(()), |result| sync.handle_job_result(self.now, result))
+    }
+
+    fn run_job(&mut self, job: SyncJob) {
+        let compute_busy_ms = || self.disk.as_ref().map_or(0, |(disk, rate)| 1000 * disk.get_written_bytes() / rate);
+        let start_ms = compute_busy_ms();
+        self.job_result = Some(job.run());
+        self.disk_idle_time = self.now + Duration::from_millis(compute_busy_ms() - start_ms);
     }
 
     fn send_response(&mut self, peer: MemberIndex, behavior: Behavior, mut response: SyncResponse) {

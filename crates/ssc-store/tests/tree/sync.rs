@@ -58,6 +58,12 @@ fn start_limited_sync(file_system: &MemoryFileSystem, source: &Replica, bytes_pe
     StateSync::new(Arc::new(file_system.clone()), source.tree.get_durable_checkpoint(), settings, &source.limits)
 }
 
+/// Returns a sync whose buffer is in proportion to the flushes of `source`.
+fn start_scaled_sync(file_system: &MemoryFileSystem, source: &Replica) -> StateSync {
+    let settings = SyncSettings { max_buffered_bytes: 32 << 10, max_requests_per_peer: 2, ..SyncSettings::default() };
+    StateSync::new(Arc::new(file_system.clone()), source.tree.get_durable_checkpoint(), settings, &source.limits)
+}
+
 /// Runs for 100 ms, in which `source` overwrites 4 of its first `key_count` keys. With 5000 keys, its flushed tables and
 /// manifests have about 19 kB/s, and its merges write about 60 kB/s.
 fn run_with_overwrites(network: &mut Network, sync: &mut StateSync, source: &mut Replica, key_count: u64) {
@@ -167,11 +173,12 @@ fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
 
 #[test]
 fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay_bounded() {
-    for bytes_per_s in [25_000, 40_000, 400_000] {
+    for (bytes_per_s, max_fetched_percent) in [(25_000, 250), (40_000, 150), (400_000, 110)] {
         let (mut source, file_system) = (create_bounded_source(5000), MemoryFileSystem::new());
         let max_used_bytes = source.tree.get_statistics().table_bytes * 16 / 10 + 3 * LEASE_BYTES;
         let (mut sync, mut network) =
             (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
+        let first_target = sync.get_target();
         while !sync.is_complete() {
             // The bandwidth beyond the flushes carries the state less than twice.
             assert!(
@@ -182,11 +189,71 @@ fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay
             run_with_overwrites(&mut network, &mut sync, &mut source, 5000);
             assert!(source.file_system.get_used_bytes().max(file_system.get_used_bytes()) < max_used_bytes);
         }
+        let fetched_percent = 100 * sync.get_fetched_bytes() / sync.get_progress().total_bytes;
+        assert!(fetched_percent < max_fetched_percent, "{bytes_per_s} B/s: fetched {fetched_percent}% of the state");
+        assert!(sync.get_target() > first_target);
         assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
         let replica = open_replica(&file_system);
         assert_eq!(replica.tree.get_durable_checkpoint(), sync.get_target());
         assert_eq!(scan_all(&replica.tree).unwrap().len(), 5000);
         assert!(file_system.get_used_bytes() < sync.get_progress().total_bytes * 11 / 10);
+    }
+}
+
+/// Returns a source under [`run_with_overwrites`], and the rate at which it writes tables and manifests.
+fn create_overwritten_source(key_count: u64) -> (Replica, u64) {
+    let mut source = create_bounded_source(key_count);
+    overwrite_keys(&mut source, key_count, key_count);
+    let written_bytes = source.file_system.get_written_bytes();
+    overwrite_keys(&mut source, key_count, 4000);
+    let bytes_per_s = (source.file_system.get_written_bytes() - written_bytes) / 100;
+    (source, bytes_per_s)
+}
+
+#[test]
+fn sync_finishes_on_a_disk_that_is_faster_than_the_writes_of_a_member() {
+    for percent in [110, 200] {
+        let ((mut source, member_bytes_per_s), file_system) =
+            (create_overwritten_source(3000), MemoryFileSystem::new());
+        let (mut sync, mut network) = (start_scaled_sync(&file_system, &source), Network::new(&HONEST_PEERS, 0));
+        network.disk = Some((file_system.clone(), member_bytes_per_s * percent / 100));
+        // The rate beyond that of a member writes the state once.
+        let max_duration_s = 100 * source.tree.get_statistics().table_bytes / (member_bytes_per_s * (percent - 100));
+        while !sync.is_complete() {
+            assert!(network.now.as_secs() <= max_duration_s, "{percent}%: {:?}", sync.get_progress());
+            run_with_overwrites(&mut network, &mut sync, &mut source, 3000);
+        }
+        assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
+    }
+}
+
+#[test]
+fn sync_on_a_slower_disk_reports_both_rates_and_finishes_when_the_writes_end() {
+    let ((mut source, member_bytes_per_s), file_system) = (create_overwritten_source(3000), MemoryFileSystem::new());
+    let (mut sync, mut network) = (start_scaled_sync(&file_system, &source), Network::new(&HONEST_PEERS, 0));
+    let disk_bytes_per_s = member_bytes_per_s / 3;
+    network.disk = Some((file_system.clone(), disk_bytes_per_s));
+    while sync.get_progress().insufficient_rates.is_none() {
+        assert!(!sync.is_complete() && network.now < Duration::from_secs(200), "{:?}", sync.get_progress());
+        run_with_overwrites(&mut network, &mut sync, &mut source, 3000);
+    }
+    let rates = sync.get_progress().insufficient_rates.unwrap();
+    assert!(rates.own_bytes_per_s.abs_diff(disk_bytes_per_s) < disk_bytes_per_s / 4, "{rates:?}");
+    network.complete_sync(&mut sync, &mut source);
+}
+
+#[test]
+fn lease_of_the_log_outlasts_that_of_the_files() {
+    let mut source = create_bounded_source(500);
+    let leased = source.tree.get_durable_checkpoint();
+    let request = SyncRequest { part: BlobPart::ChunkList(leased.root), leases: [Some(leased), None] };
+    source.tree.serve_sync_request(Duration::ZERO, 1, request);
+    for (time_s, is_kept) in [(29, true), (58, true), (88, false)] {
+        let now = Duration::from_secs(time_s);
+        source.tree.get_log_retention_height(now);
+        source.tree.renew_lease(now, 1, leased.height);
+        overwrite_keys(&mut source, 500, 150);
+        assert_eq!(source.tree.get_log_retention_height(now) == leased.height, is_kept, "after {time_s} s");
     }
 }
 

@@ -31,7 +31,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn call_command<T: DeserializeOwned>(&mut self, service: &str, command: Command) -> T {
+    pub fn call_command<T: DeserializeOwned>(&mut self, service: &str, command: Command) -> T {
         decode_reply(&self.run_command(service, command))
     }
 
