@@ -91,7 +91,7 @@ def measure_sync(group: Group) -> None:
             parameters = [seed, group.rows_per_call, group.row_count, arguments.value_bytes, padding]
             group.run_command("call", SERVICE, "overwrite_rows", "-", parameters=parameters)
 
-    threads = [threading.Thread(target=send_overwrites) for _ in range(8)]
+    threads = [threading.Thread(target=send_overwrites) for _ in range(32)]
     for thread in threads:
         thread.start()
     time.sleep(arguments.duration_s / 6)

@@ -22,7 +22,7 @@ use crate::task::compute_task_bytes;
 use crate::transaction::build_failure;
 
 /// The size of the log, in units of the scaled `flush_log_bytes`. Its unused segments take an unscaled one.
-const LOG_FLUSH_COUNT: u64 = 2;
+const LOG_FLUSH_COUNT: u64 = 3;
 /// A small state needs at most this multiple of its size, so that many small replicas can share a file system.
 const MAX_SPACE_FACTOR: u64 = 5;
 /// An overwrite of this size adds little more than the record of its request.

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use ssc_types::{MonotonicTime, SyncRates, Timestamp};
+use ssc_types::{MonotonicTime, SyncProgress, SyncRates, Timestamp};
 
 use crate::checkpoint::Manifest;
 
-/// The time over which the rates and the progress are measured.
+/// The time without progress after which the rates are compared.
 pub(super) const WINDOW: Duration = Duration::from_secs(20);
-/// A sync makes progress if its missing bytes fall below their earlier minimum by this fraction.
-const PROGRESS_DIVISOR: u64 = 1024;
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -17,27 +15,32 @@ struct Sample {
     stored_bytes: u64,
     block_time: Timestamp,
     group_bytes: u64,
-    /// The lowest missing size before this sample.
-    min_missing_bytes: u64,
 }
 
 #[derive(Default)]
 pub(super) struct RateMonitor {
+    /// The largest fraction of a target that was local. Exceeding it counts as progress.
+    max_local_fraction: f64,
     window_start: Option<Sample>,
-    /// The rates in the last window, if the sync was slower than the group and made no progress.
+    /// The rates in the last window, if the sync was slower than the group and has made no progress since.
     pub insufficient_rates: Option<SyncRates>,
 }
 
 impl RateMonitor {
-    /// Records that the target has moved to `manifest`, of which `missing_bytes` are not local.
-    pub fn observe_target(&mut self, now: MonotonicTime, manifest: &Manifest, stored_bytes: u64, missing_bytes: u64) {
-        let mut end = Sample {
-            time: now,
-            stored_bytes,
-            block_time: manifest.chain.time,
-            group_bytes: manifest.written_bytes,
-            min_missing_bytes: missing_bytes,
-        };
+    /// Records that the target has moved to `manifest`, after the sync has fetched or computed `stored_bytes`.
+    pub fn observe_target(
+        &mut self,
+        now: MonotonicTime,
+        manifest: &Manifest,
+        stored_bytes: u64,
+        progress: SyncProgress,
+    ) {
+        let end =
+            Sample { time: now, stored_bytes, block_time: manifest.chain.time, group_bytes: manifest.written_bytes };
+        let local_fraction = 1.0 - progress.missing_bytes as f64 / progress.total_bytes.max(1) as f64;
+        if local_fraction > self.max_local_fraction {
+            *self = Self { max_local_fraction: local_fraction, ..Self::default() };
+        }
         let start = *self.window_start.get_or_insert(end);
         if now < start.time + WINDOW {
             return;
@@ -50,9 +53,7 @@ impl RateMonitor {
                 end.block_time.get_ms_since(start.block_time),
             ),
         };
-        let has_progress = missing_bytes < start.min_missing_bytes - start.min_missing_bytes / PROGRESS_DIVISOR;
-        self.insufficient_rates = (!has_progress && rates.own_bytes_per_s < rates.group_bytes_per_s).then_some(rates);
-        end.min_missing_bytes = missing_bytes.min(start.min_missing_bytes);
+        self.insufficient_rates = (rates.own_bytes_per_s < rates.group_bytes_per_s).then_some(rates);
         self.window_start = Some(end);
     }
 }

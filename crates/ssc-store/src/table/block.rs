@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use ssc_types::{Timestamp, prefetch_value};
 
+use super::key::count_common_bytes;
 use super::{BlockLocation, Entry, NO_EXPIRY, compare_keys};
 
 const HEADER_BYTES: usize = 8;
@@ -22,6 +23,9 @@ const SLOT_BYTES: usize = 8;
 
 /// Shorter values are copied out of their block, so that they do not keep it in memory.
 const MIN_SHARED_VALUE_BYTES: usize = 2 << 10;
+
+/// A search loads all entries with the head of its key at once, if there are at most this many.
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 24;
 
 const KIND_VALUE: u64 = 0;
 const KIND_EXPIRING: u64 = 1;
@@ -105,7 +109,7 @@ impl BlockBuilder {
     /// Replaces the contents of `output` by the block, which must not be empty.
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         let first_key = &self.data[..self.entries[0].1];
-        let prefix_length = first_key.iter().zip(self.get_last_key()).take_while(|(left, right)| left == right).count();
+        let prefix_length = count_common_bytes(first_key, self.get_last_key());
         output.clear();
         output.put_u32_le(self.entries.len() as u32);
         output.put_u32_le(prefix_length as u32);
@@ -160,6 +164,10 @@ impl Block {
         self.split_entry(index).0
     }
 
+    pub fn build_key(&self, index: usize) -> Vec<u8> {
+        [self.get_prefix(), self.get_suffix(index)].concat()
+    }
+
     #[inline]
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         let mut input = self.split_entry(index).1;
@@ -194,17 +202,17 @@ impl Block {
         if ordering.is_ne() {
             return if ordering.is_lt() { 0 } else { self.entry_count };
         }
+        let (slots, _) = self.data[self.slots_start..][..SLOT_BYTES * self.entry_count].as_chunks::<SLOT_BYTES>();
+        prefetch_value(slots);
         let head = compute_head(suffix) as usize;
-        prefetch_value(&self.data[self.slots_start..][..SLOT_BYTES * self.entry_count]);
-        let (mut low, mut high) = (0, self.entry_count);
+        let mut low = slots.partition_point(|slot| read_u32(slot, 4) < head);
+        let mut high = slots.partition_point(|slot| read_u32(slot, 4) <= head);
+        if high - low <= MAX_PREFETCHED_ENTRY_COUNT {
+            slots[low..high].iter().for_each(|slot| prefetch_value(&self.data[read_u32(slot, 0)]));
+        }
         while low < high {
             let middle = (low + high) / 2;
-            let ordering = read_u32(&self.data, self.slots_start + SLOT_BYTES * middle + 4).cmp(&head);
-            if ordering.then_with(|| compare_keys(self.get_suffix(middle), suffix)).is_lt() {
-                low = middle + 1
-            } else {
-                high = middle
-            }
+            if compare_keys(self.get_suffix(middle), suffix).is_lt() { low = middle + 1 } else { high = middle }
         }
         low
     }

@@ -6,24 +6,29 @@ use smallvec::SmallVec;
 use ssc_types::Direction;
 
 use super::block::Block;
+use super::index::TableIndex;
 use super::reader::OpenTable;
-use super::{Entry, Table, TableReader, compare_keys};
+use super::{BlockLocation, Entry, Table, TableReader, compare_keys};
 use crate::StoreError;
 
 /// A block, and the index of the current entry in it.
-struct Position {
+pub(super) struct Position {
     block: Block,
     index: usize,
 }
 
 impl Position {
     fn at_start(block: Block, direction: Direction) -> Self {
-        Self { index: if direction == Direction::Forward { 0 } else { block.get_entry_count() - 1 }, block }
+        Self { index: compute_first_index(block.get_entry_count(), direction), block }
     }
 
     /// Returns the position of the first entry at or after `key`, or else of the last entry.
     fn at_key(block: Block, key: &[u8]) -> Self {
         Self { index: block.find_lower_bound(key).min(block.get_entry_count() - 1), block }
+    }
+
+    fn get_child(&self) -> BlockLocation {
+        self.block.get_child(self.index)
     }
 
     fn advance(&mut self, direction: Direction) -> bool {
@@ -32,8 +37,82 @@ impl Position {
     }
 }
 
+fn compute_first_index(count: usize, direction: Direction) -> usize {
+    if direction == Direction::Forward { 0 } else { count - 1 }
+}
+
 fn compute_next_index(index: usize, direction: Direction) -> usize {
     index.wrapping_add_signed(if direction == Direction::Forward { 1 } else { -1 })
+}
+
+/// A position at a data block of a table.
+pub(super) enum BlockPosition<'a> {
+    Pinned {
+        index: &'a TableIndex,
+        block_index: usize,
+    },
+    /// The positions in the root block and in an index block.
+    Stored(Box<[Position; 2]>),
+}
+
+impl<'a> BlockPosition<'a> {
+    /// Returns the position of the first block whose last key is at least `key`, or else of the last block.
+    #[inline]
+    pub fn at_key(table: OpenTable<'a>, key: &[u8]) -> Result<Self, StoreError> {
+        match table.index {
+            Some(index) => Ok(Self::Pinned { index, block_index: index.find_block(key) }),
+            None => Self::descend_stored_index(table, |block| Position::at_key(block, key)),
+        }
+    }
+
+    fn at_start(table: OpenTable<'a>, direction: Direction) -> Result<Self, StoreError> {
+        match table.index {
+            Some(index) => {
+                Ok(Self::Pinned { index, block_index: compute_first_index(index.get_block_count(), direction) })
+            }
+            None => Self::descend_stored_index(table, |block| Position::at_start(block, direction)),
+        }
+    }
+
+    fn descend_stored_index(table: OpenTable, enter_block: impl Fn(Block) -> Position) -> Result<Self, StoreError> {
+        let root = enter_block(table.read_root_block()?);
+        let index = enter_block(table.read_block(root.get_child())?);
+        Ok(Self::Stored(Box::new([root, index])))
+    }
+
+    pub fn get_location(&self) -> BlockLocation {
+        match self {
+            Self::Pinned { index, block_index } => index.get_location(*block_index),
+            Self::Stored(positions) => positions[1].get_child(),
+        }
+    }
+
+    fn is_first(&self) -> bool {
+        match self {
+            Self::Pinned { block_index, .. } => *block_index == 0,
+            Self::Stored(positions) => positions.iter().all(|position| position.index == 0),
+        }
+    }
+
+    /// Moves to the next data block of `table`. Returns false at its end.
+    fn advance(&mut self, table: OpenTable, direction: Direction) -> Result<bool, StoreError> {
+        match self {
+            Self::Pinned { index, block_index } => {
+                *block_index = compute_next_index(*block_index, direction);
+                Ok(*block_index < index.get_block_count())
+            }
+            Self::Stored(positions) => {
+                let [root, index] = &mut **positions;
+                if !index.advance(direction) {
+                    if !root.advance(direction) {
+                        return Ok(false);
+                    }
+                    *index = Position::at_start(table.read_block(root.get_child())?, direction);
+                }
+                Ok(true)
+            }
+        }
+    }
 }
 
 /// A position at an entry of a run.
@@ -43,8 +122,7 @@ pub(crate) struct RunCursor<'a> {
     run: &'a [Arc<Table>],
     table_index: usize,
     table: OpenTable<'a>,
-    root: Position,
-    index: Position,
+    block_position: BlockPosition<'a>,
     data: Position,
     key: SmallVec<[u8; 64]>,
 }
@@ -64,10 +142,10 @@ impl<'a> RunCursor<'a> {
             }
         };
         let Some(table) = run.get(table_index).map(|table| reader.open_table(table)) else { return Ok(None) };
-        let root = Position::at_key(table.read_root_block()?, key);
-        let index = Position::at_key(table.read_index_block(&root.block, root.index)?, key);
-        let data = Position::at_key(table.read_data_block(&index.block, index.index)?, key);
-        let mut cursor = Self { reader, direction, run, table_index, table, root, index, data, key: SmallVec::new() };
+        let block_position = BlockPosition::at_key(table, key)?;
+        let data = Position::at_key(table.read_block(block_position.get_location())?, key);
+        let mut cursor =
+            Self { reader, direction, run, table_index, table, block_position, data, key: SmallVec::new() };
         if direction == Direction::Reverse && compare_keys(key, &run[table_index].last_key).is_le() {
             return Ok(cursor.advance()?.then_some(cursor));
         }
@@ -85,17 +163,15 @@ impl<'a> RunCursor<'a> {
 
     /// Returns the current table, if the cursor is at its first entry.
     pub fn get_starting_table(&self) -> Option<&'a Arc<Table>> {
-        (self.data.index == 0 && self.index.index == 0 && self.root.index == 0).then(|| &self.run[self.table_index])
+        (self.data.index == 0 && self.block_position.is_first()).then(|| &self.run[self.table_index])
     }
 
     /// Moves to the next entry. Returns false at the end of the run, after which the cursor must not be used.
     pub fn advance(&mut self) -> Result<bool, StoreError> {
         if self.data.advance(self.direction) {
             self.load_key();
-        } else if self.index.advance(self.direction) {
+        } else if self.block_position.advance(self.table, self.direction)? {
             self.enter_data_block()?;
-        } else if self.root.advance(self.direction) {
-            self.enter_index_block()?;
         } else {
             return self.skip_table();
         }
@@ -107,19 +183,12 @@ impl<'a> RunCursor<'a> {
         self.table_index = compute_next_index(self.table_index, self.direction);
         let Some(table) = self.run.get(self.table_index) else { return Ok(false) };
         self.table = self.reader.open_table(table);
-        self.root = Position::at_start(self.table.read_root_block()?, self.direction);
-        self.enter_index_block().map(|()| true)
-    }
-
-    fn enter_index_block(&mut self) -> Result<(), StoreError> {
-        self.index =
-            Position::at_start(self.table.read_index_block(&self.root.block, self.root.index)?, self.direction);
-        self.enter_data_block()
+        self.block_position = BlockPosition::at_start(self.table, self.direction)?;
+        self.enter_data_block().map(|()| true)
     }
 
     fn enter_data_block(&mut self) -> Result<(), StoreError> {
-        self.data =
-            Position::at_start(self.table.read_data_block(&self.index.block, self.index.index)?, self.direction);
+        self.data = Position::at_start(self.table.read_block(self.block_position.get_location())?, self.direction);
         self.load_key();
         Ok(())
     }

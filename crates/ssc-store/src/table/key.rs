@@ -23,6 +23,28 @@ pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     ordering.then(left.len().cmp(&right.len()))
 }
 
+pub(super) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+pub(crate) const WINDOW_BYTES: usize = 15;
+
+/// Up to [`WINDOW_BYTES`] of a key, padded with zeros and followed by their length, as a number that orders keys.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed(8))]
+pub(crate) struct KeyWindow(u128);
+
+impl KeyWindow {
+    /// Returns the window of `key` that starts at `offset`.
+    #[inline]
+    pub fn read(key: &[u8], offset: usize) -> Self {
+        let (length, mut window) = (WINDOW_BYTES.min(key.len() - offset), [0; 16]);
+        window[..length].copy_from_slice(&key[offset..][..length]);
+        window[WINDOW_BYTES] = length as u8;
+        Self(u128::from_be_bytes(window))
+    }
+}
+
 /// A key that needs no allocation up to 48 bytes.
 #[derive(Default, PartialEq, Eq)]
 pub(crate) struct InlineKey(SmallVec<[u8; 48]>);

@@ -11,6 +11,7 @@
 mod block;
 mod cursor;
 mod filter;
+mod index;
 mod key;
 mod reader;
 mod writer;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
 pub(crate) use filter::hash_key;
-pub(crate) use key::{InlineKey, compare_keys};
+pub(crate) use key::{InlineKey, KeyWindow, WINDOW_BYTES, compare_keys};
 pub(crate) use reader::{TableMetadata, TableReader};
 use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, Limits, Timestamp};

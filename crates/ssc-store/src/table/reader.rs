@@ -1,11 +1,11 @@
 //! Reads blocks through bounded caches of blocks and of open files.
 //!
-//! Filter pages and index blocks are pinned under a budget of their own, and are found by index instead of through the
-//! cache. So a lookup reads one block from the disk, however small the cache is. No lock is held during a read.
+//! Filters and indexes are pinned under a budget of their own, as a [`TableIndex`] per table.
+//! So a lookup reads one block from the disk, however small the cache is. No lock is held during a read.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -16,7 +16,9 @@ use smallvec::SmallVec;
 use ssc_types::{Digest, Timestamp, prefetch_value};
 
 use super::block::Block;
+use super::cursor::BlockPosition;
 use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, hash_key, probe_bucket};
+use super::index::{Bucket, TableIndex};
 use super::writer::{CHECKSUM_BYTES, compute_checksum};
 use super::{BlockLocation, Table};
 use crate::StoreError;
@@ -28,6 +30,8 @@ const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// Further reads of a prefetch are not started, which bounds the memory that one loads.
 const MAX_PREFETCHED_BYTES: u64 = 32 << 20;
+
+const PREFETCHED_HEADER_BYTES: usize = 192;
 
 /// The first half of a table's digest.
 type TableKey = (u64, u64);
@@ -49,29 +53,25 @@ impl Weighter<(TableKey, u64), BlockData> for BlockWeighter {
     }
 }
 
-/// The root block, the index blocks and the filter pages of one table, in that order.
-type PinnedBlocks = Box<[OnceLock<BlockData>]>;
-
-/// All blocks of a table that can be pinned.
-pub(crate) struct TableMetadata(TableKey, PinnedBlocks);
+/// What can be pinned of a table.
+pub(crate) struct TableMetadata(TableKey, TableIndex);
 
 impl TableMetadata {
-    pub fn read(directory: &Directory, table: &Arc<Table>) -> Result<Self, StoreError> {
-        let (reader, blocks) = (TableReader::new(directory.clone(), 0, 1), create_slots(table));
-        let open_table = OpenTable { reader: &reader, table, pinned_blocks: &blocks };
-        (0..count_filter_pages(table)).try_for_each(|index| open_table.read_filter_page(index, |_| ()))?;
+    pub fn read(directory: &Directory, table: &Table) -> Result<Self, StoreError> {
+        let reader = TableReader::new(directory.clone(), 0, 1);
+        let (open_table, mut filter, mut blocks) = (reader.open_table(table), Vec::new(), Vec::new());
+        filter.reserve_exact(table.filter_bucket_count as usize);
+        for page_index in 0..(table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES) {
+            // The checksum is shorter than a bucket.
+            filter.extend(open_table.read_filter_page(page_index)?.as_chunks().0.iter().copied().map(Bucket));
+        }
         let root = open_table.read_root_block()?;
-        (0..root.get_entry_count()).try_for_each(|index| open_table.read_index_block(&root, index).map(drop))?;
-        Ok(Self(get_table_key(&table.digest), blocks))
+        for child_index in 0..root.get_entry_count() {
+            let block = open_table.read_block(root.get_child(child_index))?;
+            blocks.extend((0..block.get_entry_count()).map(|index| (block.build_key(index), block.get_child(index))));
+        }
+        Ok(Self(get_table_key(&table.digest), TableIndex::new(filter, &blocks)))
     }
-}
-
-fn count_filter_pages(table: &Table) -> usize {
-    (table.filter_bucket_count as usize * BUCKET_BYTES).div_ceil(PAGE_BYTES)
-}
-
-fn create_slots(table: &Table) -> PinnedBlocks {
-    vec![OnceLock::new(); 1 + table.index_block_count as usize + count_filter_pages(table)].into()
 }
 
 /// The reads that are started and not waited for.
@@ -83,7 +83,8 @@ struct Prefetch {
 
 pub(crate) struct TableReader {
     directory: Directory,
-    pinned_tables: HashMap<TableKey, PinnedBlocks, FixedState>,
+    /// An index is `None` until a job has loaded it.
+    pinned_tables: HashMap<TableKey, Option<TableIndex>, FixedState>,
     /// The pinned tables that [`Self::take_unloaded_tables`] has not returned yet.
     unloaded_tables: Vec<Arc<Table>>,
     pinned_bytes: u64,
@@ -134,7 +135,7 @@ impl TableReader {
             self.pinned_tables.entry(key).or_insert_with(|| {
                 previous.remove(&key).unwrap_or_else(|| {
                     self.unloaded_tables.push(table.clone());
-                    create_slots(table)
+                    None
                 })
             });
             self.pinned_bytes += table.metadata_bytes;
@@ -147,9 +148,10 @@ impl TableReader {
         self.unloaded_tables.drain(..count.min(self.unloaded_tables.len())).collect()
     }
 
-    /// Stores the blocks of a table, if it is still pinned.
-    pub fn install_metadata(&mut self, TableMetadata(key, blocks): TableMetadata) {
-        self.pinned_tables.entry(key).and_modify(|pinned| *pinned = blocks);
+    /// Stores the index of a table, if it is still pinned.
+    pub fn install_metadata(&mut self, TableMetadata(key, index): TableMetadata) {
+        self.pinned_tables.entry(key).and_modify(|pinned| *pinned = Some(index));
+        self.unloaded_tables.retain(|table| get_table_key(&table.digest) != key);
     }
 
     /// Closes all files, so that replaced ones are opened again.
@@ -225,13 +227,15 @@ impl TableReader {
         OpenTable {
             reader: self,
             table,
-            pinned_blocks: self.pinned_tables.get(&get_table_key(&table.digest)).map_or(&[], |blocks| blocks),
+            index: self.pinned_tables.get(&get_table_key(&table.digest)).and_then(Option::as_ref),
         }
     }
 
     fn read_cached(&self, digest: &Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
         let key = (get_table_key(digest), location.offset);
         if let Some(data) = self.blocks.lock().get(&key) {
+            // The reference count, the header and the first slots load together.
+            prefetch_value(&data[..data.len().min(PREFETCHED_HEADER_BYTES)]);
             return Ok(data.clone());
         }
         self.read_uncached(*digest, location).inspect(|data| self.blocks.lock().insert(key, data.clone()))
@@ -291,17 +295,15 @@ impl TableReader {
 pub(crate) struct OpenTable<'a> {
     reader: &'a TableReader,
     table: &'a Table,
-    /// Empty if the table is not pinned.
-    pinned_blocks: &'a [OnceLock<BlockData>],
+    /// `None` if the table is not pinned.
+    pub(super) index: Option<&'a TableIndex>,
 }
 
 impl OpenTable<'_> {
     /// Returns the value of `key` at block time `time`, or `None` if the table has no entry for it.
     /// `key` must lie in the range of the table.
     fn find_value(self, key: &[u8], time: Timestamp) -> Result<Option<Option<Bytes>>, StoreError> {
-        let root = self.read_root_block()?;
-        let index = self.read_index_block(&root, root.find_lower_bound(key))?;
-        Ok(self.read_data_block(&index, index.find_lower_bound(key))?.find_value(key, time))
+        Ok(self.read_block(BlockPosition::at_key(self, key)?.get_location())?.find_value(key, time))
     }
 
     /// Returns the key of the entry at `offset` of the file, and its expiry unless it is a tombstone. The filter counts
@@ -309,66 +311,43 @@ impl OpenTable<'_> {
     pub fn read_entry_at(self, offset: u64) -> Result<(Vec<u8>, Option<Timestamp>), StoreError> {
         let offset = offset * self.table.filter_offset / self.table.get_length();
         let root = self.read_root_block()?;
-        let index = self.read_index_block(&root, root.find_child_at(offset))?;
+        let index = self.read_block(root.get_child(root.find_child_at(offset)))?;
         let child_index = index.find_child_at(offset);
-        let data = self.read_data_block(&index, child_index)?;
+        let data = self.read_block(index.get_child(child_index))?;
         let entry_index = data.find_entry_at(offset.saturating_sub(index.get_child(child_index).offset) as usize);
         let entry = data.get_entry(entry_index);
-        Ok(([data.get_prefix(), data.get_suffix(entry_index)].concat(), entry.value.map(|_| entry.expiry)))
+        Ok((data.build_key(entry_index), entry.value.map(|_| entry.expiry)))
     }
 
     #[inline]
     fn prefetch_filter(self, hash: u64) {
-        let offset = compute_bucket_offset(hash, self.table.filter_bucket_count as usize);
-        let slot = self.pinned_blocks.get(1 + self.table.index_block_count as usize + offset / PAGE_BYTES);
-        if let Some(page) = slot.and_then(OnceLock::get) {
-            prefetch_value(&page[offset % PAGE_BYTES..][..BUCKET_BYTES]);
-        }
+        self.index.inspect(|index| prefetch_value(index.get_bucket(hash)));
     }
 
     /// Returns false if the table has no entry for the key with `hash`.
     #[inline]
     fn probe_filter(self, hash: u64) -> Result<bool, StoreError> {
+        if let Some(index) = self.index {
+            return Ok(probe_bucket(&index.get_bucket(hash).0, hash));
+        }
         let offset = compute_bucket_offset(hash, self.table.filter_bucket_count as usize);
-        self.read_filter_page(offset / PAGE_BYTES, |page| probe_bucket(&page[offset % PAGE_BYTES..], hash))
+        Ok(probe_bucket(&self.read_filter_page(offset / PAGE_BYTES)?[offset % PAGE_BYTES..], hash))
     }
 
-    #[inline]
-    fn read_filter_page<T>(self, page_index: usize, decode: impl FnOnce(&BlockData) -> T) -> Result<T, StoreError> {
+    fn read_filter_page(self, page_index: usize) -> Result<BlockData, StoreError> {
         let filter_bytes = self.table.filter_bucket_count as usize * BUCKET_BYTES;
-        let locate_page = || BlockLocation {
+        let location = BlockLocation {
             offset: self.table.filter_offset + (page_index * (PAGE_BYTES + CHECKSUM_BYTES)) as u64,
             length: (PAGE_BYTES.min(filter_bytes - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
         };
-        self.read_metadata(1 + self.table.index_block_count as usize + page_index, locate_page, decode)
+        self.reader.read_cached(&self.table.digest, location)
     }
 
     pub(super) fn read_root_block(self) -> Result<Block, StoreError> {
-        self.read_metadata(0, || self.table.root, |data| Block::new(data.clone()))
+        self.read_block(self.table.root)
     }
 
-    pub(super) fn read_index_block(self, root: &Block, index: usize) -> Result<Block, StoreError> {
-        self.read_metadata(1 + index, || root.get_child(index), |data| Block::new(data.clone()))
-    }
-
-    pub(super) fn read_data_block(self, parent: &Block, index: usize) -> Result<Block, StoreError> {
-        self.reader.read_cached(&self.table.digest, parent.get_child(index)).map(Block::new)
-    }
-
-    #[inline]
-    fn read_metadata<T>(
-        self,
-        slot_index: usize,
-        locate: impl FnOnce() -> BlockLocation,
-        decode: impl FnOnce(&BlockData) -> T,
-    ) -> Result<T, StoreError> {
-        let Some(slot) = self.pinned_blocks.get(slot_index) else {
-            return Ok(decode(&self.reader.read_cached(&self.table.digest, locate())?));
-        };
-        if let Some(data) = slot.get() {
-            return Ok(decode(data));
-        }
-        let data = self.reader.read_uncached(self.table.digest, locate())?;
-        Ok(decode(slot.get_or_init(|| data)))
+    pub(super) fn read_block(self, location: BlockLocation) -> Result<Block, StoreError> {
+        self.reader.read_cached(&self.table.digest, location).map(Block::new)
     }
 }

@@ -9,7 +9,7 @@ use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Times
 
 use super::StateTree;
 use super::empty_ranges::{EmptyRange, EmptyRanges, compute_successor};
-use super::memtable::{Memtable, get_kind};
+use super::memtable::{Memtable, get_kind, take_next};
 use super::merging_cursor::{MergingCursor, Source};
 use super::record_arena::{Write, WrittenValue};
 use super::write_buffer::{WriteBuffer, borrow_applied_buffer};
@@ -215,6 +215,7 @@ impl StateTree {
 
 impl StateRead for StateTree {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StateError> {
+        self.checkpointer.get_frozen_memtable().inspect(|memtable| memtable.prefetch_key(key));
         let buffer = self.borrow_buffer(key);
         match self.iter_memtables(&buffer.memtable).find_map(|memtable| memtable.find_value(key, self.chain.time)) {
             Some(value) => Ok(value),
@@ -224,7 +225,7 @@ impl StateRead for StateTree {
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
         let (mut parts, mut gap) = (split_range(start, end), Gap::default());
-        while let Some((start, end)) = if direction == Direction::Forward { parts.next() } else { parts.next_back() }
+        while let Some((start, end)) = take_next(&mut parts, direction)
             && self.scan_part(start, end, direction, gap, visit)?.is_continue()
         {
             // A gap may continue in the next part, so its first entry is looked up.

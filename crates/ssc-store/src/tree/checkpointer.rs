@@ -206,7 +206,7 @@ impl Checkpointer {
                 self.is_exclusive_job_in_flight = false;
                 return Err(StoreError::CorruptFile(file));
             }
-            Output::Sealed { checkpoint, written_bytes } => {
+            Output::Sealed { checkpoint, written_bytes, .. } => {
                 self.is_exclusive_job_in_flight = false;
                 self.written_bytes += written_bytes;
                 self.install_checkpoint(*checkpoint);

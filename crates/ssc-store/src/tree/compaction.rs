@@ -30,6 +30,13 @@ pub(crate) struct RunExtension {
     pub next_key: Option<Bytes>,
 }
 
+impl RunExtension {
+    /// Yields the tables that are not inputs of the merge.
+    pub fn iter_written_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.iter().filter(|table| self.staged_blobs.iter().any(|blob| blob.digest == table.digest))
+    }
+}
+
 struct RunWriter<'a> {
     directory: &'a Directory,
     geometry: Geometry,

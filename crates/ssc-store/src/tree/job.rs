@@ -72,6 +72,8 @@ pub(super) enum Output {
     Sealed {
         checkpoint: Box<Checkpoint>,
         written_bytes: u64,
+        /// That of the new tables.
+        metadata: Vec<TableMetadata>,
     },
     /// The merge step of `level_index`, or without one the seal, has found the corrupt `file`.
     Corrupt {
@@ -127,13 +129,21 @@ impl Task {
                 drop(memtable);
                 Ok(Output::Released)
             }
-            Task::LoadMetadata(tables) => {
-                // The lookup that needs an unreadable block reports the error.
-                let tables = tables.iter().take_while(|_| !token.is_cancelled());
-                Ok(Output::Metadata(tables.filter_map(|table| TableMetadata::read(directory, table).ok()).collect()))
-            }
+            Task::LoadMetadata(tables) => Ok(Output::Metadata(read_metadata(directory, tables.iter(), token))),
         }
     }
+}
+
+/// Omits a table with an unreadable block. The lookup that needs that block reports the error.
+fn read_metadata<'a>(
+    directory: &Directory,
+    tables: impl Iterator<Item = &'a Arc<Table>>,
+    token: &JobToken,
+) -> Vec<TableMetadata> {
+    tables
+        .take_while(|_| !token.is_cancelled())
+        .filter_map(|table| TableMetadata::read(directory, table).ok())
+        .collect()
 }
 
 impl Seal {
@@ -164,7 +174,7 @@ impl Seal {
         let manifest = Manifest {
             chain: self.chain,
             annotation: self.annotation.clone(),
-            step_bytes: planner.compute_step_bytes(&levels),
+            step_bytes: planner.compute_step_bytes(),
             review_time: planner.compute_review_time(&levels, time),
             levels,
             forecast: self.forecast,
@@ -173,6 +183,7 @@ impl Seal {
         };
         let checkpoint = Box::new(Checkpoint::write(directory, manifest, geometry)?);
         directory.sync()?;
-        Ok(Output::Sealed { checkpoint, written_bytes })
+        let new_tables = self.steps.iter().chain([&self.flush]).flat_map(RunExtension::iter_written_tables);
+        Ok(Output::Sealed { checkpoint, written_bytes, metadata: read_metadata(directory, new_tables, token) })
     }
 }

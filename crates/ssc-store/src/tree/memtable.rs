@@ -3,11 +3,20 @@
 use std::collections::btree_map;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use ssc_types::{Direction, Height, Timestamp};
 
 use super::partition::Partition;
 use super::record_arena::{RecordAddress, Write, WrittenValue};
 use crate::table::{Entry, InlineKey};
+
+/// A seek prefetches this many entries.
+const SCAN_LOOKAHEAD_COUNT: usize = 12;
+
+/// Returns the next item of `items` in `direction`.
+pub(super) fn take_next<T>(items: &mut impl DoubleEndedIterator<Item = T>, direction: Direction) -> Option<T> {
+    if direction == Direction::Forward { items.next() } else { items.next_back() }
+}
 
 /// A write that is stored, and that reads do not see yet.
 pub(super) struct StagedWrite {
@@ -95,6 +104,11 @@ impl Memtable {
         Some(partition.arena.read_live_value(address, time))
     }
 
+    /// Starts to load what [`Self::find_value`] reads first.
+    pub fn prefetch_key(&self, key: &[u8]) {
+        self.find_partition(get_kind(key)).inspect(|partition| partition.prefetch_slot(partition.hash_key(key)));
+    }
+
     #[inline]
     pub fn stage_write(&mut self, key: &[u8], write: Write<impl WrittenValue>) -> StagedWrite {
         let kind = get_kind(key);
@@ -153,6 +167,12 @@ impl Memtable {
         let kinds = get_kind(start)..=last_kind;
         self.partitions.iter().filter(move |(kind, _)| kinds.contains(kind)).filter_map(move |(_, partition)| {
             let range = partition.find_range(start, end);
+            let mut lookahead = range.clone();
+            let hashes = std::iter::from_fn(|| take_next(&mut lookahead, direction)).map(|(_, hash)| *hash);
+            let hashes = hashes.take(SCAN_LOOKAHEAD_COUNT).inspect(|hash| partition.prefetch_slot(*hash));
+            for hash in SmallVec::<[u32; SCAN_LOOKAHEAD_COUNT]>::from_iter(hashes) {
+                partition.prefetch_record(hash);
+            }
             let mut cursor = MemtableCursor { partition, direction, range, key: &[], hash: 0 };
             cursor.advance().then_some(cursor)
         })
@@ -179,7 +199,7 @@ impl MemtableCursor<'_> {
 
     /// Moves to the next entry. Returns false at the end of the range.
     pub fn advance(&mut self) -> bool {
-        let next = if self.direction == Direction::Forward { self.range.next() } else { self.range.next_back() };
+        let next = take_next(&mut self.range, self.direction);
         next.inspect(|(key, hash)| (self.key, self.hash) = (key, **hash)).is_some()
     }
 }

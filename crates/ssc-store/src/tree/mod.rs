@@ -416,8 +416,9 @@ impl StateTree {
     pub fn handle_job_result(&mut self, result: TreeJobResult) -> Result<(), StoreError> {
         let Some(mut output) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
         match &mut output {
-            Output::Sealed { checkpoint, .. } => {
+            Output::Sealed { checkpoint, metadata, .. } => {
                 self.reader.pin_tables(checkpoint.manifest.iter_tables().rev(), self.metadata_bytes);
+                metadata.drain(..).for_each(|metadata| self.reader.install_metadata(metadata));
             }
             Output::Metadata(tables) => {
                 self.is_metadata_job_in_flight = false;

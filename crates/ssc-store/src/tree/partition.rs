@@ -14,32 +14,20 @@ use ssc_types::Height;
 
 use super::record_arena::{Record, RecordAddress, RecordArena, Write, WrittenValue};
 use super::record_index::{RecordIndex, narrow_hash};
-use crate::table::{Entry, InlineKey, compare_keys};
+use crate::table::{Entry, InlineKey, KeyWindow, WINDOW_BYTES, compare_keys};
 
 /// What an entry counts towards a flush beyond its key and value. It is part of the flush plan.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
-/// A write prefetches the header and a short key of the record that it replaces.
-const WRITE_PREFETCH_BYTES: usize = 48;
-/// A flush prefetches this many records ahead, and this much of each.
-const FLUSH_LOOKAHEAD_COUNT: usize = 12;
-const FLUSH_PREFETCH_BYTES: usize = 128;
-/// A sort compares this many bytes of the keys at a time.
-const WINDOW_BYTES: usize = 15;
+/// The header and a short key of a record.
+const KEY_PREFETCH_BYTES: usize = 48;
+/// A flush prefetches the value of a record this many records ahead, and its header twice as many.
+const FLUSH_LOOKAHEAD_COUNT: usize = 6;
 const MAX_SORT_STEP_COUNT: usize = 2048;
 
-/// A record, with a result of [`read_key_window`].
-type SortedRecord = ([u64; 2], RecordAddress);
-
-/// Returns [`WINDOW_BYTES`] of `key` from `offset` on, padded with zeros and followed by their length.
-fn read_key_window(key: &[u8], offset: usize) -> [u64; 2] {
-    let (length, mut window) = (WINDOW_BYTES.min(key.len() - offset), [[0; 8]; 2]);
-    window.as_flattened_mut()[..length].copy_from_slice(&key[offset..][..length]);
-    window.as_flattened_mut()[WINDOW_BYTES] = length as u8;
-    window.map(u64::from_be_bytes)
-}
+type SortedRecord = (KeyWindow, RecordAddress);
 
 fn sort_in_steps(records: &mut [SortedRecord], report_work: &mut dyn FnMut(usize)) {
-    let get_window = |([high, low], _): &SortedRecord| u128::from(*high) << 64 | u128::from(*low);
+    let get_window = |(window, _): &SortedRecord| *window;
     if records.len() <= MAX_SORT_STEP_COUNT {
         records.sort_unstable_by_key(get_window);
         return report_work(records.len());
@@ -125,9 +113,14 @@ impl Partition {
     }
 
     #[inline]
+    pub fn prefetch_slot(&self, hash: u32) {
+        self.hashed_keys.prefetch_slot(hash);
+    }
+
+    #[inline]
     pub fn prefetch_record(&self, hash: u32) {
         if let (_, Some(address)) = self.hashed_keys.find_slot(hash, |_| true) {
-            self.arena.prefetch_record(address, WRITE_PREFETCH_BYTES);
+            self.arena.prefetch_record(address, KEY_PREFETCH_BYTES);
         }
     }
 
@@ -232,7 +225,7 @@ impl Partition {
     pub fn sort_records(&self, report_work: &mut dyn FnMut(usize)) -> Vec<SortedRecord> {
         let mut records = Vec::with_capacity(self.count_entries());
         for (address, record) in self.arena.iter_current_records(usize::MAX) {
-            records.push((read_key_window(record.get_key(), 0), address));
+            records.push((KeyWindow::read(record.get_key(), 0), address));
             report_work(1);
         }
         // Each range has keys that are equal before its offset. No comparison reads a record, which would miss the cache.
@@ -242,7 +235,7 @@ impl Partition {
             for ties in records[start..end].chunk_by_mut(|left, right| left.0 == right.0) {
                 if ties.len() > 1 {
                     for (window, address) in ties.iter_mut() {
-                        *window = read_key_window(self.arena.get_record(*address).get_key(), offset + WINDOW_BYTES);
+                        *window = KeyWindow::read(self.arena.get_record(*address).get_key(), offset + WINDOW_BYTES);
                         report_work(1);
                     }
                     ranges.push((start..start + ties.len(), offset + WINDOW_BYTES));
@@ -256,8 +249,10 @@ impl Partition {
     /// Yields the entries of `records`.
     pub fn iter_entries(&self, records: Vec<SortedRecord>) -> impl Iterator<Item = (&[u8], Entry<'_>)> {
         (0..records.len()).map(move |index| {
-            if let Some((_, address)) = records.get(index + FLUSH_LOOKAHEAD_COUNT) {
-                self.arena.prefetch_record(*address, FLUSH_PREFETCH_BYTES);
+            if let Some((_, address)) = records.get(index + 2 * FLUSH_LOOKAHEAD_COUNT) {
+                self.arena.prefetch_record(*address, KEY_PREFETCH_BYTES);
+                let (_, address) = records[index + FLUSH_LOOKAHEAD_COUNT];
+                self.arena.prefetch_record(address, self.arena.get_record(address).compute_length());
             }
             (self.arena.get_record(records[index].1).get_key(), self.arena.get_entry(records[index].1))
         })

@@ -89,8 +89,8 @@ pub(super) struct Planner {
 }
 
 impl Planner {
-    /// Returns the size of the next step of each merge in `levels`. One large flush at most doubles it.
-    pub fn compute_step_bytes(&self, levels: &[Level]) -> u64 {
+    /// Returns the size of the next step of each merge. One large flush at most doubles it.
+    pub fn compute_step_bytes(&self) -> u64 {
         let mut step_bytes = MERGE_SPEED * self.flushed_bytes;
         // With large entries a checkpoint has few blocks, so its writes must be even for their delays to be short.
         if self.flushed_bytes > self.flushed_entry_count * LARGE_ENTRY_BLOCK_COUNT * self.geometry.block_bytes as u64
@@ -116,7 +116,7 @@ impl Planner {
 
     /// Returns the block time at which the successor of a checkpoint at `time` with `levels` is due without any write.
     pub fn compute_review_time(&self, levels: &[Level], time: Timestamp) -> Timestamp {
-        let step_bytes = self.compute_step_bytes(levels);
+        let step_bytes = self.compute_step_bytes();
         let work_bytes: u64 = levels.iter().map(|level| estimate_step_input(level, step_bytes)).sum();
         let missing_bytes = self.compute_garbage_threshold(true).saturating_sub(self.garbage.get_total_bytes());
         if work_bytes > 0 && (self.is_idle() || (missing_bytes == 0 && is_oldest_merging(levels))) {

@@ -108,7 +108,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
-    fn compute_length(self) -> usize {
+    pub fn compute_length(self) -> usize {
         let length = self.get_value_length();
         HEADER_BYTES + self.get_key().len() + if length > MAX_INLINE_VALUE_BYTES { size_of::<u32>() } else { length }
     }
@@ -243,6 +243,8 @@ impl RecordArena {
             .take(chunk_count)
             .filter(|(_, chunk)| chunk.current_count > 0)
             .flat_map(|(index, chunk)| {
+                // The address of each record depends on the previous one.
+                prefetch_value(&chunk.bytes[..]);
                 let (chunk_sequence, mut offset) = (self.first_sequence.wrapping_add(index as u32), 0);
                 let records = std::iter::from_fn(move || {
                     let address = RecordAddress { chunk_sequence, offset: offset as u32 };
@@ -255,14 +257,10 @@ impl RecordArena {
     }
 
     /// Returns whether the oldest chunk that is not retired has no current record, or those chunks exceed `max_bytes` by
-    /// more than two. In that case it starts to load the chunk, whose records are found by a chain of dependent reads.
+    /// more than two.
     pub fn should_retire_chunk(&self, max_bytes: usize) -> bool {
         let [oldest, _, ..] = &self.chunks[self.retirements.len()..] else { return false };
-        let is_too_large = oldest.current_count > 0 && self.unretired_bytes > max_bytes + 2 * CHUNK_BYTES;
-        if is_too_large {
-            prefetch_value(&oldest.bytes[..]);
-        }
-        is_too_large || oldest.current_count == 0
+        oldest.current_count == 0 || self.unretired_bytes > max_bytes + 2 * CHUNK_BYTES
     }
 
     /// Retires the oldest chunk that is not retired, which must have no current record. The undos of the blocks up to
