@@ -63,7 +63,9 @@ impl Lanes {
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
                 let _allocation_cache = lane.is_cpu_bound().then(ssc_allocator::ThreadCache::enable);
-                let run_job = if lane == JobLane::Compile { run_compile_job } else { Job::run };
+                let run_job = |job| {
+                    if lane == JobLane::Compile { run_compile_job(job, thread_budget.compile_delay) } else { job.run() }
+                };
                 for job in jobs {
                     let start_time = Instant::now();
                     let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));

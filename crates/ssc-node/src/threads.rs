@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use ssc_types::{Registry, ReplicaId};
 
 use crate::NodeArguments;
+use crate::compile_thread::compute_compile_delay;
 use crate::memory::count_host_replicas;
 
 /// The serial part of a block limits the gain from further threads.
@@ -15,6 +16,7 @@ const HIGH_CONTENTION: f64 = 1.0;
 const SWITCH_SAMPLE_COUNT: u32 = 4;
 
 pub(crate) struct ThreadBudget {
+    pub compile_delay: std::time::Duration,
     max_count: NonZeroUsize,
     /// Whether the operator has chosen `max_count`, which then holds under contention too.
     is_fixed: bool,
@@ -35,10 +37,18 @@ impl ThreadBudget {
         let allowed_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         // The replicas of a supervisor or a local cluster share both.
         let host_count = count_host_cores().filter(|_| arguments.parent_pid.is_none()).unwrap_or(allowed_count);
-        let share = compute_core_share(allowed_count, host_count, count_host_replicas(registry, id) as usize);
+        let replica_count = count_host_replicas(registry, id) as usize;
+        let compile_delay = compute_compile_delay(registry, id, replica_count as f64 / host_count as f64);
+        let share = compute_core_share(allowed_count, host_count, replica_count);
         let max_count = arguments.threads.unwrap_or(share);
         tracing::info!(thread_count = max_count, "the threads are sized");
-        Self { max_count, is_fixed: arguments.threads.is_some(), is_contended: false, contrary_sample_count: 0 }
+        Self {
+            compile_delay,
+            max_count,
+            is_fixed: arguments.threads.is_some(),
+            is_contended: false,
+            contrary_sample_count: 0,
+        }
     }
 
     pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
@@ -78,7 +88,13 @@ mod tests {
     fn lasting_contention_leaves_one_thread_unless_the_count_is_fixed() {
         for (is_fixed, contended_count) in [(false, 1), (true, 4)] {
             let max_count = NonZeroUsize::new(4).unwrap();
-            let mut budget = ThreadBudget { max_count, is_fixed, is_contended: false, contrary_sample_count: 0 };
+            let mut budget = ThreadBudget {
+                compile_delay: Default::default(),
+                max_count,
+                is_fixed,
+                is_contended: false,
+                contrary_sample_count: 0,
+            };
             for (contention, sample_count, expected) in
                 [(1.0, 3, 4), (0.5, 9, 4), (1.0, 4, contended_count), (0.5, 9, contended_count), (0.0, 4, 4)]
             {
