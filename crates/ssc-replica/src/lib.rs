@@ -27,6 +27,7 @@ mod error;
 mod held_deployments;
 mod leader_monitor;
 mod load_balancer;
+mod log_retention;
 mod log_writer;
 mod logged_block;
 mod member_keys;

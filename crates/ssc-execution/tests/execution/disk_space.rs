@@ -104,6 +104,21 @@ fn calls_to_a_paused_service_fail_before_they_fill_the_disks() {
 }
 
 #[test]
+fn queue_of_a_slow_service_stops_growing_on_full_disks() {
+    let (mut cluster, [callee, caller]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.set_capacity(0);
+    (0..30).for_each(|_| _ = cluster.submit_update(&caller, "send_one_way", (&callee, "loop_forever")));
+    let start_bytes = cluster.groups[0].replica.executor.get_tree().get_file_bytes();
+    for _ in 0..10 {
+        cluster.submit_update(&caller, "forward", (&callee, "append_and_fail", ("x".repeat(200_000), false, false)));
+        cluster.run_rounds(1);
+    }
+    let growth_bytes = cluster.groups[0].replica.executor.get_tree().get_file_bytes() - start_bytes;
+    assert!((200_000..500_000).contains(&growth_bytes), "the state has grown by {growth_bytes} bytes");
+    cluster.finish_test();
+}
+
+#[test]
 fn large_replies_of_one_service_are_bounded_until_they_expire() {
     let small_limits = [
         Limits { max_outcome_bytes: 16 << 20, ..build_limits() },

@@ -10,6 +10,7 @@ use ssc_types::{Height, MonotonicTime, Now};
 
 use super::Replica;
 use crate::action::Work;
+use crate::log_retention::LogRetention;
 
 /// The interval between measurements, and what it grows by for their cost.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +29,7 @@ struct Measurement {
 
 #[derive(Default)]
 pub(super) struct DiskMonitor {
+    pub log_retention: LogRetention,
     is_measuring: bool,
     /// The applied height at the start of the newest measurement.
     height: Height,
@@ -51,9 +53,18 @@ fn is_significant(change_bytes: u64, capacity_bytes: u64, required_bytes: u64) -
 
 impl Replica {
     /// Returns the factor by which the disks of the group shrink its checkpoints.
-    pub(super) fn compute_size_scale(&self) -> SizeScale {
+    fn compute_size_scale(&self) -> SizeScale {
         let capacity_bytes = self.state.get_executor_status().map_or(u64::MAX, |status| status.disk_capacity_bytes);
         SizeScale::from_capacity(&self.config.registry.limits, capacity_bytes)
+    }
+
+    /// Returns the size of the log that a trim keeps below the retained checkpoints, whose tables have `table_bytes`.
+    pub(super) fn compute_log_retention_bytes(&mut self, now: Now, table_bytes: u64) -> u64 {
+        if self.outbox.get_connected_peers().len() + 1 < self.config.get_group().members.len() {
+            self.disk_monitor.log_retention.observe_lagging_member(now.monotonic);
+        }
+        let min_bytes = self.compute_size_scale().scale_bytes(self.config.settings.log_retention_bytes);
+        self.disk_monitor.log_retention.compute_bytes(now.monotonic, min_bytes, table_bytes)
     }
 
     pub(super) fn monitor_disk(&mut self, now: Now) {

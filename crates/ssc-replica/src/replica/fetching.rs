@@ -138,6 +138,9 @@ impl Replica {
         {
             let lease = SyncLease::LogAfter(height.saturating_sub(BLOCKS_PER_ANSWER));
             pipeline.executor.renew_lease(now.monotonic, peer, lease);
+            if height < pipeline.executor.get_background_status().checkpoint_height {
+                self.disk_monitor.log_retention.observe_lagging_member(now.monotonic);
+            }
         }
         let (budget, digests) = (&mut self.serve_budgets[usize::from(peer)], BTreeSet::from_iter(digests));
         let mut batches = Vec::new();

@@ -171,7 +171,8 @@ impl Replica {
             && self.log_writer.raise_trimmed_height(retention_height)
         {
             let safety = self.consensus.get_safety_record().clone();
-            let retention_bytes = self.compute_size_scale().scale_bytes(self.config.settings.log_retention_bytes);
+            let table_bytes = pipeline.executor.get_background_status().table_bytes;
+            let retention_bytes = self.compute_log_retention_bytes(now, table_bytes);
             let has_trimmed = self.log.trim(retention_height, retention_bytes, safety);
             self.counters.log_trim_count += u64::from(has_trimmed);
         }

@@ -106,6 +106,8 @@ pub struct StateSync {
     tasks: Vec<Task>,
     is_job_in_flight: bool,
     buffered_bytes: usize,
+    /// The part of `buffered_bytes` that no job has taken.
+    queued_bytes: usize,
     fetched_bytes: u64,
     /// The size of the tables that local merge steps have installed.
     merged_bytes: u64,
@@ -142,6 +144,7 @@ impl StateSync {
             tasks: Vec::new(),
             is_job_in_flight: false,
             buffered_bytes: 0,
+            queued_bytes: 0,
             fetched_bytes: 0,
             merged_bytes: 0,
             rate_monitor: RateMonitor::default(),
@@ -216,6 +219,8 @@ impl StateSync {
         let active_count = if self.is_lagging() && is_disk_busy { urgent_count } else { self.downloads.len() };
         let state = self.peers.entry(peer).or_default();
         if !state.poll_capacity(now, &self.settings)
+            // The next job is fetched while one is written.
+            || self.queued_bytes >= self.settings.max_buffered_bytes.div_ceil(2)
             || self.buffered_bytes >= self.settings.max_buffered_bytes
             || now < self.next_request_time
         {
@@ -259,7 +264,10 @@ impl StateSync {
                 state.record_response(send_time.map_or(Duration::MAX, |time| now.saturating_sub(time)), &self.settings);
                 download.lacking_peers.remove(&peer);
                 download.waiting_since = None;
-                self.buffered_bytes += if matches!(part, BlobPart::Chunk { .. }) { byte_count } else { 0 };
+                if matches!(part, BlobPart::Chunk { .. }) {
+                    self.buffered_bytes += byte_count;
+                    self.queued_bytes += byte_count;
+                }
                 self.fetched_bytes += byte_count as u64;
                 self.tasks.extend(tasks);
             }
@@ -293,7 +301,7 @@ impl StateSync {
             self.plan_tasks();
         }
         let tasks = Some(std::mem::take(&mut self.tasks)).filter(|tasks| !tasks.is_empty())?;
-        self.is_job_in_flight = true;
+        (self.is_job_in_flight, self.queued_bytes) = (true, 0);
         Some(SyncJob {
             token: self.job_scope.create_token(),
             directory: self.directory.clone(),
