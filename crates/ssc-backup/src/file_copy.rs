@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
@@ -21,6 +22,8 @@ const MIN_WORKER_COUNT: usize = 3;
 const MAX_FAILURE_COUNT: usize = 2;
 /// By how much a file may exceed its known length. It covers a chunk list, and the manifest of about 10 TB.
 const MAX_EXCESS_BYTES: u64 = 128 << 20;
+/// How long a member may send such bytes.
+const EXCESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct FileCopy<'a, C> {
     pub source: &'a GroupSource<'a, C>,
@@ -86,10 +89,15 @@ impl<C: ClusterAccess> FileCopy<'_, C> {
         let mut parts =
             stream::iter((0..=min_length).step_by(BACKUP_PART_BYTES)).map(read_part).buffered(PART_CONCURRENCY);
         let mut bytes = Vec::with_capacity(min_length as usize + min_length as usize / 16);
+        let mut deadline = None;
         loop {
             let part = match parts.next().await {
                 Some(part) => part?,
-                None => read_part(bytes.len() as u64).await?,
+                None => {
+                    let now = self.source.cluster.get_time();
+                    ensure!(now < *deadline.get_or_insert(now + EXCESS_TIMEOUT), "state file {digest} does not end");
+                    read_part(bytes.len() as u64).await?
+                }
             };
             bytes.extend_from_slice(&part);
             if part.len() != BACKUP_PART_BYTES {

@@ -172,7 +172,7 @@ impl Simulation {
     }
 
     fn forge_answer(&mut self, data: Bytes) -> Bytes {
-        if data.is_empty() || self.random.draw_bool(0.5) {
+        if data.is_empty() || self.random.draw_bool(0.3) {
             return data;
         }
         self.count_occurrence("forged_backup_answer");
@@ -181,11 +181,11 @@ impl Simulation {
             && self.random.draw_bool(0.8)
         {
             let index = self.random.draw_index(blocks.len());
-            match self.random.draw_index(5) {
+            match self.random.draw_index(8) {
                 0 => drop(blocks.remove(index)),
                 1 => blocks.truncate(index),
                 2 => drop(blocks[index].batches.pop()),
-                3 => {
+                3..7 => {
                     blocks[index].certificate.iter_mut().for_each(|certificate| certificate.header.reply_root.0[0] ^= 1)
                 }
                 _ => blocks.iter_mut().rev().skip(1).for_each(|block| block.certificate = None),
