@@ -82,9 +82,14 @@ impl BackupStore {
         Self { objects: Arc::new(InMemory::new()), genesis, location: "memory".into(), directory: None, runtime: None }
     }
 
+    /// An error of `object_store` contains the text of its causes, so those are dropped.
+    fn describe_error(&self, action: &str, name: &str, error: impl std::fmt::Display) -> anyhow::Error {
+        anyhow::anyhow!("cannot {action} {}/{name}: {error}", self.location)
+    }
+
     pub(crate) async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
         let result = self.objects.put(&name.into(), bytes.into()).await;
-        result.map(drop).with_context(|| format!("cannot write {}/{name}", self.location))
+        result.map(drop).map_err(|error| self.describe_error("write", name, error))
     }
 
     pub(crate) async fn read_object(&self, name: &str) -> Result<Bytes> {
@@ -100,7 +105,7 @@ impl BackupStore {
             file.take(object.meta.size).read_to_end(&mut bytes)?;
             Ok(bytes.into())
         };
-        read.await.with_context(|| format!("cannot read {}/{name}", self.location))
+        read.await.map_err(|error| self.describe_error("read", name, error))
     }
 
     /// Reads the file with `digest`, unverified, from a thread outside the runtime.
@@ -120,13 +125,13 @@ impl BackupStore {
     pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
         match self.objects.delete(&Path::parse(name)?).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
-            result => result.with_context(|| format!("cannot delete {}/{name}", self.location)),
+            result => result.map_err(|error| self.describe_error("delete", name, error)),
         }
     }
 
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
         let objects = self.objects.list(Some(&prefix.into())).try_collect().await;
-        objects.with_context(|| format!("cannot list {}/{prefix}", self.location))
+        objects.map_err(|error| self.describe_error("list", prefix, error))
     }
 
     /// Returns the length of each file.
