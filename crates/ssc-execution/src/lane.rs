@@ -1,6 +1,5 @@
 //! One FIFO of tasks: stored segments, followed by the newest tasks.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,39 @@ use crate::task::{LaneId, Task};
 const SEGMENT_BYTES: usize = 16 << 10;
 /// A lone task of at most this size stays in the record of its queue. A large fan-out leaves one at each callee.
 const MAX_INLINE_TASK_BYTES: usize = 512;
+/// The number of segments whose tasks may be decoded before they run.
+const MAX_DECODED_SEGMENT_COUNT: u64 = 4;
+
+/// Decodes each stored task of a lane once.
+#[derive(Debug, Default)]
+struct SegmentReader {
+    /// The segment index and the offset of the next task to decode.
+    position: (u64, usize),
+    /// That segment, if it has been read.
+    segment: Option<Bytes>,
+    /// The first tasks of the lane, and the position after each.
+    tasks: VecDeque<Task>,
+    end_positions: VecDeque<(u64, usize)>,
+}
+
+impl SegmentReader {
+    fn decode_task(&mut self, state: &impl StateRead, serial: u64) -> Result<(), StateError> {
+        let (segment_index, offset_bytes) = self.position;
+        let key = Table::Segment.build_key(&[serial, segment_index]);
+        let segment = self.segment.take().map_or_else(|| read_required(state, &key), Ok)?;
+        let (task, remainder) = postcard::take_from_bytes(segment.get(offset_bytes..).unwrap_or_default())
+            .map_err(|error| build_record_error(&key, error))?;
+        if remainder.is_empty() {
+            self.position = (segment_index + 1, 0);
+        } else {
+            self.position.1 = segment.len() - remainder.len();
+            self.segment = Some(segment);
+        }
+        self.tasks.push_back(task);
+        self.end_positions.push_back(self.position);
+        Ok(())
+    }
+}
 
 /// A FIFO that is never empty between operations of the scheduler.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,9 +56,9 @@ pub struct Lane {
     end_segment: u64,
     /// The consumed part of the first segment.
     offset_bytes: usize,
-    /// The first segment, if the current block has read it.
+    /// What the current block has read of the segments.
     #[serde(skip)]
-    head: Option<Bytes>,
+    reader: Option<Box<SegmentReader>>,
     /// The tasks after the segments. Between blocks, at most one short task.
     tail: VecDeque<Task>,
     /// The number of tasks at the end of the tail that wait for the next wave.
@@ -63,27 +95,48 @@ impl Lane {
         self.first_segment < self.end_segment || self.tail.len() > self.deferred_count
     }
 
-    /// Iterates over the tasks that were queued before the current wave, up to a read error.
-    pub fn iter_wave_tasks<'a>(&'a self, state: &'a impl StateRead) -> impl Iterator<Item = Cow<'a, Task>> {
-        let mut cursor = Self { head: self.head.clone(), tail: VecDeque::new(), ..*self };
-        let mut tail = self.tail.range(..self.tail.len() - self.deferred_count);
-        std::iter::from_fn(move || {
-            if cursor.is_empty() {
-                tail.next().map(Cow::Borrowed)
-            } else {
-                cursor.read_stored_task(state).ok().map(Cow::Owned)
+    /// Decodes stored tasks until about `task_count` of them are in memory.
+    pub fn decode_tasks(&mut self, state: &impl StateRead, task_count: usize) -> Result<(), StateError> {
+        if self.has_segments() {
+            let position = (self.first_segment, self.offset_bytes);
+            let reader = self.reader.get_or_insert_with(|| Box::new(SegmentReader { position, ..Default::default() }));
+            let end_segment = self.end_segment.min(self.first_segment + MAX_DECODED_SEGMENT_COUNT);
+            while reader.tasks.len() < task_count && reader.position.0 < end_segment {
+                reader.decode_task(state, self.serial)?;
             }
-        })
+        }
+        Ok(())
     }
 
-    pub fn take_tail(&mut self) -> VecDeque<Task> {
-        std::mem::take(&mut self.tail)
+    pub fn has_segments(&self) -> bool {
+        self.first_segment < self.end_segment
     }
 
-    /// Puts the result of [`Self::take_tail`] before the tasks that were pushed since.
-    pub fn restore_tail(&mut self, tail: VecDeque<Task>) {
+    /// Iterates over the tasks that were queued before the current wave, up to the first that is not in memory.
+    pub fn iter_wave_tasks(&self) -> impl Iterator<Item = &Task> {
+        let next_segment = self.reader.as_ref().map_or(self.first_segment, |reader| reader.position.0);
+        let tail_count = if next_segment == self.end_segment { self.tail.len() - self.deferred_count } else { 0 };
+        self.reader.iter().flat_map(|reader| &reader.tasks).chain(self.tail.range(..tail_count))
+    }
+
+    /// Takes the decoded tasks and the tail.
+    pub fn take_buffers(&mut self) -> [VecDeque<Task>; 2] {
+        let decoded_tasks = self.reader.as_mut().map(|reader| std::mem::take(&mut reader.tasks));
+        [decoded_tasks.unwrap_or_default(), std::mem::take(&mut self.tail)]
+    }
+
+    /// Puts the result of [`Self::take_buffers`] before the tasks that were pushed since.
+    pub fn restore_buffers(&mut self, [decoded_tasks, tail]: [VecDeque<Task>; 2]) {
+        if let Some(reader) = &mut self.reader {
+            reader.tasks = decoded_tasks;
+        }
         let mut later_tasks = std::mem::replace(&mut self.tail, tail);
         self.tail.append(&mut later_tasks);
+    }
+
+    /// Frees what the block has read of the segments.
+    pub fn drop_reader(&mut self) {
+        self.reader = None;
     }
 
     pub fn take_deferred_count(&mut self) -> usize {
@@ -101,35 +154,20 @@ impl Lane {
         if self.first_segment == self.end_segment {
             return Ok(self.tail.pop_front().expect("a lane is not empty"));
         }
-        let task = self.read_stored_task(state)?;
-        if self.offset_bytes == 0 {
-            state.delete(&Table::Segment.build_key(&[self.serial, self.first_segment - 1]));
+        self.decode_tasks(state, 1)?;
+        let reader = self.reader.as_mut().expect("the lane has segments");
+        let (task, position) =
+            reader.tasks.pop_front().zip(reader.end_positions.pop_front()).expect("a task is decoded");
+        if position.0 > self.first_segment {
+            state.delete(&Table::Segment.build_key(&[self.serial, self.first_segment]));
         }
-        Ok(task)
-    }
-
-    /// Advances past the first task of the segments, and returns it.
-    fn read_stored_task(&mut self, state: &impl StateRead) -> Result<Task, StateError> {
-        let key = Table::Segment.build_key(&[self.serial, self.first_segment]);
-        let segment = match self.head.take() {
-            Some(segment) => segment,
-            None => read_required(state, &key)?,
-        };
-        let (task, remainder) = postcard::take_from_bytes(segment.get(self.offset_bytes..).unwrap_or_default())
-            .map_err(|error| build_record_error(&key, error))?;
-        if remainder.is_empty() {
-            self.first_segment += 1;
-            self.offset_bytes = 0;
-        } else {
-            self.offset_bytes = segment.len() - remainder.len();
-            self.head = Some(segment);
-        }
+        (self.first_segment, self.offset_bytes) = position;
         Ok(task)
     }
 
     /// Moves the tail to segments, unless it is a lone short task, and frees all other memory.
     pub fn write_segments(&mut self, state: &mut impl StateWrite, next_serial: &mut u64) {
-        self.head = None;
+        self.drop_reader();
         if self.first_segment == self.end_segment
             && let [task] = self.tail.make_contiguous()
             && codec::compute_encoded_size(task) <= MAX_INLINE_TASK_BYTES

@@ -25,7 +25,6 @@
 mod lending;
 mod moving;
 
-use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
@@ -366,17 +365,27 @@ impl Scheduler {
         self.wave_times.end - self.queues[index].record.virtual_time.max(self.wave_times.start)
     }
 
-    /// Iterates over the tasks that the turn of queue `index` would take with unlimited fuel, up to a read error.
-    /// Each has the index and the ID of its lane.
-    pub fn iter_turn_tasks<'a>(
-        &'a self,
+    /// Decodes the stored ones among about the first `task_count` tasks of queue `index`.
+    pub fn decode_tasks(
+        &mut self,
         index: QueueIndex,
-        state: &'a impl StateRead,
+        state: &impl StateRead,
+        task_count: usize,
+    ) -> Result<(), StateError> {
+        let lanes = &mut self.queues[index].record.lanes;
+        let lane_task_count = task_count.div_ceil(lanes.len().max(1));
+        lanes.iter_mut().try_for_each(|lane| lane.decode_tasks(state, lane_task_count))
+    }
+
+    /// Iterates over the tasks in memory that the turn of queue `index` would take with unlimited fuel. Each has the
+    /// index and the ID of its lane.
+    pub fn iter_turn_tasks(
+        &self,
+        index: QueueIndex,
         is_blocked: impl Fn(GroupId) -> bool,
-    ) -> impl Iterator<Item = (usize, LaneId, Cow<'a, Task>)> {
+    ) -> impl Iterator<Item = (usize, LaneId, &Task)> {
         let record = &self.queues[index].record;
-        let mut lanes: SmallVec<[_; 2]> =
-            record.lanes.iter().map(|lane| lane.iter_wave_tasks(state).peekable()).collect();
+        let mut lanes: SmallVec<[_; 2]> = record.lanes.iter().map(|lane| lane.iter_wave_tasks().peekable()).collect();
         let mut last_lane_id = record.last_lane_id;
         std::iter::from_fn(move || {
             let lane_index = record.select_lane(last_lane_id, &is_blocked, |index| lanes[index].peek().is_some())?;
@@ -471,6 +480,7 @@ impl Scheduler {
         for index in std::mem::take(&mut self.listed) {
             let queue = &mut self.queues[index];
             queue.is_listed = false;
+            queue.record.lanes.iter_mut().for_each(Lane::drop_reader);
             (queue.has_run_long_task, queue.block_fuel) = (false, 0);
             let is_kept =
                 queue.status != Status::Empty || queue.record.is_paused || queue.record.virtual_time > debt_threshold;

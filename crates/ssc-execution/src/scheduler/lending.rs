@@ -10,16 +10,17 @@ use crate::task::{LaneId, Task};
 
 /// The tasks that the lanes of one queue had in memory.
 #[derive(Default)]
-pub struct LentTasks(SmallVec<[(LaneId, VecDeque<Task>); 1]>);
+pub struct LentTasks(SmallVec<[(LaneId, [VecDeque<Task>; 2]); 1]>);
 
 impl LentTasks {
     pub fn get_task(&self, lane_index: usize, task_index: usize) -> Option<&Task> {
-        self.0[lane_index].1.get(task_index)
+        let [first, second] = &self.0[lane_index].1;
+        first.get(task_index).or_else(|| second.get(task_index - first.len()))
     }
 
     /// Loads the first tasks into the CPU cache.
     pub fn prefetch_tasks(&self) {
-        self.0.iter().flat_map(|(_, tasks)| tasks.iter().take(2)).for_each(prefetch_value);
+        self.0.iter().flat_map(|(_, tasks)| tasks.iter().flatten().take(2)).for_each(prefetch_value);
     }
 }
 
@@ -27,13 +28,13 @@ impl Scheduler {
     /// Until [`Self::return_tasks`], queue `index` may only get further tasks.
     pub fn lend_tasks(&mut self, index: QueueIndex, tasks: &mut LentTasks) {
         let lanes = self.queues[index].record.lanes.iter_mut();
-        tasks.0.extend(lanes.map(|lane| (lane.id, lane.take_tail())));
+        tasks.0.extend(lanes.map(|lane| (lane.id, lane.take_buffers())));
     }
 
     pub fn return_tasks(&mut self, index: QueueIndex, tasks: &mut LentTasks) {
         let mut lanes = self.queues[index].record.lanes.iter_mut();
-        for (id, tail) in tasks.0.drain(..) {
-            lanes.find(|lane| lane.id == id).expect("only a turn removes a lane").restore_tail(tail);
+        for (id, buffers) in tasks.0.drain(..) {
+            lanes.find(|lane| lane.id == id).expect("only a turn removes a lane").restore_buffers(buffers);
         }
     }
 }

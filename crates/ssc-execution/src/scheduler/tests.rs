@@ -22,10 +22,13 @@ fn turn_takes_exactly_the_tasks_that_were_listed_before_its_wave() {
     (10_000..10_005).for_each(|number| scheduler.push_task(&service, build_task(number)));
     for expected_count in [10_005, 3] {
         scheduler.begin_wave(MAX_BLOCK_FUEL, &mut wave);
-        let expected =
-            Vec::from_iter(scheduler.iter_turn_tasks(wave[0], &state, |_| false).map(|(.., task)| task.into_owned()));
+        scheduler.decode_tasks(wave[0], &state, usize::MAX).unwrap();
+        let expected = Vec::from_iter(scheduler.iter_turn_tasks(wave[0], |_| false).map(|(.., task)| task.clone()));
         assert_eq!(expected.len(), expected_count);
+        let mut lent_tasks = LentTasks::default();
+        scheduler.lend_tasks(wave[0], &mut lent_tasks);
         (0..3).for_each(|number| scheduler.push_task(&service, build_task(number)));
+        scheduler.return_tasks(wave[0], &mut lent_tasks);
         let pop_task = || scheduler.pop_task(wave[0], &mut state, MAX_BLOCK_FUEL, |_| false).unwrap();
         assert!(std::iter::from_fn(pop_task).eq(expected));
         scheduler.end_turn(wave[0], 1);

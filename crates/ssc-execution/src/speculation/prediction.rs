@@ -1,7 +1,5 @@
 //! Predicts the transactions of a turn from its queued tasks. A wrong prediction costs only time.
 
-use std::borrow::Cow;
-
 use smallvec::SmallVec;
 use ssc_store::StateTree;
 use ssc_types::ServiceName;
@@ -18,10 +16,15 @@ use crate::task::{InvocationKey, LaneId, Task};
 use crate::timers::MethodTimer;
 
 /// Returns whether the turns of `queues` have at least `min_count` tasks.
-pub(super) fn has_turn_tasks(context: &BlockContext, queues: &[QueueIndex], min_count: usize) -> bool {
-    let tasks =
-        queues.iter().flat_map(|queue| context.state.scheduler.iter_turn_tasks(*queue, context.tree, |_| false));
-    queues.len() >= min_count || tasks.take(min_count).count() == min_count
+pub(super) fn has_turn_tasks(context: &mut BlockContext, queues: &[QueueIndex], min_count: usize) -> bool {
+    let (scheduler, mut count) = (&mut context.state.scheduler, 0);
+    queues.len() >= min_count
+        || queues.iter().any(|&queue| {
+            // The serial execution reports a read error.
+            let _ = scheduler.decode_tasks(queue, context.tree, min_count);
+            count += scheduler.iter_turn_tasks(queue, |_| false).take(min_count).count();
+            count >= min_count
+        })
 }
 
 /// Appends at most `max_count` transactions of the turn of `queue` to `inputs`, and returns their service.
@@ -32,14 +35,15 @@ pub(super) fn predict_turn(
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
     let (GroupState { scheduler, services, invocations, streams, .. }, tree) = (&mut *context.state, &*context.tree);
+    scheduler.decode_tasks(queue, tree, max_count).ok()?;
     let name = scheduler.get_service(queue);
     let service = services.find_service(tree, name).ok()??;
     let tasks =
-        scheduler.iter_turn_tasks(queue, tree, |group| is_group_blocked(streams, context.limits, context.group, group));
+        scheduler.iter_turn_tasks(queue, |group| is_group_blocked(streams, context.limits, context.group, group));
     let mut lent_counts = SmallVec::<[usize; 8]>::new();
     inputs.extend(tasks.take(max_count).map_while(|(lane_index, lane_id, task)| {
         let input = match (lane_id, task) {
-            (LaneId::Requests | LaneId::Calls(_), Cow::Borrowed(_)) => {
+            (LaneId::Requests | LaneId::Calls(_), _) => {
                 lent_counts.resize(lent_counts.len().max(lane_index + 1), 0);
                 lent_counts[lane_index] += 1;
                 Input::Lent { lane_index, task_index: lent_counts[lane_index] - 1 }
@@ -50,7 +54,7 @@ pub(super) fn predict_turn(
                     let key = key.build_method_key(service_id);
                     Input::Timer(Box::new(MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?))
                 }
-                Task::Request(_) | Task::Call(_) => Input::Stored(Box::new(task.into_owned())),
+                Task::Request(_) | Task::Call(_) => unreachable!("it is not in lane {lane_id:?}"),
             },
         };
         Some((lane_id, input))

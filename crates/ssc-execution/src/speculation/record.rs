@@ -26,7 +26,6 @@ pub(super) struct Resumption {
 /// What a task runs. A queued task never changes, but an invocation can until it resumes.
 pub(super) enum Input {
     Lent { lane_index: usize, task_index: usize },
-    Stored(Box<Task>),
     Timer(Box<MethodTimer>),
     Resume(Box<Resumption>),
 }
@@ -155,7 +154,6 @@ impl Worker<'_> {
                 lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| prefetch_value(*task));
                 lent_tasks.get_task(*lane_index, *task_index)
             }
-            Input::Stored(task) => Some(&**task),
             Input::Timer(_) | Input::Resume(_) => None,
         };
         let mut find_entry =

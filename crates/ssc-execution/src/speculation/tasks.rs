@@ -179,7 +179,7 @@ impl Speculator {
         })
     }
 
-    fn should_speculate(&self, context: &BlockContext, queues: &[QueueIndex]) -> bool {
+    fn should_speculate(&self, context: &mut BlockContext, queues: &[QueueIndex]) -> bool {
         #[cfg(feature = "injection")]
         if context.state.injections.is_some() {
             return false;
