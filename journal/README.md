@@ -38,6 +38,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [slow-disks](slow-disks.md) | Spreading the wait for a checkpoint over blocks |
 | [migration](migration.md) | The old binary executes the log tail of version 1 |
 | [moving-services](moving-services.md) | Lazy routes, fences and a handoff that the source alone decides |
+| [growth](growth.md) | Adding groups to a running cluster, and rebalancing |
 | [backup](backup.md) | A causally closed cut of certified logs, restored under a new identity |
 
 | Clients and operations | Decision |

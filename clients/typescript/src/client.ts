@@ -1,5 +1,6 @@
 /** The verifying client: its operations, their signatures and its clock. */
 
+import { AddedGroups } from "./added_groups.js";
 import { encodeHex, joinBytes } from "./bytes.js";
 import { type CborValue, decodeCbor, encodeCbor } from "./cbor.js";
 import { ClientClock } from "./clock.js";
@@ -119,6 +120,9 @@ interface Operation {
 export class Client {
   private readonly gateways: Gateways;
   private readonly routes: Routes;
+  private readonly addedGroups: AddedGroups;
+  /** The requests that this client has routed, so that it trusts the keys of their groups. */
+  private readonly ownRequests = new WeakSet<PreparedRequest>();
   private readonly clock = new ClientClock();
   private readonly options: ClientOptions;
 
@@ -134,6 +138,7 @@ export class Client {
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
+    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
   }
 
   /** Returns the local time, corrected if a group has shown that it is wrong. */
@@ -175,15 +180,17 @@ export class Client {
 
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
+    await this.learnRequestGroup(request, options.signal);
     const response = await this.gateways.sendRequest(request, { signal: options.signal });
     this.correctClock(response);
-    if (response.outcome.kind === "moved") this.routes.learnRoute(response.outcome.route);
+    await this.learnRoute(response.outcome, options.signal);
     return response.outcome;
   }
 
   /** Returns the certified status of an earlier update of the same account, without running it. */
   async lookup(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
     const action = joinBytes([[ActionKind.Lookup], request.reference]);
+    await this.learnRequestGroup(request, options.signal);
     try {
       return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
     } catch (error) {
@@ -207,7 +214,7 @@ export class Client {
     return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
 
-  private signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
+  private async signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
     const { clusterKeys, signer, delegation, requestLifetimeMs = 30_000 } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
@@ -216,7 +223,9 @@ export class Client {
     }
     const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : undefined;
-    return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    this.ownRequests.add(request);
+    return request;
   }
 
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
@@ -252,11 +261,29 @@ export class Client {
       await onPrepared?.(request);
       const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
       if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
-      this.routes.learnRoute(response.outcome.route);
+      if (!(await this.learnRoute(response.outcome, signal))) return response;
       operation.group = response.outcome.route.group;
       await waitForDelay(computeHopDelayMs(hopCount), signal);
       if (signal?.aborted || performance.now() >= deadlineMs) return response;
     }
+  }
+
+  /** Returns whether `outcome` has a route that the client can follow. */
+  private async learnRoute(outcome: CertifiedOutcome, signal: AbortSignal | undefined): Promise<boolean> {
+    if (outcome.kind !== "moved" || !(await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal)))
+      return false;
+    this.routes.learnRoute(outcome.route);
+    return true;
+  }
+
+  private async learnRequestGroup(request: PreparedRequest, signal: AbortSignal | undefined): Promise<void> {
+    if (this.ownRequests.has(request)) return;
+    try {
+      if (await this.addedGroups.learnStoredGroup(request.group, signal)) return;
+    } catch (error) {
+      throw new UnknownOutcomeError(request, error as Error);
+    }
+    throw new UnknownOutcomeError(request, new Error(`not all groups certify the key of group ${request.group}`));
   }
 
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */

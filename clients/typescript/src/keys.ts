@@ -56,9 +56,10 @@ export function validateClusterKeys(keys: ClusterKeys): void {
   decodeHex(keys.cluster, 16);
   if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
   if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
+  const lastIndexWithSlots = keys.groups.findLastIndex((group) => group.first_slot !== 0);
   for (const [index, group] of keys.groups.entries()) {
     decodeHex(group.key, 32);
-    if (!(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
+    if (index <= lastIndexWithSlots && !(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
       throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
     }
   }

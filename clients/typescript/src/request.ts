@@ -5,7 +5,7 @@ import { type Delegation, encodeDelegation } from "./delegation.js";
 import type { ClusterKeys, Signer } from "./keys.js";
 import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
 
-export const ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6 };
+export const ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8 };
 
 const MAX_ARGUMENT_BYTES = 1 << 20;
 const MAX_IDEMPOTENCY_KEY_BYTES = 128;
@@ -40,7 +40,10 @@ export async function routeService(keys: ClusterKeys, service: string): Promise<
 }
 
 export function routeHash(keys: ClusterKeys, hash: bigint): number {
-  return keys.groups.findLastIndex((group) => group.first_slot <= hash >> 48n);
+  // An added group has no slots, and no entry until the client has learned its key.
+  return keys.groups.findLastIndex(
+    (group, index) => index === 0 || (group?.first_slot > 0 && group.first_slot <= hash >> 48n),
+  );
 }
 
 /** Encodes an `Update` or `Query` action, or throws a `RangeError` if no replica would accept it. */

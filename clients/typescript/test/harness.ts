@@ -74,7 +74,8 @@ export class Cluster {
 
   async runCommand<T>(...commandArguments: string[]): Promise<T> {
     const options = { cwd: this.directory, env: { ...ENVIRONMENT, SSC_CLUSTER: this.ready.cluster } };
-    return JSON.parse((await runProgram(SSC, [...commandArguments, "--json"], options)).stdout) as T;
+    const { stdout } = await runProgram(SSC, [...commandArguments, "--json"], options);
+    return JSON.parse(stdout.trimEnd().split("\n").at(-1)!) as T;
   }
 
   exportKeys(): Promise<ClusterKeys> {

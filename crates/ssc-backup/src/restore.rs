@@ -76,7 +76,9 @@ impl GroupRestore<'_> {
     }
 
     fn open_checkpoint(&self) -> Result<Executor> {
-        let (checkpoint, genesis) = (self.get_index().checkpoint, &self.store.genesis);
+        let checkpoint = self.get_index().checkpoint;
+        let genesis =
+            self.backup.history.build_genesis(self.group).expect("the history of a backup has all its groups");
         if checkpoint.height > 0 {
             let tables = self.install_file(checkpoint.root)?.list_tables(checkpoint)?;
             run_in_threads(&tables, self.thread_count, |(digest, _)| self.install_file(*digest).map(drop))?;
@@ -86,7 +88,7 @@ impl GroupRestore<'_> {
         if let Some(error) = tree.get_open_error() {
             bail!("the checkpoint does not open: {error}");
         }
-        Ok(Executor::open(genesis.clone(), self.group, tree)?)
+        Ok(Executor::open(genesis, self.group, tree)?)
     }
 
     fn replay_to_cut(&self) -> Result<Executor> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use ssc_client::{
     Client, ClientSettings, RegistryHistory, SigningKey, load_delegation, load_history, load_signing_key,
@@ -44,6 +44,13 @@ impl ClusterArguments {
         Ok(load_history(&self.cluster)?)
     }
 
+    /// Returns the history with the records of the running cluster, as far as it is reachable.
+    pub async fn fetch_history(&self) -> Result<RegistryHistory> {
+        let client = self.create_client(ClientSettings::default())?;
+        client.fetch_registry().await;
+        Ok(client.get_history())
+    }
+
     pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
         let (registry, history) = self.load_history()?;
         let client = Client::new(registry, ClientSettings { max_thread_count: 1, ..settings })?;
@@ -59,6 +66,12 @@ impl ClusterArguments {
     pub fn find_key(&self, path: &Option<PathBuf>) -> Result<Option<SigningKey>> {
         let path = path.clone().or_else(|| Some(self.get_default_key_path()).filter(|path| path.exists()));
         Ok(path.map(load_signing_key).transpose()?)
+    }
+
+    /// Reads the operator key at `path`, or else the default one.
+    pub fn load_operator_key(&self, path: Option<&PathBuf>) -> Result<SigningKey> {
+        let path = path.cloned().unwrap_or_else(|| self.cluster.with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
+        load_signing_key(path).context("cannot load an operator key; see --operator-key")
     }
 
     pub fn load_key(&self, path: &Option<PathBuf>) -> Result<SigningKey> {

@@ -130,5 +130,5 @@ pub async fn serve_app(directory: ClusterDirectory, port: u16, printer: Printer)
         .print_result(&event, format_args!("Open {app_url} in a browser. Ctrl-C stops the demo and deletes its data."));
     let cluster_path = cluster.get_directory().get_cluster_path();
     printer.print_text(format_args!("To see the replicas: ssc status --cluster {}", cluster_path.display()));
-    report_exits(&cluster).await
+    report_exits(cluster).await
 }

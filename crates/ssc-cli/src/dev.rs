@@ -42,7 +42,7 @@ impl DevArguments {
     fn open_or_create_directory(&self) -> Result<ClusterDirectory> {
         if ClusterDirectory::contains_cluster(&self.data_dir) {
             let directory = ClusterDirectory::open(&self.data_dir)?;
-            self.check_options(directory.get_registry()).with_context(|| {
+            self.check_options(&load_newest_registry(&directory)).with_context(|| {
                 format!(
                     "cannot resume the cluster in {}; omit the option or use another --data-dir",
                     self.data_dir.display()
@@ -72,6 +72,14 @@ impl DevArguments {
         }
         Ok(())
     }
+}
+
+/// Returns the registry with the groups that `ssc cluster grow` has added.
+fn load_newest_registry(directory: &ClusterDirectory) -> std::sync::Arc<Registry> {
+    let key_path = directory.get_key_path(ssc_types::ReplicaId { group: ssc_types::GroupId(0), member: 0 });
+    let history = ssc_node::load_replica_history(&directory.get_cluster_path(), &key_path).ok();
+    let registry = history.map(|(_, history)| history.get_registry().clone());
+    registry.filter(|registry| registry.has_added_groups()).unwrap_or_else(|| directory.get_registry().clone())
 }
 
 /// Without the lock, a second `ssc dev` would take the replicas of the first for its own.
@@ -114,13 +122,14 @@ async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, pr
     fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
     tokio::spawn(gateway.serve_connections());
     print_ready(&cluster, &gateway_url, printer);
-    report_exits(&cluster).await
+    report_exits(cluster).await
 }
 
 /// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.
-pub async fn report_exits(cluster: &LocalCluster) -> Result<()> {
+pub async fn report_exits(mut cluster: LocalCluster) -> Result<()> {
     loop {
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
+        cluster.start_added_replicas()?;
         while let Err(error) = cluster.check_processes() {
             let ClusterError::Exited { replica, .. } = error else { return Err(error.into()) };
             cluster.kill(replica)?;
@@ -135,7 +144,7 @@ pub async fn report_exits(cluster: &LocalCluster) -> Result<()> {
 }
 
 pub fn describe_ready_event(cluster: &LocalCluster, gateway_url: &str) -> Value {
-    let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
+    let (directory, registry) = (cluster.get_directory(), load_newest_registry(cluster.get_directory()));
     let replicas = Vec::from_iter(registry.iter_replicas().map(|(id, member)| {
         json!({ "replica": id.to_string(), "address": member.address, "pid": cluster.get_process_id(id) })
     }));
@@ -150,7 +159,7 @@ pub fn describe_ready_event(cluster: &LocalCluster, gateway_url: &str) -> Value 
 }
 
 fn print_ready(cluster: &LocalCluster, gateway_url: &str, printer: Printer) {
-    let (directory, registry) = (cluster.get_directory(), cluster.get_registry());
+    let (directory, registry) = (cluster.get_directory(), load_newest_registry(cluster.get_directory()));
     let (cluster_path, group_count) = (directory.get_cluster_path(), registry.groups.len());
     let text = format!(
         "ready: groups={group_count} replicas={} cluster={}",

@@ -130,7 +130,7 @@ impl Targets {
     }
 
     async fn find_group_quorum_loss(&self, group: GroupId, client: &Client) -> Option<String> {
-        let quorum_size = client.get_registry().groups[group.to_index()].get_quorum_size();
+        let quorum_size = client.get_current_registry().groups[group.to_index()].get_quorum_size();
         let mut statuses = fetch_group_statuses(client, group).await;
         statuses.retain(|id, _| !self.clients.contains_key(id));
         let is_serving = |member| {

@@ -48,6 +48,9 @@ pub struct ClusterUnitsArguments {
     /// Gets one directory per host
     #[arg(long, value_name = "DIRECTORY", default_value = "units")]
     output_dir: PathBuf,
+    /// The cluster file of a cluster that has grown, whose registry then says which host has which replica
+    #[arg(long, value_name = "FILE")]
+    grown: Option<PathBuf>,
     #[command(flatten)]
     settings: UnitSettings,
 }
@@ -60,6 +63,9 @@ pub struct NodeKeygenArguments {
     /// The name of this host in the inventory
     #[arg(long, value_name = "NAME")]
     host: String,
+    /// Create the key for `ssc node grow` instead, under growth/ beside the cluster file
+    #[arg(long)]
+    grow: bool,
 }
 
 #[derive(Args)]
@@ -111,8 +117,17 @@ fn load_plan(path: &Path, origin: Option<Registry>) -> Result<ClusterPlan> {
 /// Prints the replicas of each host of the inventory at `path`, and returns the same as JSON.
 fn print_placement(path: &Path, printer: Printer) -> Result<Vec<Value>> {
     let inventory = Inventory::load_file(path)?;
+    Ok(print_hosts(&inventory, inventory.place_replicas().with_context(|| path.display().to_string())?, printer))
+}
+
+/// Prints `placements` by host, and returns the same as JSON.
+pub fn print_hosts(
+    inventory: &Inventory,
+    placements: BTreeMap<ssc_types::ReplicaId, ssc_cluster::Placement>,
+    printer: Printer,
+) -> Vec<Value> {
     let mut replicas_by_host = vec![Vec::new(); inventory.hosts.len()];
-    for (replica, placement) in inventory.place_replicas().with_context(|| path.display().to_string())? {
+    for (replica, placement) in placements {
         replicas_by_host[placement.host_index].push(replica.to_string());
     }
     let mut hosts = Vec::new();
@@ -122,7 +137,7 @@ fn print_placement(path: &Path, printer: Printer) -> Result<Vec<Value>> {
         printer.print_text(format_args!("{name} (failure domain {domain}): {replica_list}"));
         hosts.push(json!({ "name": name, "failure_domain": domain, "replicas": replicas }));
     }
-    Ok(hosts)
+    hosts
 }
 
 pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Result<ExitStatus> {
@@ -164,7 +179,11 @@ pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer)
 
 pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> Result<ExitStatus> {
     let inventory = Inventory::load_file(&arguments.inventory)?;
-    let paths = write_systemd_units(&arguments.output_dir, &inventory, &arguments.settings)?;
+    let placements = match arguments.grown {
+        Some(path) => inventory.locate_replicas(&*crate::cluster::ClusterArguments::from(path).load_registry()?)?,
+        None => inventory.place_replicas()?,
+    };
+    let paths = write_systemd_units(&arguments.output_dir, &inventory, placements, &arguments.settings)?;
     printer.print_result(
         &json!({ "units": Vec::from_iter(paths.iter().map(|path| path.to_string_lossy())) }),
         format_args!(
@@ -177,7 +196,10 @@ pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> 
 }
 
 pub fn run_node_keygen(arguments: NodeKeygenArguments, printer: Printer) -> Result<ExitStatus> {
-    let key = create_host_key(&arguments.cluster)?;
+    let key = match arguments.grow {
+        true => ssc_cluster::StagedKeys::new(&arguments.cluster).create_host_key()?,
+        false => create_host_key(&arguments.cluster)?,
+    };
     // A JSON string is also a TOML key.
     let line = format!("{} = \"{key}\"", json!(arguments.host));
     printer.print_result(&json!({ "host": arguments.host, "public_key": key }), line);

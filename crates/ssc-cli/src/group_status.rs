@@ -11,7 +11,11 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the status of each member of `group`, or `None` for one that is unreachable.
 pub async fn fetch_group_statuses(client: &Client, group: GroupId) -> BTreeMap<ReplicaId, Option<ReplicaStatus>> {
-    let get_members = || client.get_history().get_registry().groups[group.to_index()].members.clone();
+    if client.get_current_registry().get_group(group).is_none() {
+        client.fetch_registry().await;
+    }
+    let get_members =
+        || client.get_current_registry().get_group(group).map_or(Vec::new(), |group| group.members.clone());
     loop {
         let members = get_members();
         let requests =

@@ -13,6 +13,7 @@ mod drain;
 mod fleet;
 mod gateway;
 mod group_status;
+mod growth;
 mod health;
 mod invocation;
 mod key;
@@ -146,6 +147,10 @@ enum ClusterCommand {
     Init(fleet::ClusterInitArguments),
     /// For benchmarks only: deal all keys on this machine, and write a directory per host
     Deal(fleet::ClusterDealArguments),
+    /// Add groups to the running cluster, and move their share of the services to them
+    Grow(growth::GrowArguments),
+    /// Propose moves that even out the measured load and disk use of the groups, and with --apply run them
+    Rebalance(growth::RebalanceArguments),
     /// Write the systemd units of each host of an inventory
     Units(fleet::ClusterUnitsArguments),
     /// Say what a group that lost more than f disks can lose, and with --confirm restart it
@@ -160,6 +165,8 @@ enum NodeCommand {
     Keygen(fleet::NodeKeygenArguments),
     /// Generate the keys of this host and initialize its data directories, once, before its first start
     Init(fleet::NodeInitArguments),
+    /// Generate the keys of this host for `ssc cluster grow`, wait for that command, and initialize the new replicas
+    Grow(growth::NodeGrowArguments),
     /// Run the replicas of this host, or one of them, until SIGINT or SIGTERM
     Run(ssc_node::NodeArguments),
     /// Hand over the leadership and the requests of the replicas of this host, unless a group would lose its quorum
@@ -219,6 +226,9 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Deal(arguments)) => block_on(fleet::run_cluster_deal(arguments, printer)),
         Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
         Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
+        Command::Cluster(ClusterCommand::Grow(arguments)) => block_on(growth::run_grow(arguments, printer)),
+        Command::Cluster(ClusterCommand::Rebalance(arguments)) => block_on(growth::run_rebalance(arguments, printer)),
+        Command::Node(NodeCommand::Grow(arguments)) => block_on(growth::run_node_grow(arguments, printer)),
         Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),
         Command::Node(NodeCommand::Keygen(arguments)) => fleet::run_node_keygen(arguments, printer),
         Command::Node(NodeCommand::Init(arguments)) => block_on(fleet::run_node_init(arguments, printer)),

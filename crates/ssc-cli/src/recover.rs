@@ -83,7 +83,10 @@ struct Recovery<'a> {
 }
 
 pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Result<ExitStatus> {
-    let (registry, group) = (arguments.cluster.load_registry()?, GroupId(arguments.group));
+    let (mut registry, group) = (arguments.cluster.load_registry()?, GroupId(arguments.group));
+    if registry.get_group(group).is_none() {
+        registry = arguments.cluster.fetch_history().await?.get_registry().clone();
+    }
     let quorum_size =
         registry.get_group(group).with_context(|| format!("the cluster has no group {group}"))?.get_quorum_size();
     let settings = ClientSettings { admin_key: Some(load_signing_key(&arguments.key)?), ..Default::default() };

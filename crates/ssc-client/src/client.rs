@@ -1,6 +1,7 @@
 //! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
 
 mod clock;
+mod groups;
 pub(crate) mod routing;
 pub(crate) mod signing;
 pub(crate) mod subscription;
@@ -38,6 +39,8 @@ struct Shared {
     permit_count: usize,
     clock: clock::ClientClock,
     routes: std::sync::RwLock<RouteTable>,
+    /// When the last search for an unknown group began. It is locked during a search.
+    search_time: tokio::sync::Mutex<Option<std::time::Instant>>,
 }
 
 impl Client {
@@ -53,7 +56,10 @@ impl Client {
         let capacity = Semaphore::new(permit_count);
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
         let routes = RouteTable::from_registry(&registry).into();
-        Ok(Self(Arc::new(Shared { registry, history, settings, workers, capacity, permit_count, clock, routes }), None))
+        let search_time = Default::default();
+        let shared =
+            Shared { registry, history, settings, workers, capacity, permit_count, clock, routes, search_time };
+        Ok(Self(Arc::new(shared), None))
     }
 
     /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
@@ -67,7 +73,7 @@ impl Client {
         self.0.workers.iter().for_each(WorkerHandle::announce_history);
     }
 
-    /// Returns the registry with which the client was created. Its slots and group sizes never change.
+    /// Returns the registry with which the client was created. [`Self::get_current_registry`] may have more groups.
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.0.registry
     }
@@ -194,9 +200,18 @@ impl Client {
     }
 
     async fn ask_replica(&self, replica: ReplicaId, message: ClientMessage) -> Result<ServerMessage, ClientError> {
-        if self.0.registry.get_member(replica).is_none() {
+        self.discover_group(replica.group, GroupId(0)).await;
+        if self.get_current_registry().get_member(replica).is_none() {
             return Err(ClientError::Invalid(format!("replica {replica} is not in the registry")));
         }
+        self.ask_known_replica(replica, message).await
+    }
+
+    async fn ask_known_replica(
+        &self,
+        replica: ReplicaId,
+        message: ClientMessage,
+    ) -> Result<ServerMessage, ClientError> {
         let (responder, response) = oneshot::channel();
         self.send_command(replica.group, Command::GetStatus(replica, Box::new(StatusRequest { message, responder })));
         response.await.map_err(build_worker_error)?
@@ -261,8 +276,11 @@ impl Client {
         signer: Option<&SigningKey>,
         responders: Responders,
     ) -> OperationResult {
-        validate_request(&self.0.registry, &request).map_err(ClientError::Invalid)?;
+        validate_request(&request).map_err(ClientError::Invalid)?;
         let (group, reference) = (request.get_group(), request.get_reference());
+        if !self.discover_group(group, GroupId(0)).await {
+            return Err(ClientError::Invalid(format!("group {group} is not in the registry")));
+        }
         let permit = self.acquire_permit(request.get_payload_bytes()).await.ok_or_else(|| {
             let cause = format!("the client has reached max_pending_bytes = {}", self.0.settings.max_pending_bytes);
             ClientError::Unavailable { group, reference, cause }
@@ -272,7 +290,9 @@ impl Client {
         self.send_command(group, Command::Submit(Submission { request, signer, responder, responders }));
         let result = response.await.map_err(build_worker_error)?;
         drop(permit);
-        if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
+        if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result
+            && self.discover_group(route.group, group).await
+        {
             self.learn_route(route);
         }
         result
@@ -293,10 +313,7 @@ impl Client {
     }
 }
 
-fn validate_request(registry: &Registry, request: &PreparedRequest) -> Result<(), String> {
-    if registry.get_group(request.get_group()).is_none() {
-        return Err(format!("group {} is not in the registry", request.get_group()));
-    }
+fn validate_request(request: &PreparedRequest) -> Result<(), String> {
     let (subject, limit) = match &request.get_request().action {
         Action::UploadModule(_) => ("module", MAX_MODULE_BYTES),
         Action::Manage { command, .. } => {

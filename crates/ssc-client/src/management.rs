@@ -1,6 +1,5 @@
 //! The management of services and modules, for the owners of a namespace and the controllers of a service.
 
-use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
 use ssc_crypto::SigningKey;
 use ssc_types::{
@@ -117,7 +116,7 @@ impl Client {
         let mut hops = crate::Hops::default();
         // A service that is handed off between two pages would be missing or appear twice.
         while self.wait_for_next_hop(&mut hops).await {
-            let lists = try_join_all(self.list_groups().into_iter().map(list_group)).await?;
+            let lists = self.run_in_all_groups(list_group).await?;
             if lists.iter().flat_map(|(_, checksums)| checksums).fold(0, |sum, checksum| checksum.wrapping_add(sum))
                 == 0
             {
@@ -144,7 +143,7 @@ impl Client {
                 modules.extend(page);
             }
         };
-        try_join_all(self.list_groups().into_iter().map(list_group)).await
+        self.run_in_all_groups(list_group).await
     }
 
     /// Stores `wasm` in every group and pins it for `namespace`, so that services can create services from it.
@@ -156,23 +155,19 @@ impl Client {
             self.run_action(key, group, action).await?.get_reply()?;
             Ok::<_, ManagementError>(())
         };
-        try_join_all(self.list_groups().into_iter().map(pin_in_group)).await.map(|_| module)
+        self.run_in_all_groups(pin_in_group).await.map(|_| module)
     }
 
     /// Removes the pin of `namespace` in every group. It is an error if no group has `module`.
     pub async fn unpin_module(&self, key: &SigningKey, namespace: &str, module: Digest) -> Result<(), ManagementError> {
         let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: false };
         let unpin_in_group = |group| self.run_action(key, group, action.clone());
-        let outcomes = try_join_all(self.list_groups().into_iter().map(unpin_in_group)).await?;
+        let outcomes = self.run_in_all_groups(unpin_in_group).await?;
         let is_missing = |outcome: &CertifiedOutcome| outcome.is_rejected_for(RejectionReason::NoSuchModule);
         let is_missing_everywhere = outcomes.iter().all(is_missing);
         for outcome in outcomes.iter().filter(|outcome| is_missing_everywhere || !is_missing(outcome)) {
             outcome.get_reply()?;
         }
         Ok(())
-    }
-
-    fn list_groups(&self) -> Vec<GroupId> {
-        self.get_registry().iter_groups().map(|(group, _)| group).collect()
     }
 }

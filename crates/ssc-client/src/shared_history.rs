@@ -16,6 +16,10 @@ impl SharedHistory {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    pub(crate) fn get_registry(&self) -> Arc<ssc_types::Registry> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).get_registry().clone()
+    }
+
     pub(crate) fn merge_history(&self, other: &RegistryHistory) {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).merge(other);
     }

@@ -29,6 +29,16 @@ pub(crate) enum Command {
     DropAt(Instant, oneshot::Sender<()>),
 }
 
+impl Command {
+    fn get_group(&self) -> Option<GroupId> {
+        match self {
+            Self::Submit(submission) => Some(submission.request.get_group()),
+            Self::GetStatus(replica, _) => Some(replica.group),
+            Self::DropAt(..) => None,
+        }
+    }
+}
+
 /// The commands for one thread. The permits of the client bound their number.
 #[derive(Default)]
 struct Inbox {
@@ -48,7 +58,7 @@ pub(crate) struct WorkerHandle {
 
 impl WorkerHandle {
     pub(crate) fn spawn(history: SharedHistory, settings: ClientSettings) -> Result<Self, TransportError> {
-        let registry = history.get_history().get_registry().clone();
+        let registry = history.get_registry();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
         let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
         let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker() };
@@ -178,6 +188,11 @@ impl Worker {
     }
 
     fn handle_command(&mut self, now: Instant, command: Command) {
+        // Another thread may have learned of the group.
+        if command.get_group().is_some_and(|group| self.registry.get_group(group).is_none()) {
+            self.endpoint.merge_history(&self.history.get_history());
+            self.follow_registry(now);
+        }
         let create_session = |group: &GroupId| Session::new(self.registry.clone(), self.settings.clone(), *group, now);
         match command {
             Command::DropAt(time, responder) => self.sleepers.push((time, responder)),

@@ -211,7 +211,7 @@ impl ClusterDirectory {
         let path = self.get_data_path(id);
         let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
         let config = ReplicaConfig {
-            registry: self.registry.clone(),
+            registry: self.registry.clone().into(),
             id,
             keys: keys.clone().into(),
             settings: Default::default(),

@@ -23,8 +23,8 @@ use ssc_client::{
 };
 use ssc_crypto::{SigningKey, deal_cluster};
 use ssc_node::{
-    PERMIT_FILE, build_key_path, create_directory, load_replica_history, load_replica_keys, open_data_directory,
-    parse_replica_id,
+    PERMIT_FILE, build_key_path, create_directory, find_replica_genesis, load_replica_history, load_replica_keys,
+    open_data_directory, parse_replica_id,
 };
 use ssc_replica::{Replica, ReplicaConfig};
 use ssc_store::OsFileSystem;
@@ -127,6 +127,14 @@ impl HostDirectory {
         &self.replicas
     }
 
+    /// Adds and returns the replicas of new groups whose keys the host has gained.
+    pub(crate) fn add_new_replicas(&mut self) -> Vec<ReplicaId> {
+        let mut added = list_key_files(&self.path.join("keys")).unwrap_or_default();
+        added.retain(|id| !self.replicas.contains(id) && is_founding_member(&self.registry, &self.path, *id));
+        self.replicas.extend(&added);
+        added
+    }
+
     /// Returns the data directory of `replica`.
     pub fn get_data_path(&self, replica: ReplicaId) -> PathBuf {
         self.data_path.join(replica.to_string())
@@ -220,19 +228,7 @@ impl HostDirectory {
     /// Returns the highest height that a reachable member reports, for each group of this host.
     async fn fetch_heights(&self) -> Result<BTreeMap<GroupId, Height>, ClusterError> {
         let client = Client::new(self.registry.clone(), ClientSettings { max_thread_count: 1, ..Default::default() })?;
-        let mut requests = JoinSet::new();
-        for (peer, _) in self.registry.iter_replicas() {
-            if self.replicas.iter().any(|id| id.group == peer.group) {
-                let client = client.clone();
-                requests.spawn(async move {
-                    let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status(peer)).await.ok()?.ok()?;
-                    Some((peer.group, status.height))
-                });
-            }
-        }
-        let mut heights = Vec::from_iter(requests.join_all().await.into_iter().flatten());
-        heights.sort_unstable();
-        Ok(heights.into_iter().collect())
+        Ok(fetch_heights(&client, &self.replicas).await)
     }
 
     fn initialize_replica(&self, id: ReplicaId) -> Result<(), FileError> {
@@ -242,26 +238,59 @@ impl HostDirectory {
     }
 
     fn load_config(&self, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
-        let keys = load_replica_keys(&self.registry, &self.cluster_path, id, &build_key_path(&self.path, id))?;
-        Ok(ReplicaConfig { registry: self.registry.clone(), id, keys, settings: Default::default() })
+        let key_path = build_key_path(&self.path, id);
+        let (_, history) = load_replica_history(&self.cluster_path, &key_path)?;
+        let registry = find_replica_genesis(&history, &self.cluster_path, id)?;
+        let keys = load_replica_keys(&registry, &self.cluster_path, id, &key_path)?;
+        Ok(ReplicaConfig { registry, id, keys, settings: Default::default() })
     }
 }
 
-fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
-    let hint = "pass the cluster file in the directory of this host, which is hosts/NAME/cluster.toml after a deal";
-    let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries =
-        entries.map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
+/// Returns whether the key file of `id` is that of a first member of a group that the cluster file lacks. `ssc node join`
+/// also creates key files, and runs those replicas itself.
+pub(crate) fn is_founding_member(genesis: &Registry, host_path: &Path, id: ReplicaId) -> bool {
+    genesis.get_group(id.group).is_none()
+        && ssc_client::load_secret_file::<ssc_replica::MemberKeys>(&build_key_path(host_path, id))
+            .is_ok_and(|keys| keys.group_share.is_some() && keys.handovers.is_empty())
+}
+
+/// Returns the replicas that have a key file in the directory at `path`, in order.
+pub(crate) fn list_key_files(path: &Path) -> std::io::Result<Vec<ReplicaId>> {
+    let entries = fs::read_dir(path)?.collect::<Result<Vec<_>, _>>()?;
     let parse_name = |entry: fs::DirEntry| parse_replica_id(entry.file_name().to_str()?.strip_suffix(".key")?).ok();
     let mut replicas = Vec::from_iter(entries.into_iter().filter_map(parse_name));
     replicas.sort_unstable();
     replicas.dedup();
+    Ok(replicas)
+}
+
+fn list_key_owners(path: &Path) -> Result<Vec<ReplicaId>, FileError> {
+    let hint = "pass the cluster file in the directory of this host, which is hosts/NAME/cluster.toml after a deal";
+    let replicas = list_key_files(path)
+        .map_err(|error| FileError::new(path, format_args!("cannot list the keys: {error}; {hint}")))?;
     if replicas.is_empty() {
         return Err(FileError::new(path, format_args!("the directory has no GROUP.MEMBER.key; {hint}")));
     }
     Ok(replicas)
 }
 
-fn has_entries(path: &Path) -> bool {
+pub(crate) fn has_entries(path: &Path) -> bool {
     fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+/// Returns the highest height that a reachable member reports, for each group of `replicas`.
+pub(crate) async fn fetch_heights(client: &Client, replicas: &[ReplicaId]) -> BTreeMap<GroupId, Height> {
+    let mut requests = JoinSet::new();
+    for (peer, _) in client.get_current_registry().iter_replicas() {
+        if replicas.iter().any(|id| id.group == peer.group) {
+            let client = client.clone();
+            requests.spawn(async move {
+                let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status(peer)).await.ok()?.ok()?;
+                Some((peer.group, status.height))
+            });
+        }
+    }
+    let mut heights = Vec::from_iter(requests.join_all().await.into_iter().flatten());
+    heights.sort_unstable();
+    heights.into_iter().collect()
 }

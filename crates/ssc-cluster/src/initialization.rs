@@ -23,7 +23,7 @@ mod tests;
 mod transcript;
 
 pub use coordinator::coordinate_initialization;
-pub(crate) use participant::build_host_key_path;
+pub(crate) use participant::{build_host_key_path, take_part_with_key};
 pub use participant::{create_host_key, take_part_in_initialization};
 pub use plan::{ClusterPlan, compute_fingerprint};
 pub use transcript::InitializationError;

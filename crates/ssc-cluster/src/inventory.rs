@@ -5,6 +5,8 @@
 //! slots domain by domain, and gives slot k to group k mod G. Any f * G consecutive slots hold at most f members of a
 //! group, so it finds a valid placement whenever one exists.
 
+mod growth;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::path::Path;
@@ -17,6 +19,7 @@ use ssc_types::{
 };
 use unicode_normalization::UnicodeNormalization;
 
+use self::growth::Occupancy;
 use crate::DEVELOPER_NAMESPACES;
 
 /// The description of a cluster on several hosts.
@@ -156,6 +159,10 @@ pub enum InventoryError {
     EmptyFailureDomain(String),
     #[error("hosts {first_host} and {second_host} have the address {address}, but different failure domains")]
     SplitMachine { first_host: String, second_host: String, address: String },
+    #[error("groups is {requested}, but the cluster already has {current}")]
+    NoGrowth { requested: usize, current: usize },
+    #[error("no host has the address of replica {0}, {1}; list all hosts of the cluster")]
+    UnlistedHost(ReplicaId, String),
     #[error("two hosts have the name {0}")]
     DuplicateHost(String),
     #[error("hosts {first_host} and {second_host} both use {address}; change the address or base_port of one")]
@@ -196,7 +203,13 @@ impl Inventory {
     /// Assigns a host and a port to every replica. The result depends only on the inventory.
     pub fn place_replicas(&self) -> Result<BTreeMap<ReplicaId, Placement>, InventoryError> {
         self.validate()?;
-        let replica_counts = self.count_replicas_per_host()?;
+        self.place_groups(&Occupancy { replica_counts: vec![0; self.hosts.len()], ..Occupancy::default() })
+    }
+
+    /// Places the groups that `occupancy` lacks.
+    fn place_groups(&self, occupancy: &Occupancy) -> Result<BTreeMap<ReplicaId, Placement>, InventoryError> {
+        let group_count = self.groups - occupancy.group_count;
+        let replica_counts = self.count_replicas_per_host(group_count, &occupancy.replica_counts)?;
         let mut first_indices = BTreeMap::new();
         for (index, host) in self.hosts.iter().enumerate() {
             first_indices.entry(host.get_failure_domain()).or_insert(index);
@@ -207,12 +220,13 @@ impl Inventory {
         let (mut placements, mut address_owners) = (BTreeMap::new(), BTreeMap::new());
         for host_index in host_indices {
             let host = &self.hosts[host_index];
-            for address in self.list_addresses(host, replica_counts[host_index])? {
+            for address in self.list_addresses(host, replica_counts[host_index], &occupancy.addresses)? {
                 if let Some(first_host) = address_owners.insert(address.to_ascii_lowercase(), &host.name) {
                     let (first_host, second_host) = (first_host.clone(), host.name.clone());
                     return Err(InventoryError::DuplicateAddress { first_host, second_host, address });
                 }
-                let (group, member) = (placements.len() % self.groups, placements.len() / self.groups);
+                let (group, member) =
+                    (occupancy.group_count + placements.len() % group_count, placements.len() / group_count);
                 let replica = ReplicaId { group: GroupId(group as u16), member: member as MemberIndex };
                 placements.insert(replica, Placement { host_index, address });
             }
@@ -283,21 +297,22 @@ impl Inventory {
         if let Some(host) = self.hosts.iter().find(|host| !names.insert(host.name.to_ascii_lowercase())) {
             return Err(InventoryError::DuplicateHost(host.name.clone()));
         }
-        let capacity = self.hosts.iter().fold(0usize, |sum, host| sum.saturating_add(host.max_replicas));
-        let replica_count = self.groups * self.replicas_per_group;
-        if capacity < replica_count {
-            return Err(InventoryError::Capacity { capacity, replica_count });
-        }
         Ok(())
     }
 
-    /// Gives each replica to the host that is then least full, among those whose failure domain has room.
-    fn count_replicas_per_host(&self) -> Result<Vec<usize>, InventoryError> {
+    /// Gives each new replica to the host that is then least full, among those whose failure domain has room.
+    fn count_replicas_per_host(&self, group_count: usize, old_counts: &[usize]) -> Result<Vec<usize>, InventoryError> {
         // A group of one tolerates no failure, and still needs a host.
         let member_limit = ((self.replicas_per_group - 1) / 3).max(1);
-        let (domain_limit, replica_count) = (member_limit * self.groups, self.groups * self.replicas_per_group);
+        let (domain_limit, replica_count) = (member_limit * group_count, group_count * self.replicas_per_group);
+        let free_counts =
+            self.hosts.iter().zip(old_counts).map(|(host, count)| host.max_replicas.saturating_sub(*count));
+        let capacity = free_counts.fold(0, usize::saturating_add);
+        if capacity < replica_count {
+            return Err(InventoryError::Capacity { capacity, replica_count });
+        }
         let build_candidate = |index: usize, count: usize| {
-            let max_count = self.hosts[index].max_replicas;
+            let (count, max_count) = (old_counts[index] + count, self.hosts[index].max_replicas);
             (count < max_count).then(|| Reverse((((count as u64 + 1) << 32) / max_count as u64, index)))
         };
         let mut candidates = BinaryHeap::from_iter((0..self.hosts.len()).filter_map(|index| build_candidate(index, 0)));
@@ -328,14 +343,22 @@ impl Inventory {
         Ok(host_counts)
     }
 
-    fn list_addresses(&self, host: &Host, count: usize) -> Result<Vec<String>, InventoryError> {
+    fn list_addresses(
+        &self,
+        host: &Host,
+        count: usize,
+        used_addresses: &BTreeSet<String>,
+    ) -> Result<Vec<String>, InventoryError> {
         let (base_port, address) = (host.base_port.unwrap_or(self.base_port), host.get_address());
-        let ports = usize::from(base_port)..usize::from(base_port) + count;
-        if ports.start == 0 || ports.end > 1 << 16 {
+        let address = if address.contains(':') { format!("[{address}]") } else { address.into() };
+        let addresses = (base_port..=u16::MAX).map(|port| format!("{address}:{port}"));
+        let addresses = Vec::from_iter(
+            addresses.filter(|address| !used_addresses.contains(&address.to_ascii_lowercase())).take(count),
+        );
+        if base_port == 0 || addresses.len() < count {
             return Err(InventoryError::Ports { host: host.name.clone(), base_port, count });
         }
-        let address = if address.contains(':') { format!("[{address}]") } else { address.into() };
-        Ok(ports.map(|port| format!("{address}:{port}")).collect())
+        Ok(addresses)
     }
 }
 

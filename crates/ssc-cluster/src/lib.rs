@@ -5,6 +5,7 @@
 
 mod cluster_directory;
 mod error;
+mod growth;
 mod host_directory;
 mod host_process;
 mod initialization;
@@ -16,6 +17,7 @@ mod systemd;
 
 pub use cluster_directory::{ClusterDirectory, DEVELOPER_NAMESPACES, OPERATOR_KEY_FILE};
 pub use error::ClusterError;
+pub use growth::{AddedGroups, StagedKeys};
 pub use host_directory::{HostDirectory, Initialization, deal_host_directories};
 pub use host_process::run_node;
 pub use initialization::{

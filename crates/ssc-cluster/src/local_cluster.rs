@@ -21,6 +21,7 @@ use ssc_types::{Registry, ReplicaId, ReplicaPhase};
 use tokio::task::JoinSet;
 
 use self::launcher::Launcher;
+use crate::host_directory::{is_founding_member, list_key_files};
 use crate::{ClusterDirectory, ClusterError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -98,15 +99,30 @@ impl LocalCluster {
     ) -> Result<Self, ClusterError> {
         raise_descriptor_limit();
         let registry = directory.get_registry().clone();
+        let key_owners = list_key_files(&directory.get_path().join("keys")).unwrap_or_default();
+        let replicas = registry.iter_replicas().map(|(id, _)| id).chain(key_owners);
         let cluster = Self {
             executable: executable.into(),
             directory,
             options,
-            processes: registry.iter_replicas().map(|(id, _)| (id, Mutex::default())).collect(),
+            processes: replicas.map(|id| (id, Mutex::default())).collect(),
             launcher: Launcher::start().map_err(|cause| ClusterError::from_system("start a thread", cause))?,
         };
         cluster.processes.keys().try_for_each(|replica| cluster.restart(*replica))?;
         Ok(cluster)
+    }
+
+    /// Starts the replicas that `ssc cluster grow` has added to the directory.
+    pub fn start_added_replicas(&mut self) -> Result<(), ClusterError> {
+        for id in list_key_files(&self.directory.get_path().join("keys")).unwrap_or_default() {
+            if !self.processes.contains_key(&id)
+                && is_founding_member(self.get_registry(), self.directory.get_path(), id)
+            {
+                self.processes.insert(id, Mutex::default());
+                self.restart(id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the directory of the cluster.

@@ -38,14 +38,18 @@ struct SupervisedReplica {
 pub(crate) fn supervise_replicas(arguments: &NodeArguments) -> Result<(), NodeError> {
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    let directory = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
-    let create_replica = |&id| {
-        let command = build_command(arguments, &directory, id)?;
+    let mut directory = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
+    let create_replica = |directory: &HostDirectory, id| -> Result<_, NodeError> {
+        let command = build_command(arguments, directory, id);
+        let command = command.map_err(|cause| NodeError::from_system("find the own executable", cause))?;
         Ok(SupervisedReplica { id, command, process: None, start_time: Instant::now(), failure_count: 0 })
     };
-    let replicas = directory.get_replicas().iter().map(create_replica).collect::<io::Result<Vec<_>>>();
-    let mut replicas = replicas.map_err(|cause| NodeError::from_system("find the own executable", cause))?;
+    let replicas = directory.get_replicas().iter().map(|id| create_replica(&directory, *id));
+    let mut replicas = replicas.collect::<Result<Vec<_>, _>>()?;
     while signals.pending().next().is_none() {
+        for id in directory.add_new_replicas() {
+            replicas.push(create_replica(&directory, id)?);
+        }
         replicas.iter_mut().for_each(SupervisedReplica::restart_if_due);
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -67,10 +67,11 @@ fn quote_word(word: &str) -> String {
 pub fn write_systemd_units(
     path: &Path,
     inventory: &Inventory,
+    placements: BTreeMap<ReplicaId, crate::Placement>,
     settings: &UnitSettings,
 ) -> Result<Vec<PathBuf>, ClusterError> {
     let mut replicas_by_host = BTreeMap::<&str, Vec<ReplicaId>>::new();
-    for (id, placement) in inventory.place_replicas()? {
+    for (id, placement) in placements {
         replicas_by_host.entry(&inventory.hosts[placement.host_index].name).or_default().push(id);
     }
     let mut units = Vec::new();

@@ -1,5 +1,7 @@
 //! A trusted registry and the verified records that follow it.
 
+mod genesis;
+
 use std::sync::Arc;
 
 use ssc_types::{
@@ -7,6 +9,7 @@ use ssc_types::{
     RegistryChange, RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
 };
 
+pub use self::genesis::Genesis;
 use crate::verify_signature;
 
 /// Why a record does not follow a registry.
@@ -94,12 +97,8 @@ pub fn verify_partial_update(registry: &Registry, signed: &SignedUpdate) -> Resu
         return Err(RecordError::WrongParent { actual: parent_digest, expected: registry.update_digest });
     }
     // The handovers up to a named epoch come first. Otherwise the change would be a no-op in some groups only.
-    for change in changes {
-        if let &(RegistryChange::ReplaceMembers { group, epoch, .. }
-        | RegistryChange::CancelReplacement { group, epoch }
-        | RegistryChange::SetAddress { group, epoch, .. }) = change
-            && registry.get_group(group).is_none_or(|entry| entry.epoch < epoch)
-        {
+    for (group, epoch) in changes.iter().filter_map(RegistryChange::get_required_epoch) {
+        if registry.get_group(group).is_none_or(|entry| entry.epoch < epoch) {
             return Err(RecordError::WrongEpoch(group, epoch));
         }
     }
@@ -164,12 +163,15 @@ pub struct RegistryHistory {
     registry: Arc<Registry>,
     position: Arc<RegistryPosition>,
     records: Arc<Vec<Arc<RegistryRecord>>>,
+    /// By group: its key in `origin`, or else the one with which it was added.
+    first_keys: Arc<Vec<PublicKey>>,
 }
 
 impl From<Arc<Registry>> for RegistryHistory {
     fn from(registry: Arc<Registry>) -> Self {
         let (origin, position) = (registry.clone(), registry.compute_position().into());
-        Self { origin, trusted_handovers: Arc::default(), registry, position, records: Arc::default() }
+        let first_keys = Arc::new(registry.groups.iter().map(|group| group.key).collect());
+        Self { origin, trusted_handovers: Arc::default(), registry, position, records: Arc::default(), first_keys }
     }
 }
 
@@ -221,6 +223,11 @@ impl RegistryHistory {
         recorded.chain(trusted.map(|trusted| &trusted.certificate))
     }
 
+    /// Returns the key at which [`Self::iter_handovers`] starts.
+    pub fn get_first_key(&self, group: GroupId) -> Option<PublicKey> {
+        self.first_keys.get(group.to_index()).copied()
+    }
+
     /// Returns the update that created `version`, if it is among the records.
     pub fn find_update(&self, version: u64) -> Option<&SignedUpdate> {
         self.records.iter().find_map(|record| match &**record {
@@ -256,8 +263,8 @@ impl RegistryHistory {
     /// `certificate` must end the current epoch of `group`.
     fn is_authorized(&self, group: GroupId, certificate: &Certificate) -> bool {
         // An exported registry has lost the updates for the epochs at which it starts.
-        let is_first_after_export =
-            !self.origin.is_genesis() && self.origin.get_scope(group).epoch == certificate.header.epoch;
+        let is_first_after_export = !self.origin.is_genesis()
+            && self.origin.get_group(group).is_some_and(|entry| entry.epoch == certificate.header.epoch);
         let members = &self.registry.groups[group.to_index()].members;
         is_first_after_export
             || self.records.iter().rev().any(|record| authorizes_handover(record, group, members, certificate))
@@ -285,6 +292,8 @@ impl RegistryHistory {
     fn apply_record(&mut self, record: &RegistryRecord) {
         Arc::make_mut(&mut self.registry).apply_record(record);
         self.position = self.registry.compute_position().into();
+        let added_groups = &self.registry.groups[self.first_keys.len()..];
+        Arc::make_mut(&mut self.first_keys).extend(added_groups.iter().map(|group| group.key));
     }
 
     /// Applies a record that [`Self::add_record`] has accepted at this position before, without verifying it again.

@@ -254,3 +254,50 @@ fn every_order_of_the_records_gives_the_same_registry() {
         assert_eq!(copy.get_registry(), expected);
     }
 }
+
+#[test]
+fn genesis_of_an_added_group_has_only_the_handovers_that_its_updates_require() {
+    let (mut fixture, added_group) = (Fixture::new(), GroupId(2));
+    let rotate_key = |fixture: &mut Fixture, group: u16| {
+        let epoch = fixture.history.get_position().get_epoch(GroupId(group));
+        fixture.apply_change(RegistryChange::ReplaceMembers { group: GroupId(group), epoch, replacements: Vec::new() });
+        fixture.hand_over(group);
+    };
+    [0, 1, 0].into_iter().for_each(|group| rotate_key(&mut fixture, group));
+    let (dealt, mut keys) = deal_cluster(&[4], |id| format!("added{id}:1"), [2; 32]);
+    let Group { key, members, .. } = &dealt.groups[0];
+    let build_change =
+        |group, members: &[Member]| RegistryChange::AddGroup { group, key: *key, members: members.into() };
+    for (change, expected_error) in [
+        (build_change(GroupId(3), members), RegistryError::GroupOrder(GroupId(3), 2)),
+        (build_change(added_group, &members[..3]), RegistryError::GroupSize(added_group, 3)),
+        (
+            build_change(added_group, &fixture.genesis.groups[0].members),
+            RegistryError::DuplicateKey(ReplicaId { group: added_group, member: 0 }),
+        ),
+    ] {
+        let registry = fixture.history.get_registry();
+        assert_eq!(RegistryUpdate::new(registry, vec![change]).check_changes(registry), Err(expected_error));
+    }
+    assert!(fixture.history.build_genesis(added_group).is_none());
+    fixture.apply_change(build_change(added_group, members));
+    fixture.shares.push(keys.remove(0).into_iter().map(|keys| keys.group_share).collect());
+    let genesis = fixture.history.build_genesis(added_group).unwrap();
+    assert_eq!(
+        *genesis.get_history().get_position(),
+        RegistryPosition { version: 5, epochs: [(GroupId(0), 1)].into() }
+    );
+    assert_eq!([0, Slot::MAX].map(|slot| genesis.route_slot(slot)), [GroupId(0), GroupId(1)]);
+
+    [2, 1].into_iter().for_each(|group| rotate_key(&mut fixture, group));
+    let mut other = RegistryHistory::from(genesis.clone());
+    other.merge(&fixture.history);
+    assert_eq!(other.get_registry(), fixture.history.get_registry());
+    for history in [other, fixture.history] {
+        assert_eq!(
+            history.build_genesis(added_group).unwrap().get_history().get_records(),
+            genesis.get_history().get_records()
+        );
+        assert_eq!(history.get_first_key(added_group), Some(*key));
+    }
+}

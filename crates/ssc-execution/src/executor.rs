@@ -5,7 +5,7 @@ mod status;
 
 use std::sync::Arc;
 
-use ssc_crypto::{MerkleTree, RegistryHistory};
+use ssc_crypto::{Genesis, MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
 use ssc_types::{Digest, Domain, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec};
@@ -42,8 +42,7 @@ pub fn compute_genesis_header(registry: &Registry, group: GroupId) -> Header {
 
 /// Executes the blocks of one group on its state tree.
 pub struct Executor {
-    /// The genesis registry. Only its slots are current.
-    registry: Arc<Registry>,
+    genesis: Genesis,
     history: RegistryHistory,
     group: GroupId,
     tree: StateTree,
@@ -61,20 +60,21 @@ pub struct Executor {
 
 impl Executor {
     /// Continues from the checkpoint at which `tree` was opened, or from the genesis.
-    pub fn open(registry: Arc<Registry>, group: GroupId, tree: StateTree) -> Result<Self, ExecutionError> {
+    pub fn open(genesis: impl Into<Genesis>, group: GroupId, tree: StateTree) -> Result<Self, ExecutionError> {
+        let genesis = genesis.into();
         let header = match tree.get_checkpoint_annotation() {
             Some(annotation) => decode_record(b"checkpoint annotation", &annotation)?,
-            None => compute_genesis_header(&registry, group),
+            None => compute_genesis_header(&genesis, group),
         };
         assert_eq!(header.height, tree.get_height(), "the tree must be at its checkpoint");
-        let state = GroupState::load(&registry, group, &tree)?;
+        let state = GroupState::load(&genesis, group, &tree)?;
         state.check_protocol_version()?;
         let streams = state.streams.get_snapshot();
         let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
         Ok(Self {
             history: state.history.clone(),
             clock: state.clock,
-            registry,
+            genesis,
             group,
             tree,
             modules: ModuleCache::new()?,
@@ -312,7 +312,7 @@ impl Executor {
     }
 
     fn load_state(&mut self) -> Result<(), ExecutionError> {
-        let state = self.state.insert(GroupState::load(&self.registry, self.group, &self.tree)?);
+        let state = self.state.insert(GroupState::load(&self.genesis, self.group, &self.tree)?);
         self.streams = state.streams.get_snapshot();
         self.clock = state.clock;
         self.history = state.history.clone();

@@ -98,10 +98,12 @@ pub struct GroupState {
 
 impl GroupState {
     /// Rebuilds all structures, in time proportional to the number of invocations and backlogged services.
-    pub fn load(registry: &std::sync::Arc<Registry>, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
+    pub fn load(genesis: &ssc_crypto::Genesis, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
         let key = Table::Counters.build_key(&[]);
         let counters =
             tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
+        let history = self::registry::load_history(genesis, tree)?;
+        let registry = &history.get_registry().clone();
         let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
         let invocations = InvocationTable::load(tree, |key, invocation| {
             let InvocationKey { service_id: caller, invocation_id } = key;
@@ -123,7 +125,7 @@ impl GroupState {
             }
         })?;
         Ok(Self {
-            history: self::registry::load_history(registry, tree)?,
+            history,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
             clock: GroupClock::load(tree, counters.block_time)?,
             counters,

@@ -12,6 +12,7 @@ mod module_store;
 mod moving;
 mod retention;
 mod schema;
+mod slot_usage;
 mod timer_check;
 
 use serde::{Deserialize, Serialize};

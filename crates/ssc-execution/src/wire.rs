@@ -136,6 +136,10 @@ impl Outbox {
         }
     }
 
+    pub fn set_group_count(&mut self, group_count: usize) {
+        self.destinations.resize_with(group_count, Destination::default);
+    }
+
     pub fn begin_block(&mut self, block_digest: &Digest) {
         self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
     }

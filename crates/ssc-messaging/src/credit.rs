@@ -98,6 +98,12 @@ impl Credits {
         }
     }
 
+    /// Divides the budgets among all groups of `registry`. Open calls keep their credits, even beyond a smaller window.
+    pub fn add_groups(&mut self, registry: &Registry) {
+        Self { callee_window: self.callee_window, group_window: self.group_window, .. } = Self::new(registry);
+        self.groups.resize(registry.groups.len(), Usage::default());
+    }
+
     /// Returns how many calls of negligible size `caller` may make to `callee` now.
     pub fn count_available(&self, callee: Callee, caller: u64) -> u64 {
         let group_usage = self.groups[callee.group.to_index()];

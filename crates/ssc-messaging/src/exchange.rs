@@ -37,6 +37,19 @@ struct PeerEntry {
     is_ready: bool,
 }
 
+impl PeerEntry {
+    fn new(registry: &Registry, own_id: ReplicaId, peer: GroupId) -> Self {
+        Self {
+            group: PeerGroup::default(),
+            assignment: Assignment::new(registry, own_id.group, own_id.member, peer),
+            connected_members: MemberSet::default(),
+            deadline: None,
+            is_scheduled: false,
+            is_ready: false,
+        }
+    }
+}
+
 /// Serves and pulls all streams of one replica.
 pub struct StreamExchange {
     own_group: OwnGroup,
@@ -64,16 +77,8 @@ impl StreamExchange {
     pub fn new(registry: Arc<Registry>, id: ReplicaId, mut settings: ExchangeSettings, now: Now) -> Self {
         settings.window_bytes = settings.window_bytes.clamp(1, MAX_WINDOW_BYTES);
         settings.max_slice_bytes = settings.max_slice_bytes.min(MAX_SLICE_MESSAGE_BYTES);
-        let create_entry = |(peer, _)| PeerEntry {
-            group: PeerGroup::default(),
-            assignment: Assignment::new(&registry, id.group, id.member, peer),
-            connected_members: MemberSet::default(),
-            deadline: None,
-            is_scheduled: false,
-            is_ready: false,
-        };
         Self {
-            peers: registry.iter_groups().map(create_entry).collect(),
+            peers: registry.iter_groups().map(|(peer, _)| PeerEntry::new(&registry, id, peer)).collect(),
             own_group: OwnGroup { registry, id: id.group, streams: None },
             own_member: id.member,
             settings,
@@ -107,7 +112,7 @@ impl StreamExchange {
         let context = Context {
             now: self.now,
             peer,
-            is_active: self.is_active,
+            is_active: self.is_active && self.own_group.can_induct_from(peer),
             generation: continuity.generation,
             is_broken: continuity.fault.is_some(),
             settings: &self.settings,
@@ -147,6 +152,11 @@ impl StreamExchange {
     /// Follows a newer registry. The streams from a group that has a new key are pulled again from the certified index.
     pub fn set_registry(&mut self, now: Now, registry: Arc<Registry>) {
         let previous = std::mem::replace(&mut self.own_group.registry, registry.clone());
+        let own_id = ReplicaId { group: self.own_group.id, member: self.own_member };
+        for (peer, _) in registry.iter_groups().skip(self.peers.len()) {
+            self.peers.push(PeerEntry::new(&registry, own_id, peer));
+            self.schedule_peer(peer);
+        }
         for ((id, group), previous) in registry.iter_groups().zip(&previous.groups) {
             if group.epoch != previous.epoch && self.is_peer_group(id) {
                 let (group, mut context, _) = self.begin_event(now, id);
@@ -169,19 +179,22 @@ impl StreamExchange {
     pub fn handle_certified(&mut self, now: Now, certificate: &Certificate, snapshot: Arc<StreamSnapshot>) {
         self.now = now.monotonic;
         let streams = CertifiedStreams::new(&self.own_group.registry, self.own_group.id, certificate, snapshot.clone());
-        if self.own_group.streams.as_ref().is_some_and(|previous| previous.epoch != streams.epoch) {
+        if self.own_group.streams.as_ref().is_some_and(|previous| previous.epoch != streams.epoch)
+            || (self.own_group.streams.is_none() && snapshot.pairs.len() < self.peers.len())
+        {
             self.schedule_all_peers();
         }
         let previous = self.own_group.streams.replace(streams).map(|streams| streams.snapshot);
         if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(previous, &snapshot)) {
             return;
         }
-        for (index, pair) in snapshot.pairs.iter().enumerate() {
-            if previous.as_ref().is_some_and(|previous| Arc::ptr_eq(&previous.pairs[index], pair)) {
+        for (index, pair) in snapshot.pairs.iter().enumerate().take(self.peers.len()) {
+            let previous = previous.as_ref().and_then(|previous| previous.pairs.get(index));
+            if previous.is_some_and(|previous| Arc::ptr_eq(previous, pair)) {
                 continue;
             }
             let (peer, Continuity { generation, fault, .. }) = (GroupId(index as u16), pair.head.continuity);
-            let known = previous.as_ref().map(|previous| previous.get_head(peer).continuity).unwrap_or_default();
+            let known = previous.map(|previous| previous.head.continuity).unwrap_or_default();
             if generation != known.generation {
                 let (group, mut context, _) = self.borrow_peer(peer);
                 group.puller.handle_new_generation(&mut context);

@@ -102,6 +102,11 @@ impl StreamSnapshot {
         self.tree.get_root()
     }
 
+    /// Returns whether the block has streams with `peer`. The methods that take a group need that.
+    pub fn has_group(&self, peer: GroupId) -> bool {
+        peer.to_index() < self.pairs.len()
+    }
+
     /// Returns the head of the stream to `destination`.
     pub fn get_head(&self, destination: GroupId) -> &StreamHead {
         &self.pairs[destination.to_index()].head

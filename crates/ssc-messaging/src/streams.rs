@@ -188,18 +188,24 @@ pub struct Streams {
 impl Streams {
     /// Reads the streams of `own_group` from `state`, between two blocks.
     pub fn load(registry: &Registry, own_group: GroupId, state: &impl StateRead) -> Result<Self, StateError> {
-        let (mut pairs, mut snapshots, mut ack_deadlines) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for (peer, _) in registry.iter_groups() {
+        let (pairs, changed_peers, ack_deadlines, snapshot) = Default::default();
+        let mut streams = Self { own_group, pairs, changed_peers, ack_deadlines, snapshot };
+        streams.add_groups(registry, state).map(|()| streams)
+    }
+
+    /// Reads the streams with the groups that `registry` has gained. Each adds a leaf under the stream root.
+    pub fn add_groups(&mut self, registry: &Registry, state: &impl StateRead) -> Result<(), StateError> {
+        let StreamSnapshot { pairs: snapshots, tree } = Arc::make_mut(&mut self.snapshot);
+        for (peer, _) in registry.iter_groups().skip(self.pairs.len()) {
             let pair = Pair::load(state, peer)?;
-            ack_deadlines.extend(pair.pending_ack.map(|ack| (ack.deadline, peer)));
+            self.ack_deadlines.extend(pair.pending_ack.map(|ack| (ack.deadline, peer)));
             let (outgoing, incoming) = (pair.outgoing.clone(), pair.incoming.clone());
             let head = outgoing.build_head(peer, outgoing.frontier.compute_accumulator(), &incoming);
             snapshots.push(Arc::new(PairSnapshot { head, outgoing, incoming, recent_segments: Vec::new() }));
-            pairs.push(pair);
+            self.pairs.push(pair);
         }
-        let tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());
-        let snapshot = Arc::new(StreamSnapshot { pairs: snapshots, tree });
-        Ok(Self { own_group, pairs, changed_peers: Vec::new(), ack_deadlines, snapshot })
+        *tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());
+        Ok(())
     }
 
     fn mark_changed(&mut self, peer: GroupId) -> &mut Pair {

@@ -154,3 +154,16 @@ fn waiters_get_credit_in_order_unless_their_caller_has_its_share() {
     assert_eq!(waiters.pop_expired(Timestamp(90)).map(|waiter| waiter.caller), Some(4));
     assert_eq!((waiters.pop_expired(Timestamp(90)), waiters.count_waiters(callee)), (None, (1, 1)));
 }
+
+#[test]
+fn open_calls_outlast_the_smaller_windows_of_a_grown_cluster() {
+    let limits = Limits { callee_credit_count: 100, ..Limits::default() };
+    let (mut credits, grown_registry) = (Credits::new(&build_registry(1, limits.clone())), build_registry(4, limits));
+    let (callee, open_count) = (build_callee(1), credits.count_available(build_callee(1), 1));
+    (0..open_count).for_each(|_| credits.acquire_credit(callee, 1, CALL_BYTES));
+    credits.add_groups(&grown_registry);
+    assert_eq!((open_count, credits.count_available(callee, 1)), (80, 0));
+    assert_eq!(credits.count_available(Callee { group: GroupId(3), name_hash: 2 }, 1), 20);
+    (0..open_count).for_each(|_| credits.release_credit(callee, 1, CALL_BYTES));
+    assert_eq!(credits, Credits::new(&grown_registry));
+}

@@ -42,5 +42,5 @@ pub use ports::PortReservation;
 pub use process::{
     disable_core_dumps, exit_with_parent, get_thread_affinity, raise_descriptor_limit, set_thread_affinity,
 };
-pub use registry::{load_or_create_identity, load_replica_history};
+pub use registry::{find_replica_genesis, load_or_create_identity, load_replica_history};
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};

@@ -25,7 +25,7 @@ use crate::memory::size_caches;
 use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::STACK_BYTES;
-use crate::registry::{RegistryFollower, load_replica_history};
+use crate::registry::{RegistryFollower, find_replica_genesis, load_replica_history};
 use crate::threads::ThreadBudget;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
@@ -78,16 +78,13 @@ fn get_cluster_directory(arguments: &NodeArguments) -> &Path {
     arguments.cluster.parent().unwrap_or(Path::new(""))
 }
 
-/// Reads the keys at `key_path`, which must be those of replica `id` in `registry`, the content of `cluster_path`.
+/// Reads the keys at `key_path`, which must be those of replica `id` in `registry`, the genesis of its group.
 pub fn load_replica_keys(
     registry: &Registry,
     cluster_path: &Path,
     id: ReplicaId,
     key_path: &Path,
 ) -> Result<MemberKeys, FileError> {
-    if registry.get_member(id).is_none() {
-        return Err(FileError::new(cluster_path, format_args!("the cluster has no replica {id}")));
-    }
     let keys: MemberKeys = load_secret_file(key_path)?;
     if keys.restore_history(registry.clone(), id).is_none() {
         let cause = format_args!("these are not the keys of replica {id} in {}", cluster_path.display());
@@ -105,7 +102,8 @@ impl NodeArguments {
 
 fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), FileError> {
     let key_path = arguments.get_key_path(id);
-    let (registry, history) = load_replica_history(&arguments.cluster, &key_path)?;
+    let (_, history) = load_replica_history(&arguments.cluster, &key_path)?;
+    let registry = find_replica_genesis(&history, &arguments.cluster, id)?;
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
@@ -225,7 +223,7 @@ fn start_listeners(
         let address = (arguments.metrics_ip, port).into();
         let default_path = || get_cluster_directory(arguments).join("metrics.token");
         let token = BearerToken::load_or_create(&arguments.metrics_token_file.clone().unwrap_or_else(default_path))?;
-        let start = || start_monitoring_server(address, registry.clone(), token.clone(), endpoint.get_waker());
+        let start = || start_monitoring_server(address, Arc::clone(registry), token.clone(), endpoint.get_waker());
         retry_while_held(ErrorKind::AddrInUse, start)
             .map_err(|cause| NodeError::from_system(format!("serve metrics at {address}"), cause))
     };

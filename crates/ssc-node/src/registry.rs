@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use ssc_client::{
     FileError, build_history_path, load_history, load_secret_file, merge_history_file, save_history, save_secret_file,
 };
-use ssc_crypto::{RegistryHistory, SigningKey};
+use ssc_crypto::{Genesis, RegistryHistory, SigningKey};
 use ssc_replica::{MemberKeys, Replica};
 use ssc_transport::{Endpoint, compute_backoff};
 use ssc_types::{Now, PublicKey, Registry, ReplicaId};
@@ -30,6 +30,16 @@ pub fn load_replica_history(
     }
     merge_history_file(&build_history_path(key_path), &mut history)?;
     Ok((genesis, history))
+}
+
+/// Returns the genesis of the group of replica `id`, from the `history` of `cluster_path`.
+pub fn find_replica_genesis(
+    history: &RegistryHistory,
+    cluster_path: &Path,
+    id: ReplicaId,
+) -> Result<Genesis, FileError> {
+    let genesis = history.build_genesis(id.group).filter(|genesis| genesis.get_member(id).is_some());
+    genesis.ok_or_else(|| FileError::new(cluster_path, format_args!("the cluster has no replica {id}")))
 }
 
 /// Returns the public identity key in the key file at `path`. If there is none, creates that of a new member.

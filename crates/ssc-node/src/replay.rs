@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use ssc_client::{FileError, load_registry};
+use ssc_client::{FileError, build_history_path, load_history, merge_history_file};
 use ssc_replica::{KeyOwner, LogReplay, ReplayedBlock};
 use ssc_store::{RecordedWrite, ScratchFileSystem};
 use ssc_types::{ClusterId, GroupId, Header, Height, ReplicaId, ServiceName, codec};
@@ -103,10 +103,12 @@ pub fn replay_data_directory(arguments: &ReplayArguments) -> Result<ReplayReport
 }
 
 fn run_replay(arguments: &ReplayArguments) -> Result<ReplayReport, FileError> {
-    let (registry, replica) = (Arc::new(load_registry(&arguments.cluster)?), arguments.replica);
-    if registry.get_member(replica).is_none() {
-        return Err(FileError::new(&arguments.cluster, format_args!("the cluster has no replica {replica}")));
+    let (replica, (_, mut history)) = (arguments.replica, load_history(&arguments.cluster)?);
+    if history.get_registry().get_group(replica.group).is_none() {
+        let key_path = crate::build_key_path(&arguments.cluster.with_file_name(""), replica);
+        merge_history_file(&build_history_path(&key_path), &mut history)?;
     }
+    let registry = crate::find_replica_genesis(&history, &arguments.cluster, replica)?;
     let default_path = || build_data_path(&arguments.cluster.with_file_name(""), replica);
     let data_path = &arguments.data_dir.clone().unwrap_or_else(default_path);
     check_directory_version(data_path).map_err(|error| FileError::new(data_path, error))?;

@@ -1,20 +1,19 @@
 //! The identity of a replica and its local settings, none of which affects a header.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_consensus::ConsensusSettings;
 use ssc_messaging::ExchangeSettings;
 use ssc_store::{LogSettings, SyncSettings, TreeSettings};
-use ssc_types::{Group, Registry, ReplicaId};
+use ssc_types::{Group, ReplicaId};
 
 use crate::member_keys::MemberKeys;
 
 /// All that a replica needs beside its data directory.
 #[derive(Clone)]
 pub struct ReplicaConfig {
-    /// The cluster.
-    pub registry: Arc<Registry>,
+    /// The cluster, as it was when the own group started.
+    pub registry: ssc_crypto::Genesis,
     /// This replica.
     pub id: ReplicaId,
     /// Its secret keys.

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use ssc_crypto::Genesis;
 use ssc_execution::{ExecutionError, Executor, KeyOwner, find_key_owner};
 use ssc_store::{FileSystem, LogSettings, RecordedWrite, StateTree, TreeSettings};
-use ssc_types::{GroupId, Header, Height, Registry, ReplicaId};
+use ssc_types::{GroupId, Header, Height, ReplicaId};
 
 use crate::block_log::BlockLog;
 use crate::error::ReplicaError;
@@ -21,7 +22,7 @@ pub struct ReplayedBlock {
 
 /// The execution of a log from its checkpoint.
 pub struct LogReplay {
-    registry: Arc<Registry>,
+    registry: Genesis,
     group: GroupId,
     log: BlockLog,
     executor: Executor,
@@ -30,11 +31,7 @@ pub struct LogReplay {
 
 impl LogReplay {
     /// Opens the data directory of `replica`. It writes to `file_system`, which should therefore be a copy.
-    pub fn open(
-        file_system: Arc<dyn FileSystem>,
-        registry: Arc<Registry>,
-        replica: ReplicaId,
-    ) -> Result<Self, ReplicaError> {
+    pub fn open(file_system: Arc<dyn FileSystem>, registry: Genesis, replica: ReplicaId) -> Result<Self, ReplicaError> {
         let mut tree = StateTree::open(file_system.clone(), TreeSettings::default(), &registry.limits)?;
         if let Some(error) = tree.get_open_error() {
             return Err(ReplicaError::DamagedCheckpoint(error.to_string()));

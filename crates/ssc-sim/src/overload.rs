@@ -101,7 +101,7 @@ impl Simulation {
         let create_process = |((id, _), keys): ((ReplicaId, _), _)| {
             Process::initialize(
                 ReplicaConfig {
-                    registry: registry.clone(),
+                    registry: registry.clone().into(),
                     id,
                     keys: MemberKeys::from(keys),
                     settings: settings.clone(),

@@ -129,7 +129,7 @@ impl Scenario {
                 });
                 let id = ReplicaId { group, member: member as u8 };
                 let config = ReplicaConfig {
-                    registry: self.registry.clone(),
+                    registry: self.registry.clone().into(),
                     id,
                     keys: keys.into(),
                     settings: settings.clone(),

@@ -234,7 +234,10 @@ impl Connection {
                     let registry = context.history.get_registry();
                     let fingerprint = context.identity.map(|_| context.execution_fingerprint);
                     let (replica, mut position) = decode_hello(registry.cluster, fingerprint, &hello)?;
-                    position.epochs.retain(|group, _| registry.get_group(*group).is_some());
+                    // A newer version may have added groups.
+                    let is_newer = position.version > registry.version;
+                    let group_count = if is_newer { ssc_types::MAX_GROUP_COUNT } else { registry.groups.len() };
+                    position.epochs.retain(|group, _| group.to_index() < group_count);
                     let claim = Claim { replica, proved_key: get_proved_key(session) };
                     self.hello = Some((claim, RecordCursor { position, index: 0, invalid_record_count: 0 }));
                     let Some(remote) = self.authenticate(context)? else { continue };

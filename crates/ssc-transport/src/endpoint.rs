@@ -81,15 +81,17 @@ pub struct Endpoint {
 impl Endpoint {
     /// Creates the endpoint of the replica `identity`, or of a client if it is `None`.
     pub fn new(
-        registry: Arc<Registry>,
+        history: impl Into<ssc_crypto::RegistryHistory>,
         identity: Option<(ReplicaId, &SigningKey)>,
         settings: EndpointSettings,
     ) -> Result<Self, TransportError> {
         let (local_replica, key) = identity.unzip();
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let history = history.into();
+        let registry = history.get_registry().clone();
         let context = Context {
-            history: registry.clone().into(),
+            history,
             identity: identity.map(|(id, key)| (id, key.get_public_key())),
             execution_fingerprint: settings.execution_fingerprint,
             probes: Vec::new(),

@@ -284,6 +284,12 @@ pub enum Inspection {
     DescribeMove(u64),
     /// Returns the next [`crate::Route`]s of the group to any key, from the one that contains this hash.
     ListRoutes(u64),
+    /// Returns the first key of this group in hexadecimal, or null, to any key. A client that was sent there asks for it.
+    GetFirstGroupKey(crate::GroupId),
+    /// Returns the [`crate::MoveStatus`] of each unfinished move out of the group, to any key.
+    ListMoves,
+    /// Returns a [`crate::SlotUsagePage`] to an operator, from this name on.
+    MeasureSlots(Option<ServiceName>),
 }
 
 impl Inspection {
@@ -293,7 +299,13 @@ impl Inspection {
             Self::DescribeService(service) | Self::ReadModule(service, _) | Self::ReadSnapshot { service, .. } => {
                 Some(service)
             }
-            Self::ListServices { .. } | Self::ListModules(_) | Self::DescribeMove(_) | Self::ListRoutes(_) => None,
+            Self::ListServices { .. }
+            | Self::ListModules(_)
+            | Self::DescribeMove(_)
+            | Self::ListRoutes(_)
+            | Self::GetFirstGroupKey(_)
+            | Self::ListMoves
+            | Self::MeasureSlots(_) => None,
         }
     }
 }

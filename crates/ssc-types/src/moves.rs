@@ -84,3 +84,21 @@ impl MoveStatus {
         matches!(self.phase, MovePhase::Finished | MovePhase::Failed(_))
     }
 }
+
+/// The services of one slot in one group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotUsage {
+    /// Their number.
+    pub service_count: u64,
+    /// The size of their storage and events.
+    pub bytes: u64,
+}
+
+/// The reply to [`crate::Inspection::MeasureSlots`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotUsagePage {
+    /// The sums over the services of this page. Other pages can have the same slots.
+    pub slots: std::collections::BTreeMap<Slot, SlotUsage>,
+    /// The first name of the next page.
+    pub next: Option<ServiceName>,
+}

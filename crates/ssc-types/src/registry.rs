@@ -76,7 +76,8 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
-    /// The group hosts the slots from this one up to the `first_slot` of the next group.
+    /// The group starts with the slots from this one up to the `first_slot` of the next group. A group that was added
+    /// to a running cluster starts with none, and has 0 here.
     pub first_slot: Slot,
     /// The membership epoch.
     pub epoch: Epoch,
@@ -89,6 +90,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// Returns a group in its first epoch. It has no slots, unless it is group 0.
+    pub fn new(key: PublicKey, members: Vec<Member>) -> Self {
+        Self { first_slot: 0, epoch: 0, key, members, next_members: None }
+    }
+
     /// Returns f, the number of faulty members that the group tolerates.
     pub fn get_fault_tolerance(&self) -> usize {
         (self.members.len() - 1) / 3
@@ -162,8 +168,11 @@ pub enum RegistryError {
     #[error("group {0} has {1} members; expected one of {GROUP_SIZES:?}")]
     GroupSize(GroupId, usize),
     /// The slot ranges do not cover all slots in order.
-    #[error("group {0} has first_slot {1}; expected 0 for group 0 and increasing values after it")]
+    #[error("group {0} has first_slot {1}; expected 0 for group 0, then increasing values, then 0 for added groups")]
     SlotOrder(GroupId, Slot),
+    /// A change does not add the next group.
+    #[error("group {0} cannot be added; expected group {1}")]
+    GroupOrder(GroupId, usize),
     /// Two members share a key.
     #[error("replica {0} has the same key as another replica")]
     DuplicateKey(ReplicaId),
@@ -258,12 +267,13 @@ impl Registry {
             return Err(RegistryError::Namespace(namespace.clone()));
         }
         self.limits.validate()?;
-        let mut previous_slot = None;
+        let (mut previous_slot, last_index) = (None, self.groups.iter().rposition(|group| group.first_slot > 0));
         for (id, group) in self.iter_groups() {
             if !GROUP_SIZES.contains(&group.members.len()) {
                 return Err(RegistryError::GroupSize(id, group.members.len()));
             }
-            if !previous_slot.map_or(group.first_slot == 0, |slot| group.first_slot > slot) {
+            let is_ordered = previous_slot.map_or(group.first_slot == 0, |slot| group.first_slot > slot);
+            if !is_ordered && Some(id.to_index()) <= last_index {
                 return Err(RegistryError::SlotOrder(id, group.first_slot));
             }
             previous_slot = Some(group.first_slot);
@@ -288,7 +298,12 @@ impl Registry {
 
     /// Returns the group that hosts the services of `slot` until they move.
     pub fn route_slot(&self, slot: Slot) -> GroupId {
-        GroupId(self.groups.partition_point(|group| group.first_slot <= slot) as u16 - 1)
+        GroupId(self.groups[1..].partition_point(|group| (1..=slot).contains(&group.first_slot)) as u16)
+    }
+
+    /// Returns whether a group was added to this cluster, or to the one that it restores.
+    pub fn has_added_groups(&self) -> bool {
+        self.route_slot(Slot::MAX).to_index() + 1 < self.groups.len()
     }
 
     /// Returns the group `id`, if it exists.

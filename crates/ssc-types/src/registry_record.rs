@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certificate, ClusterId, Digest, Domain, Epoch, Group, GroupId, Handover, Member, MemberIndex, Operators, PublicKey,
-    Purpose, Registry, RegistryError, Scope, Signature, Statement,
+    Certificate, ClusterId, Digest, Domain, Epoch, GROUP_SIZES, Group, GroupId, Handover, MAX_GROUP_COUNT, Member,
+    MemberIndex, Operators, PublicKey, Purpose, Registry, RegistryError, Scope, Signature, Statement,
 };
 
 /// The maximum size of an encoded [`RegistryRecord`].
@@ -86,6 +86,15 @@ pub enum RegistryChange {
         /// All backup keys.
         keys: Vec<PublicKey>,
     },
+    /// Adds a group that hosts no name until a move brings it one.
+    AddGroup {
+        /// The number of groups before it.
+        group: GroupId,
+        /// The key of its first epoch.
+        key: PublicKey,
+        /// The members of that epoch.
+        members: Vec<Member>,
+    },
 }
 
 impl RegistryChange {
@@ -95,7 +104,18 @@ impl RegistryChange {
             Self::SetNamespace { keys, .. } | Self::SetMonitors { keys } | Self::SetBackupKeys { keys } => keys.clone(),
             Self::SetOperators(operators) => operators.keys.iter().copied().collect(),
             Self::ReplaceMembers { replacements, .. } => replacements.iter().map(|entry| entry.member.key).collect(),
+            Self::AddGroup { key, members, .. } => members.iter().map(|member| member.key).chain([*key]).collect(),
             _ => Vec::new(),
+        }
+    }
+
+    /// Returns the epoch that a group must have reached before the change applies.
+    pub fn get_required_epoch(&self) -> Option<(GroupId, Epoch)> {
+        match *self {
+            Self::ReplaceMembers { group, epoch, .. }
+            | Self::CancelReplacement { group, epoch }
+            | Self::SetAddress { group, epoch, .. } => Some((group, epoch)),
+            _ => None,
         }
     }
 }
@@ -209,6 +229,14 @@ impl RegistryUpdate {
         peer_lists.flatten().copied()
     }
 
+    /// Returns the first group that the update adds.
+    pub fn find_added_group(&self) -> Option<GroupId> {
+        self.changes.iter().find_map(|change| match *change {
+            RegistryChange::AddGroup { group, .. } => Some(group),
+            _ => None,
+        })
+    }
+
     /// Returns the protocol version that the update activates.
     pub fn find_activated_version(&self) -> Option<u32> {
         self.changes.iter().rev().find_map(|change| match change {
@@ -272,6 +300,18 @@ impl Registry {
                 if let Some(peer) = peers.iter().find(is_invalid) {
                     return Err(RegistryError::UnknownStream(*group, *peer));
                 }
+            }
+            RegistryChange::AddGroup { group, key, members } => {
+                if group.to_index() != self.groups.len() {
+                    return Err(RegistryError::GroupOrder(*group, self.groups.len()));
+                }
+                if self.groups.len() == MAX_GROUP_COUNT {
+                    return Err(RegistryError::GroupCount(MAX_GROUP_COUNT + 1));
+                }
+                if !GROUP_SIZES.contains(&members.len()) {
+                    return Err(RegistryError::GroupSize(*group, members.len()));
+                }
+                self.groups.push(Group::new(*key, members.clone()));
             }
             RegistryChange::SetMonitors { keys } => self.monitors.clone_from(keys),
             RegistryChange::SetBackupKeys { keys } => self.backup_keys.clone_from(keys),

@@ -289,32 +289,6 @@ function decodeFloat16(bits) {
   return sign * (exponent === 0 ? fraction * 2 ** -24 : (1024 + fraction) * 2 ** (exponent - 25));
 }
 
-// src/clock.ts
-var MAX_CORRECTION_AGE_MS = 1e4;
-var MIN_CORRECTION_MS = 1e3;
-var ClientClock = class {
-  corrections = /* @__PURE__ */ new Map();
-  /** The offset of the groups that have certified none. */
-  newestOffsetMs = 0;
-  /** Returns the local time with the correction of `group`, or else with the newest one. */
-  readCorrectedTimeMs(group) {
-    return Date.now() + this.getCorrection(group).offsetMs;
-  }
-  isCorrectionStale(group) {
-    const { offsetMs, localTimeMs } = this.getCorrection(group);
-    return offsetMs !== 0 && Math.abs(Date.now() - localTimeMs) > MAX_CORRECTION_AGE_MS;
-  }
-  setCorrection(group, certifiedTimeMs) {
-    const localTimeMs = Date.now();
-    const offsetMs = certifiedTimeMs - localTimeMs;
-    this.newestOffsetMs = Math.abs(offsetMs) < MIN_CORRECTION_MS ? 0 : offsetMs;
-    this.corrections.set(group, { offsetMs: this.newestOffsetMs, localTimeMs });
-  }
-  getCorrection(group) {
-    return this.corrections.get(group) ?? { offsetMs: this.newestOffsetMs, localTimeMs: 0 };
-  }
-};
-
 // src/errors.ts
 var RejectedError = class extends Error {
   constructor(reason, message) {
@@ -426,6 +400,46 @@ function isRefusal(error) {
   return error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status);
 }
 
+// src/keys.ts
+var PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420");
+var SigningKey = class _SigningKey {
+  constructor(keyPair, publicKey2) {
+    this.keyPair = keyPair;
+    this.publicKey = publicKey2;
+  }
+  keyPair;
+  publicKey;
+  static async generateKey() {
+    return _SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  }
+  static async fromKeyPair(keyPair) {
+    return new _SigningKey(keyPair, new Uint8Array(await crypto.subtle.exportKey("raw", keyPair.publicKey)));
+  }
+  /** `seed` is the 32 bytes of `secret_key` in a key file. */
+  static async fromSeed(seed) {
+    if (seed.length !== 32) throw new RangeError(`the seed has ${seed.length} bytes; expected 32`);
+    const importSecret = (isExtractable) => crypto.subtle.importKey("pkcs8", joinBytes([PKCS8_PREFIX, seed]), "Ed25519", isExtractable, ["sign"]);
+    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importSecret(true));
+    const publicKey2 = await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]);
+    return _SigningKey.fromKeyPair({ publicKey: publicKey2, privateKey: await importSecret(false) });
+  }
+  async signStatement(statement) {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.keyPair.privateKey, joinBytes([statement])));
+  }
+};
+function validateClusterKeys(keys) {
+  decodeHex(keys.cluster, 16);
+  if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
+  if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
+  const lastIndexWithSlots = keys.groups.findLastIndex((group) => group.first_slot !== 0);
+  for (const [index, group] of keys.groups.entries()) {
+    decodeHex(group.key, 32);
+    if (index <= lastIndexWithSlots && !(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
+      throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
+    }
+  }
+}
+
 // src/statement.ts
 var Domain = {
   MerkleNode: 1,
@@ -455,6 +469,151 @@ function buildStatement(keys, purpose, group, epoch, digest) {
   scope.setUint32(2, epoch, true);
   return joinBytes([[4], encodeText("ssc1"), [purpose], decodeHex(keys.cluster), new Uint8Array(scope.buffer), digest]);
 }
+
+// src/delegation.ts
+function encodeTerms({ account, device, scope, is_read_only, expiry_ms }) {
+  if (!isServicePrefix(scope)) {
+    throw new RangeError(`invalid scope ${JSON.stringify(scope)}: expected a namespace or namespace/path`);
+  }
+  const keys = [decodeHex(account, 32), decodeHex(device, 32)];
+  return joinBytes([...keys, prefixLength(encodeText(scope)), [Number(is_read_only)], encodeUint(expiry_ms)]);
+}
+function encodeDelegation(delegation) {
+  return joinBytes([encodeTerms(delegation), decodeHex(delegation.signature, 64)]);
+}
+
+// src/request.ts
+var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8 };
+var MAX_ARGUMENT_BYTES = 1 << 20;
+var MAX_IDEMPOTENCY_KEY_BYTES = 128;
+async function computeNameHash(service) {
+  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
+}
+function routeHash(keys, hash) {
+  return keys.groups.findLastIndex((group, index) => index === 0 || group?.first_slot > 0 && group.first_slot <= hash >> 48n);
+}
+function encodeCall(kind, service, method, argument) {
+  if (!isServicePrefix(service) || !service.includes("/")) {
+    throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
+  }
+  if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
+  if (argument.length > MAX_ARGUMENT_BYTES) {
+    throw new RangeError(`the argument has ${argument.length} bytes; the limit is ${MAX_ARGUMENT_BYTES} bytes`);
+  }
+  return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
+}
+function encodeSubscription(service, argument, startIndex) {
+  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
+  return joinBytes([call, encodeOption(startIndex, encodeUint)]);
+}
+function encodeOption(value, encodeValue) {
+  return joinBytes(value === void 0 ? [[0]] : [[1], encodeValue(value)]);
+}
+function encodeIdempotencyKey(key) {
+  const bytes2 = encodeText(key);
+  if (bytes2.length === 0 || bytes2.length > MAX_IDEMPOTENCY_KEY_BYTES) {
+    throw new RangeError(`the idempotency key has ${bytes2.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
+  }
+  return prefixLength(bytes2);
+}
+function encodeOptions({ delegation, idempotencyKey }) {
+  if (delegation === void 0 && idempotencyKey === void 0) return void 0;
+  return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
+}
+async function prepareRequest(keys, group, authentication, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
+  const { signer, delegation } = authentication ?? {};
+  expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
+  const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
+  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
+  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
+  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
+  const trailer = encodeOption(
+    signer,
+    ({ publicKey: publicKey2 }) => joinBytes([publicKey2, signature, encodeOption(options, (bytes2) => bytes2)])
+  );
+  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
+}
+
+// src/added_groups.ts
+var GET_FIRST_GROUP_KEY = 7;
+var AddedGroups = class {
+  constructor(keys, gateways, clock) {
+    this.keys = keys;
+    this.gateways = gateways;
+    this.clock = clock;
+    this.exportedCount = keys.groups.length;
+  }
+  keys;
+  gateways;
+  clock;
+  exportedCount;
+  entries = /* @__PURE__ */ new Map();
+  /**
+   * Adds `group` to the keys, as `certifier` knows it. Returns `false` if `certifier` does not answer.
+   *
+   * @throws VerificationError if another group has certified another key.
+   */
+  async learnGroup(group, certifier, signal) {
+    if (group < this.exportedCount || this.entries.get(group)?.certifiers.has(certifier)) return true;
+    const key = await this.fetchFirstKey(group, certifier, signal).catch(() => void 0);
+    if (typeof key !== "string") return false;
+    const entry = this.entries.get(group) ?? { firstKey: key, certifiers: /* @__PURE__ */ new Set() };
+    if (entry.firstKey !== key) {
+      throw new VerificationError(`groups ${[...entry.certifiers, certifier].join(", ")} disagree about the key of group ${group}`);
+    }
+    entry.certifiers.add(certifier);
+    this.entries.set(group, entry);
+    this.keys.groups[group] ??= { first_slot: 0, epoch: 0, key };
+    return true;
+  }
+  /** As `learnGroup`, for a request that another client has prepared. Any exported group may have sent that client there. */
+  async learnStoredGroup(group, signal) {
+    if (group < this.exportedCount) return true;
+    const results = Array.from({ length: this.exportedCount }, (_, certifier) => this.learnGroup(group, certifier, signal));
+    return (await Promise.all(results)).every(Boolean);
+  }
+  async fetchFirstKey(group, certifier, signal) {
+    const signer = await SigningKey.generateKey();
+    const action = joinBytes([[ActionKind.Inspect, GET_FIRST_GROUP_KEY], encodeUint(group)]);
+    const prepareRead = () => {
+      const expiryMs = Math.floor(this.clock.readCorrectedTimeMs(certifier) + this.keys.max_request_lifetime_ms / 2);
+      return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
+    };
+    for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
+      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { signal, prepareRead });
+      if (outcome.kind === "replied") return decodeCbor(outcome.value);
+      this.clock.setCorrection(certifier, outcome.timeMs);
+    }
+    return void 0;
+  }
+};
+
+// src/clock.ts
+var MAX_CORRECTION_AGE_MS = 1e4;
+var MIN_CORRECTION_MS = 1e3;
+var ClientClock = class {
+  corrections = /* @__PURE__ */ new Map();
+  /** The offset of the groups that have certified none. */
+  newestOffsetMs = 0;
+  /** Returns the local time with the correction of `group`, or else with the newest one. */
+  readCorrectedTimeMs(group) {
+    return Date.now() + this.getCorrection(group).offsetMs;
+  }
+  isCorrectionStale(group) {
+    const { offsetMs, localTimeMs } = this.getCorrection(group);
+    return offsetMs !== 0 && Math.abs(Date.now() - localTimeMs) > MAX_CORRECTION_AGE_MS;
+  }
+  setCorrection(group, certifiedTimeMs) {
+    const localTimeMs = Date.now();
+    const offsetMs = certifiedTimeMs - localTimeMs;
+    this.newestOffsetMs = Math.abs(offsetMs) < MIN_CORRECTION_MS ? 0 : offsetMs;
+    this.corrections.set(group, { offsetMs: this.newestOffsetMs, localTimeMs });
+  }
+  getCorrection(group) {
+    return this.corrections.get(group) ?? { offsetMs: this.newestOffsetMs, localTimeMs: 0 };
+  }
+};
 
 // src/transport.ts
 var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
@@ -765,110 +924,6 @@ var Gateways = class {
   }
 };
 
-// src/keys.ts
-var PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420");
-var SigningKey = class _SigningKey {
-  constructor(keyPair, publicKey2) {
-    this.keyPair = keyPair;
-    this.publicKey = publicKey2;
-  }
-  keyPair;
-  publicKey;
-  static async generateKey() {
-    return _SigningKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
-  }
-  static async fromKeyPair(keyPair) {
-    return new _SigningKey(keyPair, new Uint8Array(await crypto.subtle.exportKey("raw", keyPair.publicKey)));
-  }
-  /** `seed` is the 32 bytes of `secret_key` in a key file. */
-  static async fromSeed(seed) {
-    if (seed.length !== 32) throw new RangeError(`the seed has ${seed.length} bytes; expected 32`);
-    const importSecret = (isExtractable) => crypto.subtle.importKey("pkcs8", joinBytes([PKCS8_PREFIX, seed]), "Ed25519", isExtractable, ["sign"]);
-    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importSecret(true));
-    const publicKey2 = await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]);
-    return _SigningKey.fromKeyPair({ publicKey: publicKey2, privateKey: await importSecret(false) });
-  }
-  async signStatement(statement) {
-    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.keyPair.privateKey, joinBytes([statement])));
-  }
-};
-function validateClusterKeys(keys) {
-  decodeHex(keys.cluster, 16);
-  if (!(keys.max_request_lifetime_ms > 0)) throw new RangeError("max_request_lifetime_ms must be positive");
-  if (keys.groups[0]?.first_slot !== 0) throw new RangeError("the first group must have first_slot 0");
-  for (const [index, group] of keys.groups.entries()) {
-    decodeHex(group.key, 32);
-    if (!(group.first_slot > (keys.groups[index - 1]?.first_slot ?? -1))) {
-      throw new RangeError(`group ${index} has first_slot ${group.first_slot}; expected increasing values`);
-    }
-  }
-}
-
-// src/delegation.ts
-function encodeTerms({ account, device, scope, is_read_only, expiry_ms }) {
-  if (!isServicePrefix(scope)) {
-    throw new RangeError(`invalid scope ${JSON.stringify(scope)}: expected a namespace or namespace/path`);
-  }
-  const keys = [decodeHex(account, 32), decodeHex(device, 32)];
-  return joinBytes([...keys, prefixLength(encodeText(scope)), [Number(is_read_only)], encodeUint(expiry_ms)]);
-}
-function encodeDelegation(delegation) {
-  return joinBytes([encodeTerms(delegation), decodeHex(delegation.signature, 64)]);
-}
-
-// src/request.ts
-var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6 };
-var MAX_ARGUMENT_BYTES = 1 << 20;
-var MAX_IDEMPOTENCY_KEY_BYTES = 128;
-async function computeNameHash(service) {
-  return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
-}
-function routeHash(keys, hash) {
-  return keys.groups.findLastIndex((group) => group.first_slot <= hash >> 48n);
-}
-function encodeCall(kind, service, method, argument) {
-  if (!isServicePrefix(service) || !service.includes("/")) {
-    throw new RangeError(`invalid service name ${JSON.stringify(service)}: expected namespace/path in lower case`);
-  }
-  if (!/^\w{1,64}$/.test(method)) throw new RangeError(`invalid method name ${JSON.stringify(method)}`);
-  if (argument.length > MAX_ARGUMENT_BYTES) {
-    throw new RangeError(`the argument has ${argument.length} bytes; the limit is ${MAX_ARGUMENT_BYTES} bytes`);
-  }
-  return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
-}
-function encodeSubscription(service, argument, startIndex) {
-  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
-  return joinBytes([call, encodeOption(startIndex, encodeUint)]);
-}
-function encodeOption(value, encodeValue) {
-  return joinBytes(value === void 0 ? [[0]] : [[1], encodeValue(value)]);
-}
-function encodeIdempotencyKey(key) {
-  const bytes2 = encodeText(key);
-  if (bytes2.length === 0 || bytes2.length > MAX_IDEMPOTENCY_KEY_BYTES) {
-    throw new RangeError(`the idempotency key has ${bytes2.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
-  }
-  return prefixLength(bytes2);
-}
-function encodeOptions({ delegation, idempotencyKey }) {
-  if (delegation === void 0 && idempotencyKey === void 0) return void 0;
-  return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
-}
-async function prepareRequest(keys, group, authentication, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
-  const { signer, delegation } = authentication ?? {};
-  expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
-  const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
-  const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
-  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
-  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
-  const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
-  const trailer = encodeOption(
-    signer,
-    ({ publicKey: publicKey2 }) => joinBytes([publicKey2, signature, encodeOption(options, (bytes2) => bytes2)])
-  );
-  return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
-}
-
 // src/routes.ts
 var MAX_ROUTE_COUNT = 1024;
 var IMMEDIATE_HOP_COUNT = 3;
@@ -1079,6 +1134,9 @@ var MIN_REFERENCE_BYTES = 16 + 1 + 32;
 var Client = class {
   gateways;
   routes;
+  addedGroups;
+  /** The requests that this client has routed, so that it trusts the keys of their groups. */
+  ownRequests = /* @__PURE__ */ new WeakSet();
   clock = new ClientClock();
   options;
   constructor(options) {
@@ -1092,6 +1150,7 @@ var Client = class {
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
+    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
   }
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs() {
@@ -1127,14 +1186,16 @@ var Client = class {
   }
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request, options = {}) {
+    await this.learnRequestGroup(request, options.signal);
     const response = await this.gateways.sendRequest(request, { signal: options.signal });
     this.correctClock(response);
-    if (response.outcome.kind === "moved") this.routes.learnRoute(response.outcome.route);
+    await this.learnRoute(response.outcome, options.signal);
     return response.outcome;
   }
   /** Returns the certified status of an earlier update of the same account, without running it. */
   async lookup(request, options = {}) {
     const action = joinBytes([[ActionKind.Lookup], request.reference]);
+    await this.learnRequestGroup(request, options.signal);
     try {
       return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
     } catch (error) {
@@ -1154,7 +1215,7 @@ var Client = class {
     const group = await this.routes.routeService(service);
     return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
   }
-  signOperation({ group, action, isSigned, idempotencyKey }) {
+  async signOperation({ group, action, isSigned, idempotencyKey }) {
     const { clusterKeys, signer, delegation, requestLifetimeMs = 3e4 } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
@@ -1163,7 +1224,9 @@ var Client = class {
     }
     const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : void 0;
-    return prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    this.ownRequests.add(request);
+    return request;
   }
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
   async runOperation(operation, { signal, onPrepared }) {
@@ -1196,11 +1259,26 @@ var Client = class {
       await onPrepared?.(request);
       const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
       if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
-      this.routes.learnRoute(response.outcome.route);
+      if (!await this.learnRoute(response.outcome, signal)) return response;
       operation.group = response.outcome.route.group;
       await waitForDelay(computeHopDelayMs(hopCount), signal);
       if (signal?.aborted || performance.now() >= deadlineMs) return response;
     }
+  }
+  /** Returns whether `outcome` has a route that the client can follow. */
+  async learnRoute(outcome, signal) {
+    if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal)) return false;
+    this.routes.learnRoute(outcome.route);
+    return true;
+  }
+  async learnRequestGroup(request, signal) {
+    if (this.ownRequests.has(request)) return;
+    try {
+      if (await this.addedGroups.learnStoredGroup(request.group, signal)) return;
+    } catch (error) {
+      throw new UnknownOutcomeError(request, error);
+    }
+    throw new UnknownOutcomeError(request, new Error(`not all groups certify the key of group ${request.group}`));
   }
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
   async refreshCorrection(group, signal) {

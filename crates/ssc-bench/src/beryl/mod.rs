@@ -55,12 +55,12 @@ impl Deployment {
             .map(|service| population.format_service_name(name_prefix, service).parse())
             .collect::<Result<Vec<ServiceName>, _>>()?;
         Ok(Self {
+            service_groups: names.iter().map(|name| client.route_service(name)).collect(),
             client,
             user_keys: UserKeys::new(&administrator, population.users),
             administrator,
             population,
             name_prefix: name_prefix.into(),
-            service_groups: names.iter().map(|name| registry.route_service(name)).collect(),
             names,
             group_count: registry.groups.len(),
         })

@@ -72,7 +72,7 @@ pub async fn deploy_call_services(
 
 /// Returns the callee and the sources. They are named like a room and its profiles, whose calls a room authorizes.
 fn choose_names(deployment: &Deployment, seed: impl Serialize) -> (ServiceName, Vec<ServiceName>) {
-    let registry = deployment.client.get_registry();
+    let (client, registry) = (&deployment.client, deployment.client.get_registry());
     let hot_group = deployment.service_groups[deployment.population.get_services(ServiceType::Room).start as usize];
     let build_name = |service_type: ServiceType, prefix: &str, rank| -> ServiceName {
         service_type.format_name(prefix, rank).parse().expect("the segments are valid")
@@ -82,11 +82,11 @@ fn choose_names(deployment: &Deployment, seed: impl Serialize) -> (ServiceName, 
         let characters = digest.as_bytes()[..5].iter().filter_map(|byte| char::from_digit(u32::from(*byte) % 36, 36));
         format!("{NAMESPACE}/{}", characters.collect::<String>())
     });
-    let prefix = prefixes.find(|prefix| registry.route_service(&build_name(ServiceType::Room, prefix, 0)) == hot_group);
+    let prefix = prefixes.find(|prefix| client.route_service(&build_name(ServiceType::Room, prefix, 0)) == hot_group);
     let prefix = prefix.expect("the hot group has a slot");
     let find_source = |group: GroupId| {
         let mut names = (0..1 << 20).map(|rank| build_name(ServiceType::Profile, &prefix, rank));
-        names.find(|name| registry.route_service(name) == group)
+        names.find(|name| client.route_service(name) == group)
     };
     let groups = registry.iter_groups().map(|(group, _)| group);
     let sources = groups.filter(|group| *group != hot_group || registry.groups.len() == 1).filter_map(find_source);

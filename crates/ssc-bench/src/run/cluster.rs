@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ssc_client::{load_registry, load_signing_key};
+use ssc_client::{Client, ClientSettings, load_history, load_signing_key};
 use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_crypto::SigningKey;
 use ssc_types::{GroupId, Limits, Registry, ReplicaId, ServiceName};
@@ -44,7 +44,7 @@ impl Cluster {
         let (registry, administrator, local) = match &arguments.cluster {
             Some(path) => {
                 let (registry, administrator) = load_cluster(path, arguments)?;
-                (Arc::new(registry), administrator, None)
+                (registry, administrator, None)
             }
             None => {
                 let (cluster, directory) = start_local_cluster(arguments, workload)?;
@@ -139,8 +139,12 @@ impl Cluster {
     }
 }
 
-fn load_cluster(path: &Path, arguments: &BenchArguments) -> Result<(Registry, SigningKey)> {
-    let registry = load_registry(path)?;
+fn load_cluster(path: &Path, arguments: &BenchArguments) -> Result<(Arc<Registry>, SigningKey)> {
+    // The cluster may have gained groups since its file was written.
+    let (registry, history) = load_history(path)?;
+    let client = Client::new(registry, ClientSettings { max_thread_count: 1, ..ClientSettings::default() })?;
+    client.merge_history(&history);
+    let registry = tokio::runtime::Builder::new_current_thread().build()?.block_on(client.fetch_registry());
     let key_path = arguments.key.clone().unwrap_or_else(|| path.with_file_name("developer.key"));
     let key = load_signing_key(&key_path).context("cannot load the key that deploys Beryl; name it with --key")?;
     ensure!(

@@ -81,7 +81,7 @@ impl Generator {
         initial_state: Vec<ServiceAudit>,
         start: Instant,
     ) -> Arc<Self> {
-        let resend_pause_ends_us = client.get_registry().groups.iter().map(|_| AtomicU64::new(0)).collect();
+        let resend_pause_ends_us = (0..ssc_types::MAX_GROUP_COUNT).map(|_| AtomicU64::new(0)).collect();
         Arc::new(Self {
             deployment,
             client,

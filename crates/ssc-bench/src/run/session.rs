@@ -57,6 +57,7 @@ impl<'a> Session<'a> {
             registry.clone(),
             ClientSettings { admin_key: Some(cluster.administrator.clone()), ..ClientSettings::default() },
         )?;
+        learn_routes(&client, cluster).await?;
         let deployment =
             Arc::new(Deployment::new(client, cluster.administrator.clone(), workload.population, &name_prefix)?);
         Schedule::new(&workload, &deployment.service_groups, 0)?;
@@ -69,6 +70,7 @@ impl<'a> Session<'a> {
             ..ClientSettings::default()
         };
         let load_client = Client::new(registry.clone(), load_settings)?;
+        learn_routes(&load_client, cluster).await?;
         let setup_times =
             SetupTimes { cluster_start_s: cluster.start_time.elapsed().as_secs_f64(), ..SetupTimes::default() };
         let mut session = Self { arguments, cluster, workload, deployment, load_client, setup_times };
@@ -301,6 +303,14 @@ fn scale_workload(mut workload: Workload, arguments: &BenchArguments, group_coun
         fault.duration_s *= arguments.duration_scale;
     }
     workload
+}
+
+/// Reads the routes of a grown cluster, whose registry does not say which names the added groups host.
+async fn learn_routes(client: &Client, cluster: &Cluster) -> Result<()> {
+    if cluster.registry.has_added_groups() {
+        client.run_in_all_groups(|group| client.list_hosted_names(&cluster.administrator, group)).await?;
+    }
+    Ok(())
 }
 
 /// Returns a prefix under which the top-ranked room is in a group of the largest size. On a shared cluster it also

@@ -102,11 +102,15 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     let JoinArguments { address, node } = arguments;
     let id = node.host.replica.context("--replica is required")?;
     let key_path = node.get_key_path(id);
-    let (genesis, history) = ssc_node::load_replica_history(&node.cluster, &key_path)?;
+    let (_, mut history) = ssc_node::load_replica_history(&node.cluster, &key_path)?;
+    let cluster = ClusterArguments::from(node.cluster.clone());
+    let stored_registry = history.get_registry().clone();
+    if stored_registry.get_group(id.group).is_none() {
+        history = cluster.fetch_history().await?;
+    }
+    let genesis = ssc_node::find_replica_genesis(&history, &node.cluster, id)?;
     let mut preview = Registry::clone(&genesis);
-    let entry =
-        preview.groups.get_mut(id.group.to_index()).and_then(|group| group.members.get_mut(usize::from(id.member)));
-    entry.with_context(|| format!("the cluster has no replica {id}"))?.address.clone_from(&address);
+    preview.groups[id.group.to_index()].members[usize::from(id.member)].address.clone_from(&address);
     preview.validate_addresses()?;
 
     let key = ssc_node::load_or_create_identity(&key_path)?;
@@ -117,7 +121,7 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
         key_path.display()
     );
     let member = format!("{id}={key}@{address}");
-    if history.get_registry().find_peer(&key) == Some(id) {
+    if stored_registry.find_peer(&key) == Some(id) {
         let text = format!("replica {id} has joined already; to replace it again, use another directory or --key-file");
         printer.print_result(&json!({ "event": "joined", "member": member }), text);
         return Ok(node);
@@ -126,8 +130,8 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
         &json!({ "event": "waiting", "member": member }),
         format_args!("waiting until an operator runs: ssc node replace {member}"),
     );
-    if !is_listed(history.get_registry()) {
-        let mut session = Session::connect(&ClusterArguments::from(node.cluster.clone())).await?;
+    if !is_listed(&stored_registry) {
+        let mut session = Session::connect(&cluster).await?;
         while !is_listed(&session.get_registry()) {
             session.poll_statuses().await?;
         }

@@ -20,7 +20,8 @@ pub use self::membership::{JoinArguments, ReplaceArguments, run_node_join, run_n
 use self::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 pub use self::session::Session;
 pub use self::stream_repair::{RepairArguments, run_stream_repair};
-use self::submission::{SubmitOptions, UpdateOptions};
+use self::submission::SubmitOptions;
+pub use self::submission::UpdateOptions;
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 

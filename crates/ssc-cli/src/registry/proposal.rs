@@ -79,6 +79,11 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
         RegistryChange::SetOperators(operators) => {
             format!("set the operators to {} of {}", operators.threshold, join_keys(&mut operators.keys.iter()))
         }
+        RegistryChange::AddGroup { group, key, members } => {
+            let members =
+                Vec::from_iter(members.iter().map(|member| format!("{} at {:?}", member.key, member.address)));
+            format!("add group {group} with key {key} and the members [{}]", members.join(", "))
+        }
         RegistryChange::SetLimit { name, value } => format!("set the limit {name:?} to {value}"),
         RegistryChange::RepairStreams { group, peers } => {
             let peers = Vec::from_iter(peers.iter().map(ToString::to_string)).join(", ");

@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::json;
 use ssc_client::load_signing_key;
 use ssc_crypto::{RecordError, verify_partial_update};
-use ssc_types::{Registry, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate};
+use ssc_types::{MAX_RECORD_BYTES, Registry, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate, codec};
 
 use super::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 use super::session::{HandoverGoal, Session};
@@ -22,7 +22,7 @@ pub struct SubmitOptions {
     pub cluster: ClusterArguments,
     /// How long to wait until the update takes effect
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
-    timeout_s: u32,
+    pub timeout_s: u32,
 }
 
 impl SubmitOptions {
@@ -72,6 +72,11 @@ pub struct UpdateOptions {
 }
 
 impl UpdateOptions {
+    /// Returns the first operator key, or `None` if the update is only proposed.
+    pub fn load_first_key(&self) -> Result<Option<ssc_client::SigningKey>> {
+        self.propose.is_none().then(|| self.submit.cluster.load_operator_key(self.operator_key.first())).transpose()
+    }
+
     /// Makes the changes that `build_changes` returns for the newest registry. It must leave out those that are made.
     pub async fn run_update(
         self,
@@ -97,6 +102,10 @@ impl UpdateOptions {
         let mut signed = SignedUpdate { update: RegistryUpdate::new(&registry, changes), signatures: BTreeMap::new() };
         signed.update.check_changes(&registry)?;
         verify_partial_update(&registry, &signed)?;
+        // The record also holds the signatures.
+        let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();
+        let size = codec::compute_encoded_size(&signed.update);
+        ensure!(size <= max_bytes, "the update has {size} bytes; the limit is {max_bytes} bytes, so split the change");
         session.check_activation(&signed.update)?;
         if self.operator_key.is_empty() && self.propose.is_none() {
             self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));

@@ -29,7 +29,7 @@ pub fn prepare_hosts() -> Hosts {
     hosts
 }
 
-fn start_command(hosts: &Hosts, log_name: &str, arguments: &[&str]) -> Process {
+pub fn start_command(hosts: &Hosts, log_name: &str, arguments: &[&str]) -> Process {
     let log_file = File::create(hosts.cluster.get_path(log_name)).unwrap();
     Process::spawn(hosts.cluster.build_command().args(arguments).arg("--json").stderr(log_file))
 }
@@ -45,7 +45,7 @@ fn start_participant(hosts: &Hosts, host: usize) -> Process {
     start_command(hosts, &format!("init{host}.log"), &arguments)
 }
 
-fn wait_for_log(hosts: &Hosts, log_name: &str, text: &str) {
+pub fn wait_for_log(hosts: &Hosts, log_name: &str, text: &str) {
     wait_until(text, || fs::read_to_string(hosts.cluster.get_path(log_name)).unwrap().contains(text));
 }
 

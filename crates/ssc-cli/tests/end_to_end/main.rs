@@ -9,6 +9,7 @@ mod diagnostics;
 mod drain;
 mod events;
 mod gateway;
+mod growth;
 mod harness;
 mod hosts;
 mod identity;

@@ -53,11 +53,21 @@ pub async fn take_part_in_initialization(
     address: &str,
     report_progress: impl Fn(String),
 ) -> Result<Registry, ClusterError> {
+    take_part_with_key(plan, cluster_path, build_host_key_path(cluster_path), address, report_progress).await
+}
+
+/// As [`take_part_in_initialization`], with the host key at `key_path`.
+pub(crate) async fn take_part_with_key(
+    plan: &ClusterPlan,
+    cluster_path: &Path,
+    key_path: PathBuf,
+    address: &str,
+    report_progress: impl Fn(String),
+) -> Result<Registry, ClusterError> {
     let existing_registry = cluster_path.exists().then(|| load_registry(cluster_path)).transpose()?;
     if existing_registry.as_ref().is_some_and(|registry| registry.cluster != plan.get_cluster_id()) {
         return Err(ClusterError::AlreadyExists(cluster_path.into()));
     }
-    let key_path = build_host_key_path(cluster_path);
     if !key_path.exists() {
         let cause = "the host key does not exist; run `ssc node keygen`, and add its output to the inventory";
         return Ok(existing_registry.ok_or_else(|| FileError::new(&key_path, cause))?);

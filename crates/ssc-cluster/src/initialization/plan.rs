@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use ssc_crypto::RegistryHistory;
 use ssc_types::{ClusterId, Digest, Domain, Group, GroupId, Member, PublicKey, Registry, ReplicaId, Scope};
 
-use crate::{Inventory, InventoryError};
+use crate::{Inventory, InventoryError, Placement};
 
 /// A host that has replicas.
 #[derive(serde::Serialize)]
@@ -35,12 +36,36 @@ impl ClusterPlan {
         if inventory.developer_keys.is_empty() && !inventory.namespaces.is_empty() {
             return Err(InventoryError::MissingKeys("developer_keys"));
         }
+        let groups = (0..).map(GroupId).zip(build_placeholder_groups(&placements));
+        let groups =
+            groups.map(|(id, group)| Group { first_slot: Registry::compute_first_slot(id, inventory.groups), ..group });
+        let mut plan = Self::from_registry(
+            inventory,
+            &placements,
+            inventory.build_registry(ClusterId::default(), groups.collect())?,
+        )?;
+        // Host keys are random and serve one cluster, so the ID is unique.
+        plan.registry.cluster = ClusterId(*plan.digest.0.first_chunk().expect("a digest is longer than an ID"));
+        Ok(plan)
+    }
+
+    /// Places the groups of `inventory` that `history` lacks. The plan changes only if the existing addresses do.
+    pub fn for_growth(inventory: &Inventory, history: &RegistryHistory) -> Result<Self, InventoryError> {
+        let placements = inventory.place_added_replicas(history.get_registry())?;
+        let last_group = GroupId(history.get_registry().groups.len() as u16 - 1);
+        let mut registry = Registry::clone(&history.build_genesis(last_group).expect("the history has that group"));
+        registry.groups.extend(build_placeholder_groups(&placements));
+        Self::from_registry(inventory, &placements, registry)
+    }
+
+    fn from_registry(
+        inventory: &Inventory,
+        placements: &BTreeMap<ReplicaId, Placement>,
+        registry: Registry,
+    ) -> Result<Self, InventoryError> {
         let mut replicas_by_host = BTreeMap::<usize, Vec<ReplicaId>>::new();
-        let mut members_by_group = vec![Vec::new(); inventory.groups];
-        for (id, placement) in &placements {
+        for (id, placement) in placements {
             replicas_by_host.entry(placement.host_index).or_default().push(*id);
-            let key = PublicKey(Digest::hash_value(Domain::KeyGeneration, &("placeholder", id)).0);
-            members_by_group[id.group.to_index()].push(Member { key, address: placement.address.clone() });
         }
         let (mut hosts, mut host_indices, mut key_owners) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (index, replicas) in replicas_by_host {
@@ -52,23 +77,18 @@ impl ClusterPlan {
             host_indices.extend(replicas.iter().map(|id| (*id, hosts.len())));
             hosts.push(PlannedHost { name, key, replicas });
         }
-        let groups = (0..).map(GroupId).zip(members_by_group).map(|(group, members)| Group {
-            first_slot: Registry::compute_first_slot(group, inventory.groups),
-            epoch: 0,
-            key: PublicKey::default(),
-            members,
-            next_members: None,
-        });
-        let mut registry = inventory.build_registry(ClusterId::default(), groups.collect())?;
-        // Host keys are random and serve one cluster, so the ID is unique.
         let digest = Digest::hash_value(Domain::KeyGeneration, &("plan", &registry, &hosts));
-        registry.cluster = ClusterId(*digest.0.first_chunk().expect("a digest is longer than an ID"));
         Ok(Self { digest, registry, hosts, host_indices })
     }
 
     /// Returns the ID that the cluster will have.
     pub fn get_cluster_id(&self) -> ClusterId {
         self.registry.cluster
+    }
+
+    /// Returns the first group whose keys the plan generates, and the digest of the plan.
+    pub(crate) fn get_identity(&self) -> (GroupId, Digest) {
+        (self.host_indices.keys().next().expect("a plan has a replica").group, self.digest)
     }
 
     pub(super) fn get_host_name(&self, replica: ReplicaId) -> String {
@@ -78,6 +98,15 @@ impl ClusterPlan {
     pub(super) fn get_host_scope(&self) -> Scope {
         Scope { cluster: self.registry.cluster, ..Scope::default() }
     }
+}
+
+fn build_placeholder_groups(placements: &BTreeMap<ReplicaId, Placement>) -> impl Iterator<Item = Group> {
+    let mut members_by_group = BTreeMap::<GroupId, Vec<Member>>::new();
+    for (id, placement) in placements {
+        let key = PublicKey(Digest::hash_value(Domain::KeyGeneration, &("placeholder", id)).0);
+        members_by_group.entry(id.group).or_default().push(Member { key, address: placement.address.clone() });
+    }
+    members_by_group.into_values().map(|members| Group::new(PublicKey::default(), members))
 }
 
 /// Returns the digest by which an operator compares the cluster files of two machines.

@@ -100,3 +100,25 @@ fn spellings_of_a_failure_domain_are_one_domain() {
         );
     }
 }
+
+#[test]
+fn added_groups_fill_new_hosts_first_within_the_limit_of_each_domain() {
+    let old_placements = build_inventory(2, 4, &[(0, 4), (1, 4), (2, 4), (3, 4)]).place_replicas().unwrap();
+    let (registry, _) = ssc_crypto::deal_cluster(&[4, 4], |id| old_placements[&id].address.clone(), [0; 32]);
+    let mut inventory = build_inventory(4, 4, &[(0, 4), (1, 4), (2, 4), (3, 4), (0, 4), (4, 4)]);
+    assert_eq!(inventory.locate_replicas(&registry), Ok(old_placements));
+    let placements = inventory.place_added_replicas(&registry).unwrap();
+    let placements = Vec::from_iter(placements.iter().map(|(id, placement)| format!("{id} {}", placement.address)));
+    assert_eq!(placements[..4], ["2.0 host-4:7400", "2.1 host-1:7402", "2.2 host-2:7402", "2.3 host-5:7400"]);
+    assert_eq!(placements[4..], ["3.0 host-4:7401", "3.1 host-1:7403", "3.2 host-3:7402", "3.3 host-5:7401"]);
+
+    inventory.groups = 7;
+    assert_eq!(
+        inventory.place_added_replicas(&registry),
+        Err(InventoryError::Capacity { capacity: 16, replica_count: 20 })
+    );
+    inventory.groups = 6;
+    assert!(matches!(inventory.place_added_replicas(&registry), Err(InventoryError::FailureDomains { .. })));
+    inventory.hosts.remove(0);
+    assert!(matches!(inventory.place_added_replicas(&registry), Err(InventoryError::UnlistedHost(..))));
+}

@@ -14,7 +14,7 @@ impl Executor {
             return Vec::new();
         };
         let response_bytes =
-            self.registry.iter_groups().map(|(group, _)| streams.get_unacknowledged_response_bytes(group));
+            self.get_registry().iter_groups().map(|(group, _)| streams.get_unacknowledged_response_bytes(group));
         vec![
             QueueStatus::from_count("backlogged_services", scheduler.get_active_count()),
             QueueStatus::from_bytes("accepted_requests", scheduler.get_request_bytes()),
@@ -36,7 +36,7 @@ impl Executor {
     pub fn list_streams(&self, now: Timestamp) -> Vec<StreamStatus> {
         let Some(GroupState { counters, streams, .. }) = &self.state else { return Vec::new() };
         let now = self.clock.estimate_timer_time(now);
-        let statuses = self.registry.iter_groups().map(|(peer, _)| StreamStatus {
+        let statuses = self.get_registry().iter_groups().map(|(peer, _)| StreamStatus {
             peer,
             generation: streams.get_generation(peer),
             sent_count: self.streams.get_head(peer).end_index,

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use ssc_crypto::RegistryHistory;
+use ssc_crypto::{Genesis, RegistryHistory};
 use ssc_store::StateTree;
-use ssc_types::{Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateWrite, codec};
+use ssc_types::{RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateWrite, codec};
 
 use crate::group_state::GroupState;
 use crate::keys::{Table, decode_record, scan_records};
 use crate::{ExecutionError, Payload};
 
 /// Returns `genesis` with the records in `tree`.
-pub fn load_history(genesis: &Arc<Registry>, tree: &StateTree) -> Result<RegistryHistory, StateError> {
+pub fn load_history(genesis: &Genesis, tree: &StateTree) -> Result<RegistryHistory, StateError> {
     let mut history = RegistryHistory::from(genesis.clone());
     scan_records(tree, &Table::Registry.build_key(&[]), &Table::Registry.get_end_key(), |key, value| {
         history.restore_record(Arc::new(decode_record(key, value)?));
@@ -27,10 +27,17 @@ impl GroupState {
         tree: &mut StateTree,
         payloads: &[&Payload],
     ) -> Result<(), ExecutionError> {
+        let group_count = self.history.get_registry().groups.len();
         for record in payloads.iter().flat_map(|payload| &payload.records) {
             if self.history.check_record(record) == Ok(true) {
                 self.store_registry_record(tree, record.clone());
             }
+        }
+        let registry = self.history.get_registry();
+        if registry.groups.len() > group_count {
+            self.streams.add_groups(registry, tree)?;
+            self.credits.add_groups(registry);
+            self.outbox.set_group_count(registry.groups.len());
         }
         self.check_protocol_version()
     }

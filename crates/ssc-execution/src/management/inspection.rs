@@ -60,6 +60,11 @@ impl BlockContext<'_> {
             }
             Inspection::DescribeMove(id) => build_reply(&self.find_move_status(*id)?),
             Inspection::ListRoutes(first_hash) => build_reply(&self.list_routes(*first_hash)),
+            Inspection::GetFirstGroupKey(group) => {
+                build_reply(&self.state.history.get_first_key(*group).map(|key| key.to_string()))
+            }
+            Inspection::ListMoves => build_reply(&self.list_moves()),
+            Inspection::MeasureSlots(start) => build_reply(&self.measure_slots(sender, start.as_ref())?),
             Inspection::ListModules(after) => build_reply(&self.list_modules(sender, after.as_ref())?),
         })
     }

@@ -29,6 +29,7 @@ use self::destination::IncomingBatch;
 use self::holds::Hold;
 pub use self::messages::MOVE_MESSAGE_TAG;
 use self::source::OutgoingMove;
+pub use self::source::parse_service_key;
 use self::trust::Trust;
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};

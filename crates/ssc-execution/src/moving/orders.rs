@@ -150,6 +150,10 @@ impl BlockContext<'_> {
         }
     }
 
+    pub fn list_moves(&self) -> Vec<&MoveStatus> {
+        self.state.moves.outgoing.values().map(|outgoing| &outgoing.status).collect()
+    }
+
     pub fn list_routes(&self, first_hash: u64) -> Vec<Route> {
         self.state.moves.routes.iter_routes(first_hash).take(ROUTE_PAGE_LENGTH).collect()
     }

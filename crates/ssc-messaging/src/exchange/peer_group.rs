@@ -26,18 +26,28 @@ pub(super) struct OwnGroup {
 }
 
 impl OwnGroup {
+    /// Returns the certified streams, unless they precede the update that has added `peer`.
+    fn find_streams(&self, peer: GroupId) -> Option<&CertifiedStreams> {
+        self.streams.as_ref().filter(|streams| streams.snapshot.has_group(peer))
+    }
+
+    /// Returns `false` while the own group is known to lack the update that has added `peer`.
+    pub fn can_induct_from(&self, peer: GroupId) -> bool {
+        self.streams.as_ref().is_none_or(|streams| streams.snapshot.has_group(peer))
+    }
+
     /// Returns the streams to serve. After a handover there are none until the first certificate of the new epoch.
-    fn get_current_streams(&self) -> Option<&CertifiedStreams> {
-        self.streams.as_ref().filter(|streams| streams.epoch == self.registry.groups[self.id.to_index()].epoch)
+    fn get_current_streams(&self, peer: GroupId) -> Option<&CertifiedStreams> {
+        self.find_streams(peer).filter(|streams| streams.epoch == self.registry.groups[self.id.to_index()].epoch)
     }
 
     pub fn get_continuity(&self, peer: GroupId) -> Continuity {
-        self.streams.as_ref().map(|streams| streams.snapshot.get_head(peer).continuity).unwrap_or_default()
+        self.find_streams(peer).map(|streams| streams.snapshot.get_head(peer).continuity).unwrap_or_default()
     }
 
     /// Returns whether the head of `slice` proves a rollback, unless this replica lags.
     fn is_conflicting(&self, source: GroupId, slice: &Slice) -> bool {
-        let pair = self.streams.as_ref().map(|streams| &streams.snapshot.pairs[source.to_index()]);
+        let pair = self.find_streams(source).map(|streams| &streams.snapshot.pairs[source.to_index()]);
         pair.is_some_and(|pair| pair.incoming.find_fault(pair.head.end_index, &slice.head).is_some())
     }
 
@@ -106,7 +116,7 @@ impl PeerGroup {
             StreamMessage::Redirect(target) => self.puller.handle_redirect(context, member, target),
             StreamMessage::Probe { head, ack_index } => {
                 self.handle_announcement(context, own_group, member, &head)?;
-                if let Some(streams) = own_group.get_current_streams()
+                if let Some(streams) = own_group.get_current_streams(context.peer)
                     && streams.snapshot.get_head(context.peer).ack_index > ack_index
                 {
                     context.send_message(member, StreamMessage::ProbeReply(streams.build_head_slice(context.peer)));
@@ -185,7 +195,7 @@ impl PeerGroup {
         let mut required_members: MemberSet =
             self.puller.get_server().into_iter().chain(self.puller.get_next_server()).collect();
         let mut result = Ok(());
-        if let Some(streams) = own_group.get_current_streams() {
+        if let Some(streams) = own_group.get_current_streams(context.peer) {
             required_members = required_members.union(self.server.send_probes(context, streams));
             result = self.server.send_slices(context, streams, state);
         }

@@ -27,7 +27,7 @@ pub(super) struct KnownRegistry {
 }
 
 impl KnownRegistry {
-    pub fn new(genesis: Arc<Registry>, history: RegistryHistory) -> Self {
+    pub fn new(genesis: ssc_crypto::Genesis, history: RegistryHistory) -> Self {
         Self { history, applied: genesis.into(), submission_time: None }
     }
 }

@@ -75,7 +75,7 @@ impl Group {
         let now = group.get_now();
         for (index, keys) in keys.remove(0).into_iter().enumerate() {
             let config = ReplicaConfig {
-                registry: registry.clone(),
+                registry: registry.clone().into(),
                 id: build_id(index),
                 keys: keys.into(),
                 settings: Default::default(),

@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { CounterCalls } from "./bindings/counter.js";
+import { Cluster, ROOT } from "./harness.js";
+
+test("a client with old keys follows a service into an added group that has changed its key", async (context) => {
+  const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=1");
+  context.after(() => cluster.stopCluster());
+  const [oldKeys, signer] = [await cluster.exportKeys(), await cluster.loadDeveloperKey()];
+  const createClient = (clusterKeys = oldKeys) =>
+    new ssc.Client({ clusterKeys, signer, gateways: [cluster.ready.gateway] });
+  const [client, counter] = [createClient(), new CounterCalls("dev/counter")];
+  await cluster.runCommand("deploy", "dev/counter", join(ROOT, "examples/modules/counter.wasm"));
+  assert.equal(await client.update(counter.add(1n)), 1n);
+
+  await cluster.runCommand("cluster", "grow", "--groups=3");
+  await cluster.runCommand("service", "move", "dev/counter", "--group=2");
+  await cluster.runCommand("registry", "rotate-key", "2");
+  assert.equal(await client.update(counter.add(1n)), 2n);
+  const anonymousClient = new ssc.Client({ clusterKeys: oldKeys, gateways: [cluster.ready.gateway] });
+  assert.equal(await anonymousClient.query(counter.getCount()), 2n);
+
+  const storedRequest = structuredClone(await client.prepareUpdate(counter.add(1n)));
+  assert.equal(storedRequest.group, 2);
+  assert.equal((await createClient().submit(storedRequest)).kind, "replied");
+  assert.equal((await createClient().lookup(storedRequest)).kind, "replied");
+  await assert.rejects(createClient().submit({ ...storedRequest, group: 3 }), ssc.UnknownOutcomeError);
+
+  const newKeys = await cluster.exportKeys();
+  assert.deepEqual([oldKeys.groups.length, newKeys.groups.length], [1, 3]);
+  assert.equal(await createClient(newKeys).query(counter.getCount()), 3n);
+});

@@ -1,0 +1,213 @@
+//! `ssc cluster grow` and `ssc cluster rebalance`, with clients that have the old cluster file.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use serde_json::json;
+use ssc_client::{Client, SigningKey, build_call};
+use ssc_node::PortReservation;
+use ssc_types::{Bytes, GroupId};
+
+use crate::gateway::Gateway;
+use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
+use crate::hosts::Hosts;
+use crate::key_generation::{start_command, wait_for_log};
+
+const SERVICE_COUNT: usize = 24;
+
+fn build_name(index: usize) -> String {
+    format!("dev/s{}", index % SERVICE_COUNT)
+}
+
+async fn deploy_services(client: &Client, key: &SigningKey) {
+    let wasm = Bytes::from(fs::read(TEST_MODULE).unwrap());
+    for index in 0..SERVICE_COUNT {
+        let name = build_name(index).parse().unwrap();
+        client.deploy(key, name, wasm.clone(), Bytes::from_static(&[0x80])).await.unwrap().get_reply().unwrap();
+    }
+}
+
+/// Lets each service send three calls to the next one. Returns the groups that have answered.
+async fn run_round(client: &Client, key: &SigningKey) -> BTreeSet<GroupId> {
+    let run_update = async |index| {
+        let call = build_call(&build_name(index), "send_with_credit", &(build_name(index + 1), 3)).unwrap();
+        let outcome = client.update(key, call).await.unwrap();
+        outcome.get_reply().unwrap();
+        outcome.group
+    };
+    join_all((0..SERVICE_COUNT).map(run_update)).await.into_iter().collect()
+}
+
+async fn assert_rounds(client: &Client, key: &SigningKey, round_count: usize) {
+    for (caller, callee) in (0..SERVICE_COUNT).map(|index| (build_name(index), build_name(index + 1))) {
+        client.update(key, build_call(&caller, "count_hops", &(vec![&callee],)).unwrap()).await.unwrap();
+        let outcome = client.query(None, build_call(&callee, "list_lines", &[(); 0]).unwrap()).await.unwrap();
+        assert_eq!(outcome.decode_reply::<Vec<String>>().unwrap()[1..], ["0", "1", "2"].repeat(round_count));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn local_cluster_grows_under_load_across_an_interruption() {
+    let mut cluster = Cluster::start(1, 4);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path(".ssc/old.toml")).unwrap();
+    deploy_services(&client, &key).await;
+    // The genesis of the new groups has the first of these handovers, and lacks the second.
+    for _ in 0..2 {
+        cluster.run_line("registry rotate-key 0").parse_json(0);
+    }
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel();
+    let load = tokio::spawn(async move {
+        let mut round_count = 0;
+        while stop_receiver.is_empty() {
+            run_round(&client, &key).await;
+            round_count += 1;
+        }
+        (round_count + 1, run_round(&client, &key).await.len())
+    });
+
+    let log_path = cluster.get_path("grow.log");
+    let mut command = cluster.build_command();
+    let process =
+        Process::spawn(command.args(["cluster", "grow", "--groups=2"]).stderr(fs::File::create(&log_path).unwrap()));
+    wait_until("some slots have moved", || fs::read_to_string(&log_path).unwrap().contains("%: moved"));
+    process.stop(Signal::KILL);
+    assert!(cluster.run_line("cluster grow --groups 2").parse_json(0)["moved"]["slot_count"].as_u64() < Some(32_768));
+    assert_eq!(cluster.run_line("cluster grow --groups 3").parse_json(0)["moved"]["slot_count"], 21_845);
+    assert_eq!(cluster.run_line("cluster grow --groups 3").parse_json(0)["moved"]["slot_count"], 0);
+    cluster.run_line("cluster grow --groups 2").assert_error(1, "has 3 groups, and cannot shrink to 2");
+    stop_sender.send(()).unwrap();
+    let (round_count, group_count) = load.await.unwrap();
+    assert_eq!(group_count, 3);
+
+    let run_with_old_file = |line: &str| cluster.run_line(&format!("{line} --cluster .ssc/old.toml")).parse_json(0);
+    assert_eq!(run_with_old_file("status")["groups"][2]["has_quorum"], true);
+    assert_eq!(run_with_old_file("service list")["services"].as_array().unwrap().len(), SERVICE_COUNT);
+    assert_eq!(run_with_old_file("service move dev/s0 --group 2")["group"], 2);
+    let response = Gateway::open_dev(&cluster).send_request("GET /v1/query/dev/s0/get_line_count", "", "");
+    assert_eq!(response.parse_json(200)["group"], 2);
+    cluster.run_line("registry rotate-key 2").parse_json(0);
+
+    cluster.stop_dev(Signal::TERM);
+    cluster.run_line("replay --cluster .ssc/cluster.toml --replica 2.0").parse_json(0);
+    fs::remove_dir_all(cluster.get_path(".ssc/data/1.3")).unwrap();
+    cluster.start_dev(&["--groups=3"]);
+    assert_eq!(cluster.replica_pids.len(), 12);
+    assert_rounds(&cluster.create_client(), &cluster.load_key(), round_count).await;
+}
+
+/// Writes `grown.toml`, in which a third group fits on the hosts h1 to h3 and on the new host h4.
+fn prepare_growth() -> (Hosts, Vec<Process>, PortReservation) {
+    let hosts = Hosts::prepare();
+    let (reservation, ports) = PortReservation::allocate_ports(0, 15).unwrap();
+    for (name, group_count, replica_counts) in [("inventory.toml", 2, &[2; 4][..]), ("grown.toml", 3, &[2, 3, 3, 3, 3])]
+    {
+        let entries = replica_counts.iter().enumerate().map(|(index, count)| {
+            let port = ports[3 * index];
+            format!("[[host]]\nname = 'h{index}'\naddress = 'localhost'\nmax_replicas = {count}\nbase_port = {port}\n")
+        });
+        let text =
+            format!("groups = {group_count}\nreplicas_per_group = 4\n{}[host_keys]\n", String::from_iter(entries));
+        fs::write(hosts.cluster.get_path(name), text).unwrap();
+    }
+    hosts.cluster.run_line("cluster deal inventory.toml --output-dir .ssc").parse_json(0);
+    (0..4).for_each(|host| drop(hosts.run_on_host(host, &["node", "init"]).parse_json(0)));
+    let processes = (0..4).map(|host| hosts.start_host(host)).collect();
+    fs::create_dir(hosts.cluster.get_path(".ssc/hosts/h4")).unwrap();
+    fs::copy(hosts.cluster.get_path(".ssc/cluster.toml"), hosts.cluster.get_path(".ssc/hosts/h4/cluster.toml"))
+        .unwrap();
+    (hosts, processes, reservation)
+}
+
+#[tokio::test]
+async fn old_and_new_hosts_generate_the_keys_of_a_group_that_the_operators_add() {
+    let (hosts, mut processes, _reservation) = prepare_growth();
+    let (cluster, address) = (&hosts.cluster, &hosts.coordinator_address);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    deploy_services(&client, &key).await;
+    let grow_line = format!("cluster grow grown.toml --listen {address}");
+    assert_eq!(
+        cluster.run_line("cluster grow grown.toml --dry-run").parse_json(0)["hosts"][4]["replicas"],
+        json!(["2.3"])
+    );
+    cluster.run_line("cluster grow --groups 3").assert_error(1, "needs a cluster of `ssc dev`");
+    cluster.run_line("cluster grow grown.toml").assert_error(1, "set --listen");
+    cluster.run_line(&grow_line).assert_error(1, "no key of host h1");
+    let mut inventory = fs::read_to_string(cluster.get_path("grown.toml")).unwrap();
+    for host in 1..5 {
+        let report = hosts.run_on_host(host, &["node", "keygen", "--grow", "--host=any"]).parse_json(0);
+        inventory += &format!("h{host} = {}\n", report["public_key"]);
+    }
+    fs::write(cluster.get_path("grown.toml"), inventory).unwrap();
+
+    let start_participant = |host: usize| {
+        let path = format!(".ssc/hosts/h{host}/cluster.toml");
+        let arguments = ["node", "grow", "--cluster", &path, "--inventory", "grown.toml", "--coordinator", address];
+        start_command(&hosts, &format!("grow{host}.log"), &arguments)
+    };
+    let mut participants = Vec::from_iter((1..5).map(start_participant));
+    cluster.run_line(&format!("{grow_line} --propose outdated.toml")).parse_json(0);
+    wait_for_log(&hosts, "grow4.log", "waiting until the registry has");
+    participants.pop().unwrap().stop(Signal::KILL);
+    assert!(!cluster.get_path(".ssc/hosts/h4/keys").exists());
+    // The generated keys outlast another update, which voids the proposal.
+    cluster.run_line(&format!("registry set-monitors {}", key.get_public_key())).parse_json(0);
+    let coordinator = start_command(&hosts, "coordinator.log", &Vec::from_iter(grow_line.split(' ')));
+    wait_for_log(&hosts, "coordinator.log", "%: moved");
+    participants.push(start_participant(4));
+    let reports = Vec::from_iter(participants.into_iter().map(|process| process.wait_for_exit().parse_json(0)));
+    assert_eq!(
+        (&reports[0]["replicas"], &reports[3]["replicas"]),
+        (&json!({ "2.0": "initialized" }), &json!({ "2.3": "recovers" }))
+    );
+    assert_eq!(start_participant(1).wait_for_exit().parse_json(0)["replicas"], json!({}));
+    assert!(!cluster.get_path(".ssc/hosts/h1/growth").exists());
+    processes.push(hosts.start_host(4));
+    assert_eq!(coordinator.wait_for_exit().parse_json(0)["moved"]["slot_count"], 21_845);
+
+    wait_until("replica 2.3 serves", || cluster.fetch_statuses(2)[3]["phase"] == "serving");
+    drop(processes.remove(1));
+    assert_eq!(run_round(&client, &key).await.len(), 3);
+    assert_rounds(&client, &key, 1).await;
+    cluster.run_line("cluster units grown.toml --grown .ssc/cluster.toml").parse_json(0);
+    assert!(
+        ["h0/ssc-1.0", "h4/ssc-2.3"].iter().all(|name| cluster.get_path(&format!("units/{name}.service")).exists())
+    );
+}
+
+#[test]
+fn dealt_groups_are_added() {
+    let (hosts, mut processes, _reservation) = prepare_growth();
+    let cluster = &hosts.cluster;
+    cluster.run_line("cluster grow grown.toml --deal added").parse_json(0);
+    cluster.run_line("cluster grow grown.toml --deal added").assert_error(1, "not empty");
+    let mut command = crate::harness::build_command("cp", &cluster.get_path(""));
+    assert!(command.args(["-pR", "added/hosts", ".ssc"]).status().unwrap().success());
+    let coordinator = start_command(&hosts, "coordinator.log", &["cluster", "grow", "grown.toml", "--dealt=added"]);
+    (1..5).for_each(|host| drop(hosts.run_on_host(host, &["node", "grow"]).parse_json(0)));
+    processes.push(hosts.start_host(4));
+    assert_eq!(coordinator.wait_for_exit().parse_json(0)["group_count"], 3);
+    assert_eq!(cluster.run_line(&format!("service create dev/a {COUNTER_MODULE} --group 2")).parse_json(0)["group"], 2);
+}
+
+#[test]
+fn rebalancing_evens_out_the_measured_sizes() {
+    let cluster = Cluster::start(2, 1);
+    let services = ["a", "b", "c", "d"].map(|prefix| cluster.deploy(prefix, 0, TEST_MODULE));
+    let line = "x".repeat(400_000);
+    services.iter().for_each(|service| drop(service.call("append", json!([line]))));
+    let count_moved = || {
+        let report = cluster.run_line("service list").parse_json(0);
+        report["services"].as_array().unwrap().iter().filter(|service| service["group"] == 1).count()
+    };
+    let command = "cluster rebalance --measure-s 1";
+    cluster.run_line(&format!("{command} --operator-key .ssc/developer.key")).assert_error(1, "is no operator");
+    let proposal = cluster.run_line(command).parse_json(0);
+    assert!(proposal["groups"][0]["measured"]["bytes"].as_u64() > Some(1_600_000), "{proposal}");
+    assert_eq!((&proposal["moves"][0]["destination"], count_moved()), (&json!(1), 0));
+    assert_eq!(cluster.run_line(&format!("{command} --apply")).parse_json(0)["moved"]["service_count"], 2);
+    assert_eq!((&cluster.run_line(command).parse_json(0)["moves"], count_moved()), (&json!([]), 2));
+    services.iter().for_each(|service| assert_eq!(service.list_lines(), [line.as_str()]));
+}
