@@ -43,7 +43,10 @@ device before an await and decided after it, or it refused every signer alike.
 |---|---|
 | Compare more of the trials, such as continuations | The default stays to release, so each unforeseen form of refusal leaks |
 | Only the account key and the first signer, once a module imports `get_device` | Safe, but a service with a list of lost devices loses the retry from an admitted second device |
-| Withhold, unless a trial without an await commits as the first update did | Chosen. An admitted second device now needs the account key if the method awaits, or fails for a lack of funds |
+| Withhold, unless a trial without an await commits as the first update did | Chosen. An admitted second device now needs the account key if a method that reads the device awaits, or fails for a lack of funds |
+
+The first version also withheld the outcome of an awaiting method that never reads the device, if another method of its module does. That
+broke ordinary retries from a second device. Such a key now records its module, and is released while trials on that module ignore the device too.
 
 A refusal that commits with a success reply, writes the same storage fields and calls the same methods as the accepted
 update, and is the same for the account key and the first signer, cannot be told from an acceptance. The first signer keeps the reply

@@ -364,3 +364,24 @@ For 60 groups of 7, 420 host processes and the coordinator took
 ## Traces
 
 On a loaded AMD EPYC host, `ssc trace` over two levels took 0.02 s with two suspended invocations in the group, and 0.2 s with 26,000.
+
+## Execution
+
+`cargo run --release -p ssc-execution --example beryl -- 1` times `execute_block` on Beryl's services in one group, with
+the guests and the state tree but without signatures, network and background jobs. These are three runs of version 1 without LTO, on a
+32-core AMD EPYC host at a load average of about 100.
+
+| Case | µs per operation |
+|---|---|
+| `set_profile` | 5.9 to 8.8 |
+| `chat` | 11 to 18 |
+| `transfer` | 22 to 33 |
+| `post` to 22 feeds on average | 95 to 157 |
+| `read_profile` | 2.0 to 2.9 |
+| `read_feed` of an unchanged feed | 0.7 to 1.2 |
+| The mix of `beryl_peak.toml`, without skew | 14 to 15 |
+| A post to 10,000 distinct feeds, all its blocks | 91,000 to 152,000 |
+| A scan of 10,000 small entries | 1,100 |
+
+A block with a transaction that runs out of fuel takes 8 to 14 ms. With the argument `60`, the example deploys 39,961
+services in 4.9 s on one core, compilation included.

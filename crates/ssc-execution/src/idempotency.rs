@@ -250,7 +250,10 @@ impl BlockContext<'_> {
             return Ok(None);
         }
         let (reference, mut record) = self.read_running_key(origin)?;
-        (record.has_effects, record.binding.device_use) = (has_effects, device_use);
+        record.has_effects = has_effects;
+        if !record.binding.device_use.is_read() {
+            record.binding.device_use = device_use;
+        }
         self.tree.put(&reference.build_record_key(), codec::encode(&record));
         if has_effects { Ok(None) } else { self.refuse_key_without_effects(&reference) }
     }
@@ -265,9 +268,8 @@ impl BlockContext<'_> {
         self.tree.delete(&build_reference_key(origin));
         if let KeyState::Running(retries) = record.state {
             for (retry, device) in retries {
-                let is_withheld = record.binding.device_use != DeviceUse::Never
-                    && device.is_some()
-                    && device != record.binding.device;
+                let is_withheld =
+                    record.binding.device_use.is_read() && device.is_some() && device != record.binding.device;
                 let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
                 self.send_outcome(Origin::Request(retry), outcome)?;
             }

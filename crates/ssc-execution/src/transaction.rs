@@ -213,7 +213,7 @@ impl BlockContext<'_> {
                 Verdict::Suspend { .. } => true,
             } || frame.await_count > 0;
             let has_await = frame.await_count > 0 || matches!(verdict, Verdict::Suspend { .. });
-            let device_use = self.classify_device_use(&transaction.effects, has_effects, has_await);
+            let device_use = self.classify_device_use(frame.module_id, &transaction.effects, has_effects, has_await)?;
             if let Some(refusal) = self.observe_keyed_transaction(origin, has_effects, device_use)? {
                 verdict = Verdict::Discard(refusal);
             }

@@ -247,12 +247,21 @@ pub struct KeyBinding {
 /// Whether an invocation has called `get_device`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceUse {
-    /// It did not.
+    /// Its module does not import that function.
     Never,
     /// It did, and had one transaction, whose written storage fields and called methods have this digest.
     WithoutAwait(Digest),
     /// It did, before or after an await.
     WithAwait,
+    /// It did not, although its module, which has this digest, imports that function.
+    Unread(Digest),
+}
+
+impl DeviceUse {
+    /// Returns whether the invocation has called `get_device`.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::WithoutAwait(_) | Self::WithAwait)
+    }
 }
 
 /// A certified read of what a group knows about the services that the sender may manage.

@@ -3,7 +3,7 @@
 //! A service refuses a device inside its methods, and a retry does not run them. So if the service can see devices, a
 //! device that did not sign the first update gets the outcome only on evidence that the service admits it. The evidence is a
 //! *trial*: the first transaction of the method, which is then discarded. A trial that awaits, fails or changes nothing
-//! is no evidence, unless it has the stored outcome itself.
+//! is no evidence, unless it has the stored outcome itself, or ignores the device as the first update did on the same module.
 //!
 //! The service has produced the outcome for the first signer, so that device loses it only on evidence of a refusal.
 
@@ -59,15 +59,16 @@ impl BlockContext<'_> {
         let is_first_signer = device == first_device;
         self.charge_module_load(service.module_id)?;
         if !self.modules.load_module(self.tree, service.module_id)?.1.can_read_device() {
-            return Ok(is_first_signer || first_use == DeviceUse::Never);
+            return Ok(is_first_signer || !first_use.is_read());
         }
         let trial = self.run_trial(service, call, account, device)?;
-        if trial.outcome.is_some() && trial.outcome.as_ref() == record.get_outcome() {
+        let ignores_device = matches!(first_use, DeviceUse::Unread(_)) && trial.device_use == first_use;
+        if ignores_device || (trial.outcome.is_some() && trial.outcome.as_ref() == record.get_outcome()) {
             return Ok(true);
         }
         if is_first_signer {
             // The effects of the first update may make the method fail for every signer.
-            return Ok(trial.device_use == DeviceUse::Never
+            return Ok(!trial.device_use.is_read()
                 || trial.outcome.is_none()
                 || (trial.has_effects && trial.device_use == first_use)
                 || trial == self.run_trial(service, call, account, None)?);
@@ -75,14 +76,23 @@ impl BlockContext<'_> {
         // A refusal may also commit, for example a record of the attempt.
         Ok(trial.outcome.is_some()
             && trial.has_effects
-            && trial.device_use == first_use
+            && (trial.device_use == first_use || !(trial.device_use.is_read() || first_use.is_read()))
             && trial == self.run_trial(service, call, account, None)?
             && (first_device.is_none() || trial == self.run_trial(service, call, account, first_device)?))
     }
 
     /// Returns the use of the device by the last transaction, which has `effects`.
-    pub fn classify_device_use(&self, effects: &Effects, has_effects: bool, has_await: bool) -> DeviceUse {
-        match (effects.has_read_device.get(), has_await) {
+    pub fn classify_device_use(
+        &mut self,
+        module_id: u64,
+        effects: &Effects,
+        has_effects: bool,
+        has_await: bool,
+    ) -> Result<DeviceUse, ExecutionError> {
+        Ok(match (effects.has_read_device.get(), has_await) {
+            (false, _) if self.modules.load_module(self.tree, module_id)?.1.can_read_device() => {
+                DeviceUse::Unread(self.read_module_digest(module_id)?)
+            }
             (false, _) => DeviceUse::Never,
             (true, true) => DeviceUse::WithAwait,
             // A worker does not keep the writes of a discarded transaction.
@@ -94,7 +104,7 @@ impl BlockContext<'_> {
                 let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
                 DeviceUse::WithoutAwait(Digest::hash_value(Domain::IdempotentCall, &(fields, methods)))
             }
-        }
+        })
     }
 
     /// Frees the key of an update that has just run, if it had no effect only because of its device.
@@ -107,7 +117,7 @@ impl BlockContext<'_> {
         let record_key = reference.build_record_key();
         if let Some(record) = read_record::<KeyRecord>(self.tree, &record_key)?
             && !record.has_effects
-            && record.binding.device_use != DeviceUse::Never
+            && record.binding.device_use.is_read()
         {
             let trial = self.run_trial(service, call, reference.account, None)?;
             if trial.has_effects || trial.outcome.as_ref() != record.get_outcome() {
@@ -150,7 +160,7 @@ impl BlockContext<'_> {
             End::Suspended { .. } => (None, true),
         };
         let trial = Trial {
-            device_use: self.classify_device_use(effects, has_effects, outcome.is_none()),
+            device_use: self.classify_device_use(service.module_id, effects, has_effects, outcome.is_none())?,
             outcome,
             has_effects,
             calls: effects.calls.iter().map(|call| (call.service.clone(), call.payload.clone())).collect(),

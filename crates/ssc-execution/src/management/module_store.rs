@@ -101,7 +101,7 @@ impl BlockContext<'_> {
         id.ok_or_else(|| build_command_error(RejectionReason::NoSuchModule, self.describe_missing_module(module)))
     }
 
-    pub(super) fn read_module_digest(&self, id: u64) -> Result<Digest, StateError> {
+    pub fn read_module_digest(&self, id: u64) -> Result<Digest, StateError> {
         let key = Table::ModuleDigest.build_key(&[id]);
         decode_record(&key, &read_required(self.tree, &key)?)
     }

@@ -134,6 +134,20 @@ fn idempotency_key_returns_the_first_reply_for_24_hours() {
 }
 
 #[test]
+fn every_device_gets_the_reply_of_an_awaiting_method_that_ignores_devices() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let call = build_call(&service, "append_after_sleep", ("pay", 500));
+    submit_keyed(&mut cluster, USER, "k", &call);
+    for _ in 0..2 {
+        let terms = build_terms(&cluster, USER);
+        let mut retry = build_delegated(&mut cluster, &terms, Action::Update(call.clone()));
+        retry.authentication.as_mut().unwrap().options.as_mut().unwrap().idempotency_key = "k".parse().ok();
+        assert_eq!(decode_reply::<u64>(&cluster.run_request(GROUP, &retry)), 1);
+    }
+    cluster.finish_test();
+}
+
+#[test]
 fn retries_wait_for_the_running_update() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let call = build_call(&service, "append_after_sleep", ("slow", 1000));

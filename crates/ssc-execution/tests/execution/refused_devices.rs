@@ -96,3 +96,17 @@ fn device_that_is_refused_like_every_other_signer_gets_no_stored_reply() {
         cluster.finish_test();
     }
 }
+
+#[test]
+fn device_check_that_an_upgrade_adds_after_an_await_covers_earlier_keys() {
+    let (mut cluster, source) = (Cluster::new(1, build_limits()), include_str!("device_guest.wat"));
+    let unchecked_source = source.replace("(if (call $is_lost) (then (return", "(if (i32.const 0) (then (return");
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(unchecked_source).unwrap().leak(), ());
+    for device in [PHONE, TABLET] {
+        assert_eq!(run_from(&mut cluster, device, "refuse_after_await"), PAID);
+    }
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
+    run_from(&mut cluster, TABLET, "report_own_loss");
+    assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, "refuse_after_await")), WITHHELD);
+    cluster.finish_test();
+}
