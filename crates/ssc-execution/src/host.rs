@@ -186,16 +186,15 @@ pub struct CallLedgers<'a> {
 }
 
 impl CallLedgers<'_> {
-    fn count_credits(&self, callee: Callee, service_id: u64) -> Result<u64, Refusal> {
-        if self.unavailable_groups.contains(&callee.group) {
-            return Err(Refusal::GroupUnavailable);
-        }
-        Ok(self.credits.count_available(callee, service_id))
+    fn count_credits(&mut self, callee: Callee, service_id: u64) -> u64 {
+        if self.unavailable_groups.contains(&callee.group) { 0 } else { self.credits.count_available(callee, service_id) }
     }
 
     /// Acquires the credit for a call of the service `service_id`, or returns the refusal of that call.
     pub fn acquire_credit(&mut self, callee: Callee, service_id: u64, bytes: u32) -> Result<(), Refusal> {
-        if self.count_credits(callee, service_id)? == 0 {
+        if self.unavailable_groups.contains(&callee.group) {
+            return Err(Refusal::GroupUnavailable);
+        } else if !self.credits.has_credit(callee, service_id) {
             return Err(Refusal::NoCredit);
         }
         self.credits.acquire_credit(callee, service_id, bytes);
@@ -453,8 +452,8 @@ impl Host for TransactionHost<'_, '_> {
         let callee = Callee::resolve(self.block.routes, service);
         let reserved_count =
             self.transaction.reservations.get(&callee.name_hash).map_or(0, |reservation| reservation.call_count);
-        let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Ok(1)) };
-        let available_count = ledgers.count_credits(callee, self.transaction.service.id).unwrap_or(0);
+        let Some(ledgers) = &mut self.ledgers else { return self.abandon_speculation(Ok(1)) };
+        let available_count = ledgers.count_credits(callee, self.transaction.service.id);
         Ok(available_count.max(reserved_count).min(MAX_HANDLE.into()) as u32)
     }
 

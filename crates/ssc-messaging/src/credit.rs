@@ -25,9 +25,11 @@ use ssc_types::{GroupId, Registry, RouteTable, ServiceName};
 const CALLER_FACTOR: u64 = 4;
 /// Byte budgets are divided among at least this many sources, which bounds the backlog of one stream.
 const MIN_BYTE_DIVISOR: u64 = 4;
+/// The maps are updated in batches of this size, so that each of their cache lines is loaded once for several changes.
+const MAX_PENDING_CHANGE_COUNT: usize = 2048;
 
 /// The destination of a call, as credits identify it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Callee {
     /// The group that hosts the service.
     pub group: GroupId,
@@ -61,9 +63,14 @@ impl Usage {
         self.bytes -= u64::from(bytes);
     }
 
+    fn has_capacity(self, total: Self, share: Self, factor: u64) -> bool {
+        share.bytes < factor * self.bytes.saturating_sub(total.bytes)
+            && share.call_count < factor * self.call_count.saturating_sub(total.call_count)
+    }
+
     /// Returns how many more calls a holder of `share` gets from this window, of which `total` is in use.
     fn count_available(self, total: Self, share: Self, factor: u64) -> u64 {
-        if share.bytes >= factor * self.bytes.saturating_sub(total.bytes) {
+        if !self.has_capacity(total, share, factor) {
             return 0;
         }
         let threshold = factor * self.call_count.saturating_sub(total.call_count);
@@ -71,14 +78,24 @@ impl Usage {
     }
 }
 
+#[derive(Debug)]
+struct Change {
+    callee: Callee,
+    caller: u64,
+    bytes: u32,
+    is_release: bool,
+}
+
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
     groups: Vec<Usage>,
-    callees: HashMap<u64, Usage>,
-    callers: HashMap<(u64, u64), Usage>,
+    callees: HashMap<Callee, Usage>,
+    callers: HashMap<(Callee, u64), Usage>,
+    /// The changes that `callees` and `callers` do not reflect yet, oldest first.
+    pending_changes: Vec<Change>,
 }
 
 impl Credits {
@@ -95,6 +112,7 @@ impl Credits {
             groups: vec![Usage::default(); registry.groups.len()],
             callees: HashMap::default(),
             callers: HashMap::default(),
+            pending_changes: Vec::new(),
         }
     }
 
@@ -104,10 +122,20 @@ impl Credits {
         self.groups.resize(registry.groups.len(), Usage::default());
     }
 
+    /// Returns whether [`Self::count_available`] is positive.
+    #[inline]
+    pub fn has_credit(&mut self, callee: Callee, caller: u64) -> bool {
+        // The usage of the group bounds those of its callees and their callers.
+        let bound = self.groups[callee.group.to_index()];
+        (self.group_window.has_capacity(bound, bound, 1) && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
+            || self.count_available(callee, caller) > 0
+    }
+
     /// Returns how many calls of negligible size `caller` may make to `callee` now.
-    pub fn count_available(&self, callee: Callee, caller: u64) -> u64 {
+    pub fn count_available(&mut self, callee: Callee, caller: u64) -> u64 {
+        self.apply_pending_changes();
         let group_usage = self.groups[callee.group.to_index()];
-        let callee_usage = self.callees.get(&callee.name_hash).copied().unwrap_or_default();
+        let callee_usage = self.callees.get(&callee).copied().unwrap_or_default();
         let mut group_credit = self.group_window.count_available(group_usage, callee_usage, 1);
         let caller_usage = if callee_usage.call_count == 0 {
             let has_reserve = 4 * group_usage.call_count < 5 * self.group_window.call_count
@@ -115,28 +143,48 @@ impl Credits {
             group_credit = group_credit.max(has_reserve.into());
             Usage::default()
         } else {
-            self.callers.get(&(callee.name_hash, caller)).copied().unwrap_or_default()
+            self.callers.get(&(callee, caller)).copied().unwrap_or_default()
         };
         group_credit.min(self.callee_window.count_available(callee_usage, caller_usage, CALLER_FACTOR))
     }
 
     /// Returns whether a caller without open calls may call `callee` now.
-    pub fn has_credit_for_new_caller(&self, callee: Callee) -> bool {
-        self.count_available(callee, u64::MAX) > 0
+    pub fn has_credit_for_new_caller(&mut self, callee: Callee) -> bool {
+        self.has_credit(callee, u64::MAX)
     }
 
     /// Records an open call of `bytes`, without checking [`Self::count_available`].
+    #[inline]
     pub fn acquire_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].add_call(bytes);
-        self.callees.entry(callee.name_hash).or_default().add_call(bytes);
-        self.callers.entry((callee.name_hash, caller)).or_default().add_call(bytes);
+        self.push_change(Change { callee, caller, bytes, is_release: false });
     }
 
     /// Reverses [`Self::acquire_credit`].
+    #[inline]
     pub fn release_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].remove_call(bytes);
-        remove_call(&mut self.callees, callee.name_hash, bytes);
-        remove_call(&mut self.callers, (callee.name_hash, caller), bytes);
+        self.push_change(Change { callee, caller, bytes, is_release: true });
+    }
+
+    #[inline]
+    fn push_change(&mut self, change: Change) {
+        if self.pending_changes.len() == MAX_PENDING_CHANGE_COUNT {
+            self.apply_pending_changes();
+        }
+        self.pending_changes.push(change);
+    }
+
+    fn apply_pending_changes(&mut self) {
+        for Change { callee, caller, bytes, is_release } in self.pending_changes.drain(..) {
+            if is_release {
+                remove_call(&mut self.callees, callee, bytes);
+                remove_call(&mut self.callers, (callee, caller), bytes);
+            } else {
+                self.callees.entry(callee).or_default().add_call(bytes);
+                self.callers.entry((callee, caller)).or_default().add_call(bytes);
+            }
+        }
     }
 
     /// Returns the size of the open calls.

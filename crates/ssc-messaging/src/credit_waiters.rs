@@ -100,7 +100,7 @@ impl CreditWaiters {
             if exhausted_caller == Some(waiter.caller) {
                 continue;
             }
-            if credits.count_available(callee, waiter.caller) > 0 {
+            if credits.has_credit(callee, waiter.caller) {
                 credits.acquire_credit(callee, waiter.caller, waiter.wait.bytes);
                 granted.push(*waiter);
             } else if credits.has_credit_for_new_caller(callee) {
