@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, StateError, StateRead, StateWrite, codec};
+use ssc_types::{Bytes, StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::keys::{Table, build_record_error, read_required};
 use crate::task::{LaneId, Task};
@@ -12,6 +12,11 @@ use crate::task::{LaneId, Task};
 const SEGMENT_BYTES: usize = 16 << 10;
 /// A lone task of at most this size stays in the record of its queue. A large fan-out leaves one at each callee.
 const MAX_INLINE_TASK_BYTES: usize = 512;
+/// The number and the capacity of the buffers that are kept for reuse.
+const MAX_SPARE_BUFFER_COUNT: usize = 1024;
+const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
+/// How many uses ahead reused memory is loaded into the CPU cache.
+pub const PREFETCH_DISTANCE: usize = 4;
 /// The number of segments whose tasks may be decoded before they run.
 const MAX_DECODED_SEGMENT_COUNT: u64 = 4;
 
@@ -66,14 +71,26 @@ pub struct Lane {
     deferred_count: usize,
 }
 
-impl Lane {
-    /// Returns an empty lane that reuses `buffer`, which is empty.
-    pub fn new(id: LaneId, buffer: VecDeque<Task>) -> Self {
-        Self { id, tail: buffer, ..Self::default() }
-    }
+/// The empty buffers of earlier lanes.
+#[derive(Debug, Default)]
+pub struct SpareBuffers(Vec<Vec<Task>>);
 
-    pub fn into_buffer(self) -> VecDeque<Task> {
-        self.tail
+impl SpareBuffers {
+    pub fn recycle_buffer(&mut self, lane: &mut Lane) {
+        let buffer = std::mem::take(&mut lane.tail);
+        if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.0.len() < MAX_SPARE_BUFFER_COUNT {
+            self.0.push(buffer.into());
+        }
+    }
+}
+
+impl Lane {
+    #[inline]
+    pub fn new(id: LaneId, SpareBuffers(buffers): &mut SpareBuffers) -> Self {
+        if let Some(buffer) = buffers.iter_mut().nth_back(PREFETCH_DISTANCE) {
+            buffer.spare_capacity_mut().iter().take(1).for_each(prefetch_value);
+        }
+        Self { id, tail: buffers.pop().unwrap_or_else(|| Vec::with_capacity(1)).into(), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -26,9 +26,11 @@ mod lending;
 mod moving;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
@@ -36,12 +38,8 @@ use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timesta
 pub use self::lending::LentTasks;
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
-use crate::lane::Lane;
+use crate::lane::{Lane, PREFETCH_DISTANCE, SpareBuffers};
 use crate::task::{LaneId, Task, compute_task_bytes};
-
-/// The number and the capacity of the lane buffers that are kept for reuse.
-const MAX_SPARE_BUFFER_COUNT: usize = 1024;
-const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
 
 /// A queue lags behind the clock by at most its share of this many blocks, which one wave cannot exceed.
 const MAX_LAG_BLOCK_COUNT: u64 = 2;
@@ -89,6 +87,7 @@ struct QueueRecord {
 #[derive(Debug)]
 struct Queue {
     service: ServiceName,
+    name_hash: u64,
     record: QueueRecord,
     status: Status,
     is_stored: bool,
@@ -141,7 +140,9 @@ pub struct Scheduler {
     is_clock_stored: bool,
     queues: Vec<Queue>,
     free_indices: Vec<QueueIndex>,
-    indices: HashMap<ServiceName, QueueIndex>,
+    /// The queues by the hash of their service.
+    indices: HashTable<u32>,
+    hasher: RandomState,
     /// The waiting queues that have missed a wave or a block.
     heap: BinaryHeap<Reverse<QueuePosition>>,
     /// The other waiting queues. Without a backlog, they are in order and all run in the next wave.
@@ -154,7 +155,7 @@ pub struct Scheduler {
     wave_active_count: u64,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
-    spare_buffers: Vec<VecDeque<Task>>,
+    spare_buffers: SpareBuffers,
     active_count: u64,
     paused_count: u64,
     request_bytes: u64,
@@ -171,7 +172,7 @@ impl Scheduler {
         let mut scheduler = Self { clock, is_clock_stored: true, ..Self::default() };
         scan_records(state, &Table::Queue.build_key(&[]), &Table::Queue.get_end_key(), |key, value| {
             let service = String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))?;
-            let index = scheduler.create_queue(&service);
+            let index = scheduler.open_queue(&service);
             let queue = &mut scheduler.queues[index];
             queue.record = decode_record(key, value)?;
             queue.is_stored = true;
@@ -219,7 +220,7 @@ impl Scheduler {
 
     /// Iterates over the services that have a queue, in no particular order.
     pub fn iter_services(&self) -> impl Iterator<Item = &ServiceName> {
-        self.indices.keys()
+        self.indices.iter().map(|&index| &self.queues[index as usize].service)
     }
 
     /// Returns about when the oldest queued request of `service` was accepted.
@@ -238,7 +239,8 @@ impl Scheduler {
 
     /// Pauses or resumes `service`, whose task is running.
     pub fn set_paused(&mut self, service: &ServiceName, is_paused: bool) {
-        let queue = &mut self.queues[self.indices[service]];
+        let index = self.open_queue(service);
+        let queue = &mut self.queues[index];
         assert_eq!(queue.status, Status::InWave, "only a task of {service} pauses or resumes it");
         let was_paused = std::mem::replace(&mut queue.record.is_paused, is_paused);
         self.paused_count = self.paused_count + u64::from(is_paused) - u64::from(was_paused);
@@ -267,7 +269,7 @@ impl Scheduler {
     }
 
     pub fn push_task(&mut self, service: &ServiceName, task: Task) {
-        let index = self.indices.get(service).copied().unwrap_or_else(|| self.create_queue(service));
+        let index = self.open_queue(service);
         let queue = &mut self.queues[index];
         let record = &mut queue.record;
         if let Task::Request(request) = &task {
@@ -283,9 +285,12 @@ impl Scheduler {
         }
         let lane_id = task.get_lane_id();
         let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
+            if record.lanes.len() == record.lanes.capacity() {
+                record.lanes.reserve(3);
+            }
             record.lanes.insert(
                 lane_index,
-                Lane::new(lane_id, self.spare_buffers.pop().unwrap_or_else(|| VecDeque::with_capacity(1))),
+                Lane::new(lane_id, &mut self.spare_buffers),
             );
             lane_index
         });
@@ -422,10 +427,8 @@ impl Scheduler {
             record.last_lane_id = lane.id;
         }
         if lane.is_empty() {
-            let buffer = record.lanes.remove(lane_index).into_buffer();
-            if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
-                self.spare_buffers.push(buffer);
-            }
+            self.spare_buffers.recycle_buffer(lane);
+            record.lanes.remove(lane_index);
         }
         if let Task::Request(request) = &task {
             let bytes = u64::from(compute_task_bytes(request.argument.len()));
@@ -477,7 +480,9 @@ impl Scheduler {
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
         (self.light_fuel, self.heavy_fuel) = (0, 0);
-        for index in std::mem::take(&mut self.listed) {
+        let listed = std::mem::take(&mut self.listed);
+        for (position, &index) in listed.iter().enumerate() {
+            listed.get(position + PREFETCH_DISTANCE).inspect(|index| self.prefetch_queue(**index));
             let queue = &mut self.queues[index];
             queue.is_listed = false;
             queue.record.lanes.iter_mut().for_each(Lane::drop_reader);
@@ -493,7 +498,8 @@ impl Scheduler {
                 Status::Empty if queue.record.is_paused => {}
                 Status::Empty if is_kept => self.list_queue(index),
                 Status::Empty => {
-                    self.indices.remove(&queue.service);
+                    let entry = self.indices.find_entry(queue.name_hash, |&other| other as usize == index);
+                    entry.expect("a listed queue has an index").remove();
                     self.free_indices.push(index);
                 }
                 Status::Waiting | Status::InWave => {}
@@ -536,11 +542,23 @@ impl Scheduler {
     }
 
     fn find_record(&self, service: &ServiceName) -> Option<&QueueRecord> {
-        self.indices.get(service).map(|&index| &self.queues[index].record)
+        self.find_queue(service, self.hasher.hash_one(service)).map(|index| &self.queues[index].record)
     }
 
-    fn create_queue(&mut self, service: &ServiceName) -> QueueIndex {
+    #[inline]
+    fn find_queue(&self, service: &ServiceName, name_hash: u64) -> Option<QueueIndex> {
+        self.indices.find(name_hash, |&index| self.queues[index as usize].service == *service).map(|&index| index as usize)
+    }
+
+    /// Returns the queue of `service`, and creates it if there is none.
+    fn open_queue(&mut self, service: &ServiceName) -> QueueIndex {
+        let name_hash = self.hasher.hash_one(service);
+        if let Some(index) = self.find_queue(service, name_hash) {
+            return index;
+        }
+        self.free_indices.iter().nth_back(PREFETCH_DISTANCE).inspect(|index| self.prefetch_queue(**index));
         let queue = Queue {
+            name_hash,
             service: service.clone(),
             record: QueueRecord::default(),
             status: Status::Empty,
@@ -556,7 +574,7 @@ impl Scheduler {
         } else {
             self.queues.push(queue);
         }
-        self.indices.insert(service.clone(), index);
+        self.indices.insert_unique(name_hash, index as u32, |&other| self.queues[other as usize].name_hash);
         index
     }
 

@@ -34,7 +34,7 @@ impl Scheduler {
 
     /// Ends the pause of `service`, which has a queue, and removes its tasks. The calls of each caller keep their order.
     pub fn take_tasks(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<Vec<Task>, StateError> {
-        let index = self.indices[service];
+        let index = self.open_queue(service);
         self.list_queue(index);
         let queue = &mut self.queues[index];
         let mut record = std::mem::take(&mut queue.record);
@@ -57,7 +57,7 @@ impl Scheduler {
 
     /// Pauses `service` outside its turn.
     pub fn pause_service(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<(), StateError> {
-        let index = self.indices.get(service).copied().unwrap_or_else(|| self.create_queue(service));
+        let index = self.open_queue(service);
         let tasks = self.take_tasks(service, state)?;
         let queue = &mut self.queues[index];
         (queue.record.is_paused, queue.is_changed) = (true, true);
