@@ -11,11 +11,22 @@ use crate::invocation::SlotState;
 use crate::moving::MOVE_MESSAGE_TAG;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, Task};
-use crate::wire::{Incoming, MessageReader};
+use crate::wire::{Incoming, MessageReader, iter_receivers};
+
+/// The invocations of more responses would not fit the CPU cache.
+const MAX_PREFETCHED_RESPONSE_COUNT: usize = 1024;
 
 impl BlockContext<'_> {
+    pub fn induct_slices(&mut self, slices: &[Slice]) -> Result<(), StateError> {
+        let receivers = slices.iter().flat_map(|slice| slice.messages.iter()).flat_map(iter_receivers);
+        // The lookups overlap only without the decoding between them.
+        let receivers = Vec::from_iter(receivers.take(MAX_PREFETCHED_RESPONSE_COUNT));
+        self.state.invocations.prefetch_invocations(receivers.into_iter().map(|(key, handle)| (key, Some(handle))));
+        slices.iter().try_for_each(|slice| self.induct_slice(slice))
+    }
+
     /// Inducts the new messages of `slice`. A stale, forged or misaddressed slice changes nothing.
-    pub fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
+    fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
         let messages = match self.state.streams.induct_slice(self.registry, slice, self.state.clock.timer_time) {
             Ok(messages) => messages,

@@ -7,7 +7,7 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_runtime::Handle;
-use ssc_types::{StateError, StateRead, StateWrite, codec};
+use ssc_types::{StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
@@ -18,6 +18,8 @@ const MAX_INLINE_OUTCOME_BYTES: usize = 128;
 /// The number of deltas at which the base is rewritten instead.
 const MAX_DELTA_COUNT: u64 = 64;
 const MAX_CACHE_BYTES: usize = 16 << 20;
+const MAX_PREFETCHED_SLOT_COUNT: usize = 16;
+const MAX_PREFETCHED_CONTINUATION_BYTES: usize = 1 << 10;
 
 pub fn build_blob_key(key: InvocationKey, handle: Handle) -> Key {
     Table::Blob.build_key(&[key.invocation_id, handle.into()])
@@ -203,6 +205,22 @@ impl InvocationTable {
     /// Returns the size of the suspended invocations of the service `service_id`.
     pub fn get_suspended_bytes(&self, service_id: u64) -> u64 {
         self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
+    }
+
+    /// Loads the invocations `keys` into the CPU cache, so that their misses overlap. With a handle, it loads only that slot,
+    /// and otherwise all slots and the continuation.
+    pub fn prefetch_invocations(&self, keys: impl Iterator<Item = (InvocationKey, Option<Handle>)>) {
+        let entries: SmallVec<[_; 16]> = keys.filter_map(|(key, handle)| Some((&**self.cache.get(&key)?, handle))).collect();
+        entries.iter().for_each(|(entry, _)| prefetch_value(*entry));
+        for (InvocationEntry { invocation: Invocation { slots, suspension, .. }, .. }, handle) in entries {
+            if let Some(handle) = handle {
+                let offset = slots.last_handle.wrapping_sub(handle) as usize;
+                slots.entries.iter().nth_back(offset).into_iter().for_each(prefetch_value);
+            } else if let Some(continuation) = suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref()) {
+                prefetch_value(&slots.entries[..slots.entries.len().min(MAX_PREFETCHED_SLOT_COUNT)]);
+                prefetch_value(&continuation[..continuation.len().min(MAX_PREFETCHED_CONTINUATION_BYTES)]);
+            }
+        }
     }
 
     /// Returns an invocation for inspection. Changes must go through the other methods.

@@ -26,8 +26,8 @@ pub fn execute_payloads(
     if !context.repair_streams(payloads)? {
         context.advance_moves()?;
     }
-    for slice in payloads.iter().flat_map(|payload| &payload.slices) {
-        context.induct_slice(slice)?;
+    for payload in payloads {
+        context.induct_slices(&payload.slices)?;
     }
     context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
     context.reclaim_deleted_services()?;

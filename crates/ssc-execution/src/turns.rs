@@ -37,11 +37,15 @@ pub fn run_turns(context: &mut BlockContext, queues: &[QueueIndex], budget: Task
 
 /// Loads the tasks, records and rows of the services that run next into the CPU cache, so that their misses overlap.
 fn prefetch_services(context: &BlockContext, indices: &[QueueIndex]) {
-    let GroupState { scheduler, services, service_states, .. } = &*context.state;
+    let GroupState { scheduler, services, service_states, invocations, .. } = &*context.state;
     scheduler.prefetch_tasks(indices);
     let records: SmallVec<[_; PREFETCHED_SERVICE_COUNT]> =
         indices.iter().map(|&index| services.prefetch_service(scheduler.get_service(index))).collect();
     scheduler.iter_first_tasks(indices).for_each(prefetch_argument);
+    invocations.prefetch_invocations(scheduler.iter_first_tasks(indices).filter_map(|task| match task {
+        Task::Resume(key) => Some((*key, None)),
+        _ => None,
+    }));
     let ids: SmallVec<[u64; PREFETCHED_SERVICE_COUNT]> =
         records.into_iter().flatten().map(|service| service.id).collect();
     service_states.prefetch_services(&ids);

@@ -50,6 +50,11 @@ enum Item<'a> {
     Block(BlockTag),
 }
 
+/// The first bytes of [`Item::Receiver`], [`Item::Response`] and [`CallOutcome::Replied`].
+const RECEIVER_TAG: u8 = 3;
+const RESPONSE_TAG: u8 = 4;
+const REPLIED_TAG: u8 = 0;
+
 /// The prefix of the digest of a block.
 type BlockTag = [u8; 4];
 
@@ -207,6 +212,23 @@ impl Outbox {
             self.close_messages(streams, group);
         }
     }
+}
+
+/// Iterates over the calls that the leading replies of `message` answer, without an allocation.
+pub fn iter_receivers(mut message: &[u8]) -> impl Iterator<Item = (InvocationKey, Handle)> {
+    let mut invocation = InvocationKey::default();
+    std::iter::from_fn(move || {
+        if let [RECEIVER_TAG, remainder @ ..] = message {
+            (invocation, message) = postcard::take_from_bytes(remainder).ok()?;
+        }
+        let ((RESPONSE_TAG, handle, REPLIED_TAG, _), remainder) =
+            postcard::take_from_bytes::<(u8, Handle, u8, &[u8])>(message).ok()?
+        else {
+            return None;
+        };
+        message = remainder;
+        Some((invocation, handle))
+    })
 }
 
 /// A decoded call or response.
