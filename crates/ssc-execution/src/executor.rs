@@ -13,7 +13,7 @@ use ssc_types::{Digest, Domain, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, Se
 pub use self::status::ExecutorStatus;
 use crate::clock::GroupClock;
 use crate::context::{BlockContext, BlockOutput};
-use crate::group_state::GroupState;
+use crate::group_state::{GroupState, OpenCalls};
 use crate::keys::{decode_record, parse_storage_owner};
 use crate::modules::ModuleCache;
 use crate::service_load::LoadTable;
@@ -56,6 +56,8 @@ pub struct Executor {
     /// In timer time.
     next_work_time: Option<Timestamp>,
     load_table: LoadTable,
+    /// The height of the last executed block with a registry record.
+    last_record_height: ssc_types::Height,
 }
 
 impl Executor {
@@ -67,7 +69,7 @@ impl Executor {
             None => compute_genesis_header(&genesis, group),
         };
         assert_eq!(header.height, tree.get_height(), "the tree must be at its checkpoint");
-        let state = GroupState::load(&genesis, group, &tree)?;
+        let state = GroupState::load(&genesis, group, &tree, None)?;
         state.check_protocol_version()?;
         let streams = state.streams.get_snapshot();
         let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
@@ -84,6 +86,7 @@ impl Executor {
             streams,
             next_work_time,
             load_table: LoadTable::default(),
+            last_record_height: 0,
         })
     }
 
@@ -181,7 +184,7 @@ impl Executor {
         let parent = &self.header;
         assert_eq!(input.height, parent.height + 1, "blocks execute in order");
         if self.state.is_none() {
-            self.load_state()?;
+            self.load_state(None)?;
         }
         // The descendants of a handover block in its epoch only prove it (M1).
         let mut handover = self.header.handover.clone().filter(|_| self.header.epoch == input.epoch);
@@ -190,6 +193,9 @@ impl Executor {
         let clock = self.compute_next_clock(input);
         let served_time = if executes_nothing { self.clock.served_time } else { clock.served_time };
         self.tree.begin_block(BlockInfo { height, time: served_time, log_bytes, executes_nothing });
+        if input.payloads.iter().any(|payload| !payload.records.is_empty()) {
+            self.last_record_height = height;
+        }
         let mut output = BlockOutput::default();
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
@@ -249,22 +255,33 @@ impl Executor {
     /// Makes an executed block final. Blocks are committed in order, once a certificate covers them.
     pub fn commit_block(&mut self, header: &Header) {
         self.tree.commit_block(header.height, codec::encode(header));
+        self.state.iter_mut().for_each(|state| state.invocations.commit_block(header.height));
     }
 
     /// Discards the uncommitted blocks after `header`, which is the header of an executed block.
     ///
     /// The cached rows stay, except those of the services that the discarded blocks created or wrote.
     pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
+        let previous =
+            self.state.take().map(|GroupState { invocations, credits, waiters, counters, service_states, .. }| {
+                (OpenCalls { invocations, credits, waiters }, (counters, service_states))
+            });
+        let (mut open_calls, previous) = previous.unzip();
+        let unloaded_keys = open_calls.as_mut().and_then(|calls| calls.unload_changes(&self.tree, header.height).ok());
         let mut written_ids = foldhash::HashSet::default();
         self.tree.roll_back_and_visit_keys(header.height, |key| written_ids.extend(parse_storage_owner(key)));
         self.header = header.clone();
         self.modules.clear_ids();
-        let previous = self.state.take();
-        self.load_state()?;
-        if let Some((state, previous)) = self.state.as_mut().zip(previous) {
+        // A registry record can change the windows of the credits. After a read error, the full load reports it.
+        open_calls.take_if(|calls| {
+            header.height < self.last_record_height
+                || unloaded_keys.is_none_or(|keys| calls.reload_invocations(&self.tree, keys).is_err())
+        });
+        self.load_state(open_calls)?;
+        if let Some((state, (counters, service_states))) = self.state.as_mut().zip(previous) {
             // These IDs are allocated again, and an import writes its rows to the state tree alone.
-            written_ids.extend(state.counters.last_service_id + 1..=previous.counters.last_service_id);
-            state.service_states.inherit_rows(previous.service_states, written_ids);
+            written_ids.extend(state.counters.last_service_id + 1..=counters.last_service_id);
+            state.service_states.inherit_rows(service_states, written_ids);
         }
         Ok(())
     }
@@ -311,8 +328,8 @@ impl Executor {
         self.state.as_mut().expect("the state is loaded").injections = Some(injections);
     }
 
-    fn load_state(&mut self) -> Result<(), ExecutionError> {
-        let state = self.state.insert(GroupState::load(&self.genesis, self.group, &self.tree)?);
+    fn load_state(&mut self, open_calls: Option<OpenCalls>) -> Result<(), ExecutionError> {
+        let state = self.state.insert(GroupState::load(&self.genesis, self.group, &self.tree, open_calls)?);
         self.streams = state.streams.get_snapshot();
         self.clock = state.clock;
         self.history = state.history.clone();

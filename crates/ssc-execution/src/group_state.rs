@@ -1,27 +1,27 @@
 //! The in-memory structures of a group. Between blocks they are a function of the state tree.
 
+mod open_calls;
 mod registry;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use ssc_messaging::{CreditWaiter, CreditWaiters, Credits, Streams};
+use ssc_messaging::{CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
 use ssc_types::{
     GroupId, Limits, Registry, RouteTable, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp,
 };
 
+pub use self::open_calls::OpenCalls;
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
 use crate::host::CallLedgers;
-use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, decode_record};
 use crate::modules::ResidentModules;
 use crate::scheduler::Scheduler;
 use crate::service_state::ServiceStates;
 use crate::services::ServiceTable;
-use crate::task::InvocationKey;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
 
@@ -97,33 +97,21 @@ pub struct GroupState {
 }
 
 impl GroupState {
-    /// Rebuilds all structures, in time proportional to the number of invocations and backlogged services.
-    pub fn load(genesis: &ssc_crypto::Genesis, group: GroupId, tree: &StateTree) -> Result<Self, StateError> {
+    /// Rebuilds all structures, in time proportional to the number of backlogged services, and without `open_calls` to
+    /// that of the invocations.
+    pub fn load(
+        genesis: &ssc_crypto::Genesis,
+        group: GroupId,
+        tree: &StateTree,
+        open_calls: Option<OpenCalls>,
+    ) -> Result<Self, StateError> {
         let key = Table::Counters.build_key(&[]);
         let counters =
             tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
         let history = self::registry::load_history(genesis, tree)?;
         let registry = &history.get_registry().clone();
-        let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
-        let invocations = InvocationTable::load(tree, |key, invocation| {
-            let InvocationKey { service_id: caller, invocation_id } = key;
-            for slot in &invocation.slots.entries {
-                match slot.state {
-                    SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
-                        credits.acquire_credit(callee, caller, bytes);
-                    }
-                    SlotState::CreditWait(wait) => {
-                        waiters.insert_waiter(CreditWaiter {
-                            wait,
-                            caller,
-                            invocation: invocation_id,
-                            handle: slot.handle,
-                        });
-                    }
-                    _ => {}
-                }
-            }
-        })?;
+        let OpenCalls { invocations, credits, waiters } =
+            open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
         Ok(Self {
             history,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,

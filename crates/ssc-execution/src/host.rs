@@ -187,7 +187,11 @@ pub struct CallLedgers<'a> {
 
 impl CallLedgers<'_> {
     fn count_credits(&mut self, callee: Callee, service_id: u64) -> u64 {
-        if self.unavailable_groups.contains(&callee.group) { 0 } else { self.credits.count_available(callee, service_id) }
+        if self.unavailable_groups.contains(&callee.group) {
+            0
+        } else {
+            self.credits.count_available(callee, service_id)
+        }
     }
 
     /// Acquires the credit for a call of the service `service_id`, or returns the refusal of that call.

@@ -7,7 +7,8 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_runtime::Handle;
-use ssc_types::{StateError, StateRead, StateWrite, codec, prefetch_value};
+use ssc_store::StateTree;
+use ssc_types::{Height, StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
@@ -176,6 +177,8 @@ pub struct InvocationTable {
     cache: HashMap<InvocationKey, Box<InvocationEntry>>,
     cache_bytes: usize,
     changed_keys: Vec<InvocationKey>,
+    /// The `changed_keys` of each uncommitted block.
+    uncommitted_keys: Vec<(Height, Vec<InvocationKey>)>,
 }
 
 impl InvocationTable {
@@ -210,13 +213,16 @@ impl InvocationTable {
     /// Loads the invocations `keys` into the CPU cache, so that their misses overlap. With a handle, it loads only that slot,
     /// and otherwise all slots and the continuation.
     pub fn prefetch_invocations(&self, keys: impl Iterator<Item = (InvocationKey, Option<Handle>)>) {
-        let entries: SmallVec<[_; 16]> = keys.filter_map(|(key, handle)| Some((&**self.cache.get(&key)?, handle))).collect();
+        let entries: SmallVec<[_; 16]> =
+            keys.filter_map(|(key, handle)| Some((&**self.cache.get(&key)?, handle))).collect();
         entries.iter().for_each(|(entry, _)| prefetch_value(*entry));
         for (InvocationEntry { invocation: Invocation { slots, suspension, .. }, .. }, handle) in entries {
             if let Some(handle) = handle {
                 let offset = slots.last_handle.wrapping_sub(handle) as usize;
                 slots.entries.iter().nth_back(offset).into_iter().for_each(prefetch_value);
-            } else if let Some(continuation) = suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref()) {
+            } else if let Some(continuation) =
+                suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref())
+            {
                 prefetch_value(&slots.entries[..slots.entries.len().min(MAX_PREFETCHED_SLOT_COUNT)]);
                 prefetch_value(&continuation[..continuation.len().min(MAX_PREFETCHED_CONTINUATION_BYTES)]);
             }
@@ -293,6 +299,9 @@ impl InvocationTable {
 
     /// Inserts a new or changed invocation, or deletes its records if it is finished.
     pub fn put_entry(&mut self, state: &mut impl StateWrite, key: InvocationKey, mut entry: Box<InvocationEntry>) {
+        if !entry.is_changed() {
+            self.changed_keys.push(key);
+        }
         if entry.invocation.is_finished() {
             self.cache_bytes -= entry.cache_bytes;
             if entry.is_stored {
@@ -301,22 +310,53 @@ impl InvocationTable {
             }
             return;
         }
-        if !entry.is_changed() {
-            self.changed_keys.push(key);
-        }
         entry.is_base_changed = true;
         self.suspended_bytes.add_invocation(key.service_id, &entry.invocation);
         self.cache.insert(key, entry);
     }
 
-    pub fn finish_block(&mut self, state: &mut impl StateWrite) {
-        for key in self.changed_keys.drain(..) {
-            let Some(entry) = self.cache.get_mut(&key) else { continue };
+    /// Returns the distinct invocations that the blocks after `height` changed.
+    pub fn take_keys_changed_after(&mut self, height: Height) -> Vec<InvocationKey> {
+        let blocks = self.uncommitted_keys.extract_if(.., |(block_height, _)| *block_height > height);
+        let mut keys = Vec::from_iter(blocks.flat_map(|(_, keys)| keys));
+        keys.sort_unstable_by_key(|key| (key.service_id, key.invocation_id));
+        keys.dedup();
+        keys
+    }
+
+    /// Removes an invocation from the cache and the totals, but not from `state`.
+    pub fn unload_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Invocation>, StateError> {
+        let entry = self.take_suspended(state, key)?.or_else(|| self.cache.remove(&key));
+        Ok(entry.inspect(|entry| self.cache_bytes -= entry.cache_bytes).map(|entry| entry.invocation))
+    }
+
+    /// Reverses [`Self::unload_invocation`], with the record that `state` has now.
+    pub fn reload_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Invocation>, StateError> {
+        let invocation = state.get(&build_base_key(key))?.map(|base| read_invocation(state, key, &base)).transpose()?;
+        Ok(invocation.inspect(|invocation| self.suspended_bytes.add_invocation(key.service_id, invocation)))
+    }
+
+    pub fn commit_block(&mut self, height: Height) {
+        self.uncommitted_keys.retain(|(block_height, _)| *block_height > height);
+    }
+
+    pub fn finish_block(&mut self, state: &mut StateTree) {
+        for &key in &self.changed_keys {
+            let Some(entry) = self.cache.get_mut(&key).filter(|entry| entry.is_changed()) else { continue };
             entry.write(state, key);
             self.cache_bytes -= entry.cache_bytes;
             entry.cache_bytes = entry.estimate_bytes();
             self.cache_bytes += entry.cache_bytes;
         }
+        self.uncommitted_keys.push((state.get_height(), self.changed_keys.split_off(0)));
         if self.cache_bytes > MAX_CACHE_BYTES {
             self.cache.clear();
             self.cache_bytes = 0;

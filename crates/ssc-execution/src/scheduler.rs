@@ -288,10 +288,7 @@ impl Scheduler {
             if record.lanes.len() == record.lanes.capacity() {
                 record.lanes.reserve(3);
             }
-            record.lanes.insert(
-                lane_index,
-                Lane::new(lane_id, &mut self.spare_buffers),
-            );
+            record.lanes.insert(lane_index, Lane::new(lane_id, &mut self.spare_buffers));
             lane_index
         });
         record.lanes[lane_index].push_task(task, queue.status == Status::InWave);
@@ -547,7 +544,9 @@ impl Scheduler {
 
     #[inline]
     fn find_queue(&self, service: &ServiceName, name_hash: u64) -> Option<QueueIndex> {
-        self.indices.find(name_hash, |&index| self.queues[index as usize].service == *service).map(|&index| index as usize)
+        self.indices
+            .find(name_hash, |&index| self.queues[index as usize].service == *service)
+            .map(|&index| index as usize)
     }
 
     /// Returns the queue of `service`, and creates it if there is none.

@@ -293,3 +293,18 @@ impl Iterator for MessageReader<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receivers_are_read_from_the_encoding_of_items() {
+        let (mut buffer, key) = (MessageBuffer::default(), InvocationKey { service_id: 300, invocation_id: 7 });
+        buffer.push_item(&Item::Receiver(key));
+        for handle in [1, 200] {
+            buffer.push_item(&Item::Response { handle, outcome: CallOutcome::Replied("reply".into()) });
+        }
+        assert_eq!(Vec::from_iter(iter_receivers(&buffer.bytes)), [(key, 1), (key, 200)]);
+    }
+}

@@ -78,7 +78,7 @@ impl Usage {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 struct Change {
     callee: Callee,
     caller: u64,
@@ -87,7 +87,7 @@ struct Change {
 }
 
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
@@ -127,7 +127,8 @@ impl Credits {
     pub fn has_credit(&mut self, callee: Callee, caller: u64) -> bool {
         // The usage of the group bounds those of its callees and their callers.
         let bound = self.groups[callee.group.to_index()];
-        (self.group_window.has_capacity(bound, bound, 1) && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
+        (self.group_window.has_capacity(bound, bound, 1)
+            && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
             || self.count_available(callee, caller) > 0
     }
 

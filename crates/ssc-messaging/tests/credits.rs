@@ -62,7 +62,11 @@ fn measure_refusals(scheme: Scheme, group_count: u64, flows: &[Flow], get_capaci
                 let [caller, callee] = [callers, callees].map(|range| range.start + index % (range.end - range.start));
                 let queue = queues.entry(callee).or_default();
                 let is_accepted = match scheme {
-                    Scheme::DynamicThreshold => credits.count_available(build_callee(callee), caller) > 0,
+                    Scheme::DynamicThreshold => {
+                        let has_credit = credits.has_credit(build_callee(callee), caller);
+                        assert_eq!(has_credit, credits.count_available(build_callee(callee), caller) > 0);
+                        has_credit
+                    }
                     Scheme::DividedWithReserve if queue.is_empty() => open_count < group_window * 5 / 4,
                     _ => (queue.len() as u64) < callee_window && open_count < group_window,
                 };
@@ -136,6 +140,7 @@ fn available_count_is_exact_and_windows_bound_calls_and_bytes() {
         }
         assert_eq!(credits.count_open_calls(), expected_count);
         calls.into_iter().for_each(|(callee, caller)| credits.release_credit(callee, caller, bytes));
+        assert!(credits.count_available(build_callee(0), 0) > 0);
         assert_eq!(credits, Credits::new(&registry));
     }
 }
