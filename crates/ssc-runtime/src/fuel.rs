@@ -16,8 +16,8 @@ pub const GROW: u64 = 4000;
 pub const GROWN_PAGE: u64 = 16_000;
 /// A load costs one more unit per `1 << LOADED_MEMORY_SHIFT` bytes of memory, because it may then miss the cache.
 pub const LOADED_MEMORY_SHIFT: u32 = 20;
-/// Each `memory.copy` or `memory.fill`, besides its bytes.
-pub const BULK_OPERATION: u64 = 12;
+/// Each `memory.copy` or `memory.fill`, besides the bytes of one that is longer than 64.
+pub const BULK_OPERATION: u64 = 13;
 /// Copying or filling costs one unit per `1 << COPIED_BYTES_SHIFT` bytes.
 pub const COPIED_BYTES_SHIFT: u32 = 3;
 /// Each call of an import, besides the costs below and the bytes that it copies.
@@ -84,6 +84,7 @@ pub fn get_instruction_cost(operator: &Operator) -> u64 {
         Nop | Block { .. } | Else | End => 0,
         Call { .. } | BrTable { .. } => 4,
         CallIndirect { .. } => 10,
+        MemoryCopy { .. } | MemoryFill { .. } => BULK_OPERATION,
         I32DivS | I32DivU | I32RemS | I32RemU | I64DivS | I64DivU | I64RemS | I64RemU => 8,
         F32Div | F64Div | F32Sqrt | F64Sqrt => 8,
         _ => 1,

@@ -36,20 +36,21 @@ pub fn create_trap(message: impl Into<String>) -> Interruption {
 }
 
 /// Fails the transaction if `actual` exceeds `limit`.
+#[inline]
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Interruption> {
-    if actual <= limit {
-        return Ok(());
-    }
-    Err(Interruption::Failed(
-        FailureReason::LimitExceeded,
-        format!("{subject} is {actual}, above the limit of {limit}"),
-    ))
+    if actual <= limit { Ok(()) } else { Err(describe_excess(subject, actual, limit)) }
 }
 
-/// What the guest has asked for when its export returns.
+#[cold]
+fn describe_excess(subject: &str, actual: usize, limit: usize) -> Interruption {
+    Interruption::Failed(FailureReason::LimitExceeded, format!("{subject} is {actual}, above the limit of {limit}"))
+}
+
+/// What the guest has asked for when its export returns. [`InstanceState`] has the reply or the handles.
+#[derive(Clone, Copy)]
 pub enum RequestedEnd {
-    Reply { value: Bytes, is_error: bool },
-    Suspend { handles: Vec<Handle>, mode: WaitMode },
+    Reply { is_error: bool },
+    Suspend { mode: WaitMode },
 }
 
 /// The newest value that did not fit into the guest's buffer.
@@ -77,6 +78,8 @@ pub struct InstanceState {
     pub memory: GuestMemory,
     pub declared_max_pages: u32,
     pub can_resume: bool,
+    pub reply: Bytes,
+    pub handles: Vec<Handle>,
     /// Reused for results and continuations.
     pub buffer: Vec<u8>,
     pub pending_buffer: Vec<u8>,

@@ -403,15 +403,15 @@ fn suspend(guest: &mut Guest, handles_address: u32, handle_count: u32, mode: u32
         _ => return Err(create_trap(format!("suspend got the unknown mode {mode}"))),
     };
     let encoded = Span::new(handles_address, 4 * handle_count).read_from(&guest.instance.memory)?;
-    let handles = encoded.as_chunks().0.iter().copied().map(Handle::from_le_bytes).collect();
-    request_end(guest, RequestedEnd::Suspend { handles, mode })
+    guest.instance.handles = encoded.as_chunks().0.iter().copied().map(Handle::from_le_bytes).collect();
+    request_end(guest, RequestedEnd::Suspend { mode })
 }
 
 fn reply(guest: &mut Guest, value: Span, is_error: u32) -> ImportResult<()> {
     check_limit("the reply size in bytes", value.length as usize, MAX_PAYLOAD_BYTES)?;
     guest.fuel.charge_cost(fuel::compute_store_cost(value.length as usize))?;
-    let value = Bytes::copy_from_slice(value.read_from(&guest.instance.memory)?);
-    request_end(guest, RequestedEnd::Reply { value, is_error: is_error != 0 })
+    guest.instance.reply = Bytes::copy_from_slice(value.read_from(&guest.instance.memory)?);
+    request_end(guest, RequestedEnd::Reply { is_error: is_error != 0 })
 }
 
 /// Returns the text in `span` with invalid UTF-8 replaced, truncated to [`MAX_MESSAGE_BYTES`].

@@ -1,6 +1,6 @@
 //! The one instance of a module, which runs a transaction and returns to its initial state.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::mem::take;
 use std::ptr::NonNull;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ const REPORT_INTERVAL_FUEL: u64 = 4_000_000;
 
 thread_local! {
     /// Guests run on this stack, so that the stack size of the calling thread does not matter.
-    static NATIVE_STACK: RefCell<Option<DefaultStack>> = const { RefCell::new(None) };
+    static NATIVE_STACK: Cell<Option<Box<DefaultStack>>> = const { Cell::new(None) };
 }
 
 /// What all instances of a module share, whichever compiler produced them.
@@ -47,12 +47,22 @@ pub struct InstanceTemplate {
     initial_globals: Vec<u64>,
     shadow_stack_bytes: usize,
     declared_max_pages: u32,
-    entry_count: usize,
+    /// The position of each entry point and each table element among the guest's functions. An import has 0.
+    entry_positions: Vec<u32>,
+    table: Arc<[u32]>,
     can_resume: bool,
 }
 
 impl InstanceTemplate {
     pub fn new(module: &ParsedModule) -> Self {
+        let get_position = |index: &u32| index.saturating_sub(module.imports.len() as u32);
+        let mut table = vec![0; module.table_size.unwrap_or(0) as usize];
+        for (offset, indices) in &module.elements {
+            table[*offset as usize..]
+                .iter_mut()
+                .zip(indices)
+                .for_each(|(element, index)| *element = get_position(index));
+        }
         Self {
             image: Arc::new(MemoryImage::new(module.initial_pages as usize * PAGE_BYTES, &module.data)),
             initial_globals: module
@@ -63,7 +73,8 @@ impl InstanceTemplate {
                 .collect(),
             shadow_stack_bytes: module.get_shadow_stack_bytes(),
             declared_max_pages: module.declared_max_pages,
-            entry_count: module.entry_points.len(),
+            entry_positions: module.entry_points.iter().map(|(_, index)| get_position(index)).collect(),
+            table: table.into(),
             can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
         }
     }
@@ -86,7 +97,8 @@ pub struct Code {
 
 pub struct Instance {
     store: Store<StoreState>,
-    entries: Vec<TypedFunc<(), ()>>,
+    /// Each with its position, because it may be a stub.
+    entries: Vec<(TypedFunc<(), ()>, u32)>,
     initial_globals: Vec<u64>,
     /// For each mutable global, its bits XOR its initial bits.
     global_differences: Vec<u64>,
@@ -109,12 +121,13 @@ impl Instance {
                 size_bytes: memory.data_size(&store),
             });
             let dispatcher = instance.get_typed_func(&mut store, rewrite::DISPATCH_EXPORT)?;
-            (store, instance) =
-                instantiate_optimized(optimized, Baseline { store, dispatcher, used_fuel: 0 }, memories)?;
+            let baseline = Baseline { store, dispatcher, table: template.table.clone(), used_fuel: 0 };
+            (store, instance) = instantiate_optimized(optimized, baseline, memories)?;
         }
-        let entries = (0..template.entry_count)
-            .map(|index| instance.get_typed_func(&mut store, &rewrite::format_entry_export(index)))
-            .collect::<Result<_, _>>()?;
+        let mut entries = Vec::new();
+        for (index, position) in template.entry_positions.iter().enumerate() {
+            entries.push((instance.get_typed_func(&mut store, &rewrite::format_entry_export(index))?, *position));
+        }
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
         // Guest code does not run while the state of the store is borrowed.
         let memory = unsafe { GuestMemory::new(base, control, Arc::clone(&template.image)) }?;
@@ -122,6 +135,8 @@ impl Instance {
             memory,
             declared_max_pages: template.declared_max_pages,
             can_resume: template.can_resume,
+            reply: Bytes::new(),
+            handles: Vec::new(),
             buffer: Vec::new(),
             pending_buffer: Vec::new(),
         });
@@ -141,6 +156,7 @@ impl Instance {
     }
 
     /// Runs one transaction and resets the instance. After an error or a panic, the instance must be dropped.
+    #[inline(always)]
     pub fn run(&mut self, invocation: &Invocation, host: &mut dyn Host) -> Result<Transaction, RuntimeError> {
         let fuel_limit = invocation.fuel_limit.min(MAX_FUEL);
         let mut fuel = Fuel(fuel_limit as i64);
@@ -184,7 +200,10 @@ impl Instance {
                 fuel.charge_cost(fuel::GROW + grown_pages as u64 * fuel::GROWN_PAGE)?;
             }
         }
+        let mut stack = NATIVE_STACK.take().map_or_else(create_native_stack, Ok)?;
+        let position = self.entries[invocation.entry_index].1;
         let memory = &mut self.get_state().memory;
+        memory.set_callee(position);
         memory.set_counter(Counter::Fuel, fuel.0);
         memory.set_counter(Counter::Stack, MAX_STACK_BYTES as i64);
 
@@ -193,11 +212,15 @@ impl Instance {
         let is_query = invocation.is_query;
         self.store.data_mut().transaction =
             Some(TransactionState { is_query, requested_end: None, pending_result: None, host });
-        let result = run_on_native_stack(|| self.entries[invocation.entry_index].call(&mut self.store, ()));
-        let requested_end = self.store.data_mut().transaction.take().and_then(|state| state.requested_end);
+        let result =
+            corosensei::on_stack(&mut *stack, || self.entries[invocation.entry_index].0.call(&mut self.store, ()));
+        NATIVE_STACK.set(Some(stack));
+        let transaction = &mut self.store.data_mut().transaction;
+        let requested_end = transaction.as_ref().and_then(|state| state.requested_end);
+        *transaction = None;
 
         fuel.0 = self.get_state().memory.get_counter(Counter::Fuel);
-        match result? {
+        match result {
             Ok(()) => requested_end.ok_or_else(|| create_trap("the export returned without calling reply or suspend")),
             Err(error) => Err(self.classify_error(error, fuel)),
         }
@@ -237,8 +260,10 @@ impl Instance {
 
     fn build_end(&mut self, requested_end: RequestedEnd, fuel: &mut Fuel) -> Result<End, Interruption> {
         let (handles, mode) = match requested_end {
-            RequestedEnd::Reply { value, is_error } => return Ok(End::Replied { value, is_error }),
-            RequestedEnd::Suspend { handles, mode } => (handles, mode),
+            RequestedEnd::Reply { is_error } => {
+                return Ok(End::Replied { value: take(&mut self.get_state().reply), is_error });
+            }
+            RequestedEnd::Suspend { mode } => (take(&mut self.get_state().handles), mode),
         };
         self.read_globals();
         let state = self.store.data_mut().instance.as_mut().expect("the instance is initialized");
@@ -291,15 +316,9 @@ impl Instance {
     }
 }
 
-fn run_on_native_stack<R>(body: impl FnOnce() -> R) -> Result<R, RuntimeError> {
-    NATIVE_STACK.with_borrow_mut(|slot| {
-        let stack = match slot {
-            Some(stack) => stack,
-            None => slot.insert(
-                DefaultStack::new(GUEST_STACK_BYTES + HOST_STACK_BYTES)
-                    .map_err(|error| RuntimeError::Engine(format!("cannot map the stack for guests: {error}")))?,
-            ),
-        };
-        Ok(corosensei::on_stack(stack, body))
-    })
+#[cold]
+fn create_native_stack() -> Result<Box<DefaultStack>, RuntimeError> {
+    DefaultStack::new(GUEST_STACK_BYTES + HOST_STACK_BYTES)
+        .map(Box::new)
+        .map_err(|error| RuntimeError::Engine(format!("cannot map the stack for guests: {error}")))
 }

@@ -13,25 +13,28 @@ use std::sync::Arc;
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::limits::Limit;
-use crate::{MAX_MEMORY_BYTES, RuntimeError, fuel};
+use crate::{MAX_MEMORY_BYTES, PAGE_BYTES, RuntimeError, fuel};
 
 /// The memory that one byte of the dirty map stands for.
 pub const LINE_BYTES: usize = 256;
 /// Stores whose offsets from one address are in the same window of this size share a write barrier.
-pub const WINDOW_BYTES: usize = 64;
+pub const WINDOW_BYTES: usize = 192;
 /// How far a store may reach beyond the line that its barrier marks: a window, and the width of a store.
 const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
 /// The control memory holds the counters, and from this offset 8 bytes for each mutable global.
 pub const GLOBALS_OFFSET: usize = 32;
 /// 8 bytes for each parameter or result of a call from optimized code to baseline code.
 pub const BRIDGE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
-pub const DIRTY_MAP_OFFSET: usize = (BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum).next_multiple_of(64);
+/// The callee of such a call, as an `i32`: its position among the guest's functions, or the complement of a table index.
+pub const CALLEE_OFFSET: usize = BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum;
+pub const DIRTY_MAP_OFFSET: usize = (CALLEE_OFFSET + 4).next_multiple_of(64);
 pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
 /// One byte per function, which its baseline code sets.
 pub const COVERAGE_OFFSET: usize = DIRTY_MAP_OFFSET + DIRTY_MAP_BYTES;
 pub const CONTROL_BYTES: usize = COVERAGE_OFFSET + Limit::FUNCTIONS.maximum;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
+const PAGE_LINE_COUNT: usize = PAGE_BYTES / LINE_BYTES;
 /// How much grown memory stays resident after a reset.
 pub const RETAINED_GROWN_BYTES: usize = 2 << 20;
 
@@ -118,16 +121,22 @@ impl GuestMemory {
         unsafe { self.control.add(counter.get_offset()).cast().write(value.to_le()) }
     }
 
+    /// Makes the next stub call the function at `position`.
+    pub fn set_callee(&mut self, position: u32) {
+        // SAFETY: As in `get_counter`.
+        unsafe { self.control.add(CALLEE_OFFSET).cast().write(position.to_le()) }
+    }
+
     /// Returns the bits of the mutable globals, in little-endian order and zero-extended.
     pub fn get_globals(&mut self) -> &mut [[u8; 8]; Limit::GLOBALS.maximum] {
         // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
         unsafe { self.control.add(GLOBALS_OFFSET).cast().as_mut() }
     }
 
-    /// Returns for each function whether its baseline code has run on this memory.
-    pub fn get_coverage(&self) -> &[u8; Limit::FUNCTIONS.maximum] {
-        // SAFETY: The range is within the control memory.
-        unsafe { self.control.add(COVERAGE_OFFSET).cast().as_ref() }
+    /// Returns for each function the byte that its baseline code sets.
+    pub fn get_coverage(&mut self) -> &mut [u8; Limit::FUNCTIONS.maximum] {
+        // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
+        unsafe { self.control.add(COVERAGE_OFFSET).cast().as_mut() }
     }
 
     pub fn get_image(&self) -> &MemoryImage {
@@ -161,7 +170,10 @@ impl GuestMemory {
         let end = address.checked_add(data.len())?;
         bytes.get_mut(address..end)?.copy_from_slice(data);
         if !data.is_empty() {
-            dirty_map[address / LINE_BYTES..end.div_ceil(LINE_BYTES)].fill(1);
+            match &mut dirty_map[address / LINE_BYTES..end.div_ceil(LINE_BYTES)] {
+                [mark] => *mark = 1,
+                marks => marks.fill(1),
+            }
         }
         Some(())
     }
@@ -198,24 +210,32 @@ impl GuestMemory {
     pub fn collect_dirty_ranges(&mut self) -> usize {
         let (bytes, dirty_map, _, ranges) = self.get_parts();
         let mut line_count = 0;
-        for (chunk_index, chunk) in dirty_map.as_chunks_mut::<SCAN_CHUNK_BYTES>().0.iter_mut().enumerate() {
-            if chunk.as_chunks::<8>().0.iter().fold(0, |marks, word| marks | u64::from_le_bytes(*word)) == 0 {
+        for (page_index, page) in dirty_map.as_chunks_mut::<PAGE_LINE_COUNT>().0.iter_mut().enumerate() {
+            if is_zero(page) {
                 continue;
             }
-            for (word_index, word) in chunk.as_chunks::<8>().0.iter().enumerate() {
-                let mut marks = u64::from_le_bytes(*word);
+            for (chunk_index, chunk) in page.as_chunks_mut::<SCAN_CHUNK_BYTES>().0.iter_mut().enumerate() {
+                if is_zero(chunk) {
+                    continue;
+                }
+                let first_line = page_index * PAGE_LINE_COUNT + chunk_index * SCAN_CHUNK_BYTES;
+                // The product gathers the lowest bit of each byte in the highest byte.
+                let gather_marks = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+                let mut marks = chunk.as_chunks().0.iter().rfold(0, |marks, word| marks << 8 | gather_marks(word));
                 while marks != 0 {
-                    let line = chunk_index * SCAN_CHUNK_BYTES + word_index * 8 + marks.trailing_zeros() as usize / 8;
-                    let (start, end) = (line * LINE_BYTES, bytes.len().min((line + 1) * LINE_BYTES + OVERHANG_BYTES));
+                    let offset = marks.trailing_zeros() as usize;
+                    let (line, run_length) = (first_line + offset, (marks >> offset).trailing_ones() as usize);
+                    let (start, end) =
+                        (line * LINE_BYTES, bytes.len().min((line + run_length) * LINE_BYTES + OVERHANG_BYTES));
                     match ranges.last_mut() {
                         Some(last) if last.end >= start => last.end = end,
                         _ => ranges.push(start..end),
                     }
-                    line_count += 1;
-                    marks &= marks - 1;
+                    line_count += run_length;
+                    marks &= marks.wrapping_add(1 << offset);
                 }
+                chunk.fill(0);
             }
-            chunk.fill(0);
         }
         line_count
     }
@@ -230,7 +250,9 @@ impl GuestMemory {
         for range in ranges.drain(..) {
             let initial = image.get_prefix(range.clone());
             let (prefix, rest) = bytes[range].split_at_mut(initial.len());
-            prefix.copy_from_slice(initial);
+            if !initial.is_empty() {
+                prefix.copy_from_slice(initial);
+            }
             rest.fill(0);
         }
         let (grown_end, retained_end) = (self.size_bytes, self.image.size_bytes + RETAINED_GROWN_BYTES);
@@ -245,4 +267,8 @@ impl GuestMemory {
         }
         Ok(())
     }
+}
+
+fn is_zero<const N: usize>(marks: &[u8; N]) -> bool {
+    marks.as_chunks().0.iter().fold(0, |marks, word| marks | u64::from_le_bytes(*word)) == 0
 }

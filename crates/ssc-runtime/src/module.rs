@@ -161,14 +161,14 @@ impl Module {
     /// if it often runs functions that the last job has left out.
     pub fn take_compile_job(&mut self) -> Option<CompileJob> {
         let source = self.source.take_if(|_| self.profile.is_hot())?;
-        Some(CompileJob { source, coverage: self.profile.list_coverage() })
+        Some(CompileJob { source, coverage: self.profile.select_functions(self.code.optimized.is_none()) })
     }
 
     /// Like [`Self::take_compile_job`], for tests: `is_selected` chooses the functions by their index.
     pub fn take_partial_compile_job(&mut self, is_selected: impl FnMut(usize) -> bool) -> Option<CompileJob> {
         Some(CompileJob {
             source: self.source.take()?,
-            coverage: (0..self.profile.list_coverage().len()).map(is_selected).collect(),
+            coverage: (0..self.profile.select_functions(false).len()).map(is_selected).collect(),
         })
     }
 

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::mem;
+use std::sync::Arc;
 
 use wasmtime::{Caller, InstancePre, LinearMemory, MemoryCreator, MemoryType, Store, TypedFunc};
 
@@ -23,6 +24,8 @@ thread_local! {
 pub struct Baseline {
     pub store: Store<StoreState>,
     pub dispatcher: TypedFunc<u32, ()>,
+    /// The position of the function at each table index.
+    pub table: Arc<[u32]>,
     /// The fuel that its code has used since this field was last reset.
     pub used_fuel: u64,
 }
@@ -84,14 +87,15 @@ pub fn instantiate_optimized(
     Ok((store, instance))
 }
 
-/// The import by which a stub runs the baseline code of the function at `index`.
-pub fn run_baseline(mut caller: Caller<'_, StoreState>, index: u32) -> wasmtime::Result<()> {
+/// The import by which a stub runs the baseline code of `callee`; see [`crate::memory::CALLEE_OFFSET`].
+pub fn run_baseline(mut caller: Caller<'_, StoreState>, callee: i32) -> wasmtime::Result<()> {
     let state = caller.data_mut();
     let get_fuel =
         |state: &StoreState| state.instance.as_ref().map_or(0, |state| state.memory.get_counter(Counter::Fuel));
     let (mut baseline, start_fuel) = (state.baseline.take().expect("only optimized code has stubs"), get_fuel(state));
     mem::swap(state, baseline.store.data_mut());
-    let result = baseline.dispatcher.call(&mut baseline.store, index);
+    let position = u32::try_from(callee).unwrap_or_else(|_| baseline.table[!callee as usize]);
+    let result = baseline.dispatcher.call(&mut baseline.store, position);
     mem::swap(state, baseline.store.data_mut());
     baseline.used_fuel += start_fuel.abs_diff(get_fuel(state)) + BRIDGE_FUEL;
     state.baseline = Some(baseline);

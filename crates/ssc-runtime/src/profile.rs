@@ -10,12 +10,15 @@ use crate::validate::ParsedModule;
 const HOT_FUEL_PER_COST: u64 = 4_000;
 /// No job exceeds this optimization cost. See `journal/compilers.md`.
 pub const MAX_OPTIMIZATION_COST: u64 = 600_000;
-/// The optimization cost of the stub of a function.
-const STUB_COST: u64 = 20;
+/// The optimization cost of the stub of a function type.
+const STUB_COST: u64 = 200;
+/// The first job omits a function that has run in reports with less than one part in this many of the fuel, such as `init`.
+const MAX_FIRST_JOB_RARITY: u64 = 16;
 
 pub struct Profile {
-    /// The optimization cost of each function, and whether it has run.
-    functions: Box<[(u64, AtomicBool)]>,
+    /// The optimization cost of each function, and the fuel of the reports in which it has run.
+    functions: Box<[(u64, AtomicU64)]>,
+    /// Includes the stubs.
     executed_cost: AtomicU64,
     /// Since the last optimization.
     baseline_fuel: AtomicU64,
@@ -25,15 +28,16 @@ impl Profile {
     pub fn new(module: &ParsedModule) -> Self {
         let costs = module.functions.iter().map(|function| function.complexity.estimate_optimization_cost());
         Self {
-            functions: costs.map(|cost| (cost, false.into())).collect(),
-            executed_cost: 0.into(),
+            functions: costs.map(|cost| (cost, 0.into())).collect(),
+            executed_cost: (STUB_COST * module.types.len() as u64).into(),
             baseline_fuel: 0.into(),
         }
     }
 
-    pub fn add_report(&self, coverage: &[u8], baseline_fuel: u64) {
-        for ((cost, has_run), _) in self.functions.iter().zip(coverage).filter(|(_, mark)| **mark != 0) {
-            if !has_run.load(Relaxed) && !has_run.swap(true, Relaxed) {
+    /// Clears `coverage`. `baseline_fuel` is positive.
+    pub fn add_report(&self, coverage: &mut [u8], baseline_fuel: u64) {
+        for ((cost, fuel), mark) in self.functions.iter().zip(coverage) {
+            if std::mem::take(mark) != 0 && fuel.fetch_add(baseline_fuel, Relaxed) == 0 {
                 self.executed_cost.fetch_add(*cost, Relaxed);
             }
         }
@@ -41,13 +45,14 @@ impl Profile {
     }
 
     pub fn is_hot(&self) -> bool {
-        let cost = self.executed_cost.load(Relaxed) + STUB_COST * self.functions.len() as u64;
+        let cost = self.executed_cost.load(Relaxed);
         cost <= MAX_OPTIMIZATION_COST && self.baseline_fuel.load(Relaxed) > cost * HOT_FUEL_PER_COST
     }
 
-    /// Returns for each function whether it has run.
-    pub fn list_coverage(&self) -> Vec<bool> {
-        self.functions.iter().map(|(_, has_run)| has_run.load(Relaxed)).collect()
+    /// Returns for each function whether a job should compile it.
+    pub fn select_functions(&self, is_first_job: bool) -> Vec<bool> {
+        let max_omitted_fuel = if is_first_job { self.baseline_fuel.load(Relaxed) / MAX_FIRST_JOB_RARITY } else { 0 };
+        self.functions.iter().map(|(_, fuel)| fuel.load(Relaxed) > max_omitted_fuel).collect()
     }
 
     pub fn reset_fuel(&self) {
@@ -67,9 +72,13 @@ mod tests {
             ")".repeat(1000)
         );
         let profile = Profile::new(&ParsedModule::parse(&wat::parse_str(text).unwrap()).unwrap());
-        for (coverage, fuel, expected) in [([1, 0], 1000, false), ([1, 0], 1 << 50, true), ([0, 1], 0, false)] {
-            profile.add_report(&coverage, fuel);
+        for (mut coverage, fuel, expected) in [([1, 0], 1000, false), ([1, 0], 1 << 50, true), ([0, 1], 1, false)] {
+            profile.add_report(&mut coverage, fuel);
             assert_eq!(profile.is_hot(), expected);
         }
+        assert_eq!(
+            [true, false].map(|is_first_job| profile.select_functions(is_first_job)),
+            [[true, false], [true, true]]
+        );
     }
 }

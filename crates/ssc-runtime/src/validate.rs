@@ -63,6 +63,8 @@ pub struct ParsedFunction<'a> {
     pub body: FunctionBody<'a>,
     pub type_index: u32,
     pub complexity: FunctionComplexity,
+    /// The function index of each `call`.
+    pub callees: Vec<u32>,
 }
 
 /// A valid module, with its constant expressions evaluated.
@@ -279,7 +281,7 @@ impl<'a> ParsedModule<'a> {
         self.total_local_count += local_count;
         Limit::TOTAL_LOCALS.check_value(self.total_local_count)?;
 
-        let mut complexity = FunctionComplexity::new(local_count);
+        let (mut complexity, mut callees) = (FunctionComplexity::new(local_count), Vec::new());
         let mut reader = body.get_operators_reader()?;
         while !reader.eof() {
             let (operator, offset) = reader.read_with_offset()?;
@@ -288,12 +290,15 @@ impl<'a> ParsedModule<'a> {
             Limit::OPERANDS.check_value(operand_count)?;
             Limit::NESTING.check_value(validator.control_stack_height())?;
             complexity.add_instruction(&operator, operand_count, &self.types);
+            if let Operator::Call { function_index } = operator {
+                callees.push(function_index);
+            }
         }
         reader.finish()?;
         self.compile_cost += complexity.compile_cost;
         Limit::COMPILE_COST.check_value(self.compile_cost)?;
         let type_index = self.function_types[validator.index() as usize];
-        self.functions.push(ParsedFunction { body, type_index, complexity });
+        self.functions.push(ParsedFunction { body, type_index, complexity, callees });
         Ok(())
     }
 

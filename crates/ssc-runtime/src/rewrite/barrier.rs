@@ -10,6 +10,8 @@ use crate::memory::WINDOW_BYTES;
 
 /// How many recent barriers a store is compared with, which keeps the analysis linear.
 const MAX_SEARCHED_BARRIERS: usize = 16;
+/// A branch across this many constructs carries no barrier to its target, for the same reason.
+const MAX_TRACKED_DEPTH: usize = 32;
 
 /// A value that can be computed again after a store has consumed it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,19 +37,36 @@ pub enum Barrier {
 /// Follows the operands and barriers of one function.
 pub struct BarrierTracker {
     local_versions: Vec<u32>,
+    /// The number of assignments of each local in the whole function.
+    final_versions: Vec<u32>,
     /// The top of the operand stack. Everything below it is unknown.
     operands: Vec<Option<KnownValue>>,
     /// The address and window of the barriers on every path to the current instruction.
     barriers: Vec<(KnownValue, u32)>,
-    /// Earlier barriers are outside the innermost loop, whose later instructions may assign their locals.
+    /// Earlier barriers are outside the innermost loop. They hold only if no later instruction assigns their local.
     first_usable_barrier: usize,
-    /// The length of `barriers` and the value of `first_usable_barrier` at each open construct.
-    constructs: Vec<(usize, usize)>,
+    constructs: Vec<Construct>,
+}
+
+/// An open construct. Its counts are lengths of [`BarrierTracker::barriers`].
+#[derive(Clone, Copy, Default)]
+struct Construct {
+    start_count: usize,
+    /// The barriers that are on every branch to its end so far, or `usize::MAX` without a branch.
+    end_count: usize,
+    first_usable_barrier: usize,
 }
 
 impl BarrierTracker {
-    pub fn new(local_count: u32) -> Self {
+    pub fn new<'a>(local_count: u32, operators: impl Iterator<Item = &'a Operator<'a>>) -> Self {
+        let mut final_versions = vec![0; local_count as usize];
+        for operator in operators {
+            if let Operator::LocalSet { local_index } | Operator::LocalTee { local_index } = operator {
+                final_versions[*local_index as usize] += 1;
+            }
+        }
         Self {
+            final_versions,
             local_versions: vec![0; local_count as usize],
             operands: Vec::new(),
             barriers: Vec::new(),
@@ -65,7 +84,12 @@ impl BarrierTracker {
             KnownValue::Constant(_) => true,
         });
         if let Some(address) = address {
-            let mut recent = self.barriers[self.first_usable_barrier..].iter().rev().take(MAX_SEARCHED_BARRIERS);
+            let is_final = match address {
+                KnownValue::Local { index, version } => self.final_versions[index as usize] == version,
+                KnownValue::Constant(_) => true,
+            };
+            let start = if is_final { 0 } else { self.first_usable_barrier };
+            let mut recent = self.barriers[start..].iter().rev().take(MAX_SEARCHED_BARRIERS);
             if recent.any(|&barrier| barrier == (address, window)) {
                 return Barrier::Redundant;
             }
@@ -93,7 +117,9 @@ impl BarrierTracker {
             }
             Operator::Block { .. } | Operator::If { .. } | Operator::Loop { .. } => {
                 self.operands.clear();
-                self.constructs.push((self.barriers.len(), self.first_usable_barrier));
+                let (start_count, first_usable_barrier) = (self.barriers.len(), self.first_usable_barrier);
+                let end_count = if matches!(operator, Operator::Block { .. }) { usize::MAX } else { start_count };
+                self.constructs.push(Construct { start_count, end_count, first_usable_barrier });
                 if matches!(operator, Operator::Loop { .. }) {
                     self.first_usable_barrier = self.barriers.len();
                 }
@@ -102,11 +128,29 @@ impl BarrierTracker {
                 self.operands.clear();
                 let construct =
                     if *operator == Operator::End { self.constructs.pop() } else { self.constructs.last().copied() };
-                let (barrier_count, first_usable_barrier) = construct.unwrap_or_default();
-                self.barriers.truncate(barrier_count);
+                let Construct { end_count, first_usable_barrier, .. } = construct.unwrap_or_default();
+                self.barriers.truncate(end_count);
                 self.first_usable_barrier = first_usable_barrier;
+                // Later barriers take the positions of the removed ones, and are not on the earlier branches.
+                let count = self.barriers.len();
+                for construct in self.constructs.iter_mut().rev().take(MAX_TRACKED_DEPTH) {
+                    if construct.end_count != usize::MAX {
+                        construct.end_count = construct.end_count.min(count);
+                    }
+                }
+            }
+            Operator::Br { relative_depth } | Operator::BrIf { relative_depth } => self.handle_branch(relative_depth),
+            Operator::BrTable { ref targets } => {
+                targets.targets().flatten().chain([targets.default()]).for_each(|depth| self.handle_branch(depth));
             }
             _ => {}
+        }
+    }
+
+    fn handle_branch(&mut self, depth: u32) {
+        if let Some(construct) = self.constructs.iter_mut().nth_back(depth as usize) {
+            let count = if (depth as usize) < MAX_TRACKED_DEPTH { self.barriers.len() } else { construct.start_count };
+            construct.end_count = construct.end_count.min(count);
         }
     }
 

@@ -1,14 +1,15 @@
 //! The code by which an optimized module calls the baseline code of a function that it lacks.
 //!
-//! A stub stores its parameters in the control memory and calls the host, which calls the dispatcher of the baseline
-//! instance. The results return in the same way. Neither charges fuel or stack, so a guest cannot observe them.
+//! The caller stores the identity of the callee in the control memory, and calls the *stub* of its type. That stores its
+//! parameters there too and calls the host, which calls the dispatcher of the baseline instance. The results return in the
+//! same way. Neither charges fuel or stack, so a guest cannot observe them.
 
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::FuncType;
 
 use super::control::ControlSink;
 use super::{Layout, convert_type};
-use crate::memory::BRIDGE_OFFSET;
+use crate::memory::{BRIDGE_OFFSET, CALLEE_OFFSET};
 use crate::validate::ParsedModule;
 
 /// The dispatcher has one local of each type, after its parameter.
@@ -19,14 +20,14 @@ fn assign_offsets(types: &[wasmparser::ValType]) -> impl DoubleEndedIterator<Ite
     types.iter().enumerate().map(|(index, value_type)| (convert_type(*value_type), BRIDGE_OFFSET + 8 * index))
 }
 
-/// Returns the stub of the function at `index` of [`ParsedModule::functions`].
-pub fn build_stub(index: usize, function_type: &FuncType, layout: Layout) -> Function {
+/// Returns the stub of all functions of `function_type`.
+pub fn build_stub(function_type: &FuncType, layout: Layout) -> Function {
     let mut function = Function::new([]);
     let sink = &mut function.instructions();
     for (local, (value_type, offset)) in (0..).zip(assign_offsets(function_type.params())) {
         sink.store_number(value_type, offset, local);
     }
-    sink.i32_const(index as i32).call(layout.baseline_function);
+    sink.load_number(ValType::I32, CALLEE_OFFSET).call(layout.baseline_function);
     assign_offsets(function_type.results()).for_each(|(value_type, offset)| _ = sink.load_number(value_type, offset));
     sink.end();
     function

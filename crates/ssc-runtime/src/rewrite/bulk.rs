@@ -1,7 +1,8 @@
 //! The functions that replace `memory.copy` and `memory.fill`.
 //!
-//! They check the bounds against the guest's memory size, because the engine would check them against the maximum.
-//! Short copies, which are most of them, are done with loads and stores, since the engine calls the host for a copy.
+//! A long or empty operation checks the bounds against the guest's memory size, because the engine would check them
+//! against the maximum. Short copies, which are most of them, are done with loads and stores, since the engine calls the
+//! host for a copy. They trap as those do, and the charge for the instruction covers them.
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 
@@ -32,31 +33,37 @@ pub enum Operation {
 pub fn build_function(operation: Operation) -> Function {
     let mut function = Function::new([(1, ValType::I32), (MAX_SHORT_BYTES / 8, ValType::I64)]);
     let sink = &mut function.instructions();
-    emit_bounds_check(sink, DESTINATION);
-    if operation == Operation::Copy {
-        emit_bounds_check(sink, SOURCE);
-    }
-    sink.load_counter(Counter::Fuel).i64_const(fuel::BULK_OPERATION as i64).i64_sub();
-    sink.local_get(LENGTH).i32_const(fuel::COPIED_BYTES_SHIFT as i32).i32_shr_u().i64_extend_i32_u().i64_sub();
-    sink.store_and_check_fuel(FIRST_WORD);
-
-    sink.local_get(LENGTH).i32_const(MAX_SHORT_BYTES as i32).i32_gt_u().if_(BlockType::Empty);
-    emit_long_operation(sink, operation);
-    sink.return_().end();
-
-    sink.local_get(LENGTH).i32_eqz().br_if(0);
-    sink.local_get(DESTINATION).compute_line_index().mark_line();
+    sink.local_get(LENGTH).i32_const(1).i32_sub().i32_const(MAX_SHORT_BYTES as i32).i32_lt_u().if_(BlockType::Empty);
     if operation == Operation::Fill {
         sink.local_get(SOURCE).i32_const(0xff).i32_and().i64_extend_i32_u();
         sink.i64_const(0x0101_0101_0101_0101).i64_mul().local_set(FIRST_WORD);
     }
-    for half_bytes in [32, 16, 8, 4, 2, 1] {
-        sink.local_get(LENGTH).i32_const(half_bytes as i32).i32_ge_u().if_(BlockType::Empty);
-        emit_short_operation(sink, operation, half_bytes);
-        sink.return_().end();
+    emit_size_search(sink, operation, &[1, 2, 4, 8, 16, 32]);
+    sink.return_().end();
+
+    emit_bounds_check(sink, DESTINATION);
+    if operation == Operation::Copy {
+        emit_bounds_check(sink, SOURCE);
     }
+    sink.load_counter(Counter::Fuel);
+    sink.local_get(LENGTH).i32_const(fuel::COPIED_BYTES_SHIFT as i32).i32_shr_u().i64_extend_i32_u().i64_sub();
+    sink.store_and_check_fuel(FIRST_WORD);
+    sink.local_get(LENGTH).i32_eqz().br_if(0);
+    emit_long_operation(sink, operation);
     sink.end();
     function
+}
+
+/// Selects the largest of `half_sizes`, which ascend, that does not exceed the length.
+fn emit_size_search(sink: &mut InstructionSink, operation: Operation, half_sizes: &[u32]) {
+    let (smaller, larger) = half_sizes.split_at(half_sizes.len() / 2);
+    if smaller.is_empty() {
+        return emit_short_operation(sink, operation, larger[0]);
+    }
+    sink.local_get(LENGTH).i32_const(larger[0] as i32).i32_ge_u().if_(BlockType::Empty);
+    emit_size_search(sink, operation, larger);
+    emit_size_search(sink.else_(), operation, smaller);
+    sink.end();
 }
 
 /// Traps as an out-of-bounds store does, unless the range that starts at the local `address` is within the memory.
@@ -118,5 +125,9 @@ fn emit_short_operation(sink: &mut InstructionSink, operation: Operation, half_b
             4 => sink.i64_store32(memarg),
             _ => sink.i64_store(memarg),
         };
+        // The first store has shown that the destination is within the memory.
+        if word == FIRST_WORD {
+            sink.local_get(DESTINATION).compute_line_index().mark_line();
+        }
     }
 }

@@ -25,6 +25,9 @@ pub trait ControlSink {
     /// Pushes the fuel that remains after `charge`.
     fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self;
 
+    /// Charges without a check.
+    fn subtract_fuel(&mut self, charge: Charge) -> &mut Self;
+
     /// Pops the remaining fuel, stores it, and traps if it is negative. It overwrites the `i64` local `temporary`.
     fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self;
 
@@ -80,6 +83,10 @@ impl ControlSink for InstructionSink<'_> {
             self.load_counter(Counter::LoadSurcharge).i64_const(charge.load_count as i64).i64_mul().i64_add();
         }
         self.i64_sub()
+    }
+
+    fn subtract_fuel(&mut self, charge: Charge) -> &mut Self {
+        self.i32_const(0).compute_remaining_fuel(charge).i64_store(create_memarg(Counter::Fuel.get_offset()))
     }
 
     fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self {

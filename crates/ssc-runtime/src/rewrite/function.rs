@@ -7,16 +7,14 @@ use super::barrier::{Barrier, BarrierTracker, KnownValue};
 use super::control::ControlSink;
 use super::metering::Charge;
 use super::reachability::ReachabilityTracker;
-use super::{Layout, convert_type, metering};
+use super::{Layout, Tier, convert_type};
 use crate::complexity::FunctionComplexity;
-use crate::memory::{Counter, LINE_BYTES};
+use crate::memory::{CALLEE_OFFSET, Counter, LINE_BYTES};
 use crate::validate::ParsedFunction;
-use crate::{ModuleError, PAGE_BYTES, fuel};
+use crate::{ModuleError, PAGE_BYTES};
 
 const CANONICAL_F32_NAN: u32 = 0x7fc0_0000;
 const CANONICAL_F64_NAN: u64 = 0x7ff8_0000_0000_0000;
-/// A function up to this size that calls no other one does not count against the stack, since it ends any recursion.
-const MAX_UNCOUNTED_INSTRUCTION_COUNT: usize = 1024;
 
 /// The locals that the rewrite appends to a function, on first use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +23,7 @@ enum InjectedLocal {
     Stack,
     /// The remaining fuel, during a charge.
     Fuel,
-    /// The address of a store.
+    /// The address of a store, or the table index of a call.
     Address,
     /// The value of a store, or the result of a float instruction.
     Value(ValType),
@@ -46,12 +44,8 @@ fn compute_frame_bytes(function: &FunctionComplexity) -> i64 {
     i64::from(64 + 8 * (function.local_count + function.max_operand_count) + function.instruction_count / 4)
 }
 
-/// With a `coverage_index`, the function records that it has run.
-pub fn rewrite_function(
-    function: &ParsedFunction,
-    layout: Layout,
-    coverage_index: Option<usize>,
-) -> Result<Function, ModuleError> {
+/// Rewrites the function at `index`.
+pub fn rewrite_function(function: &ParsedFunction, index: usize, layout: Layout) -> Result<Function, ModuleError> {
     let mut reader = function.body.get_operators_reader()?;
     let mut instructions = Vec::with_capacity(function.complexity.instruction_count as usize);
     while !reader.eof() {
@@ -60,36 +54,32 @@ pub fn rewrite_function(
         instructions
             .push((operator, &function.body.as_bytes()[start - body_start..reader.original_position() - body_start]));
     }
-    let entry_cost = fuel::compute_entry_cost(function.complexity.local_count);
-    let mut charges =
-        metering::compute_charges(instructions.iter().map(|(operator, _)| operator), entry_cost).into_iter();
-    let mut get_next_charge = || charges.next().expect("each region has a charge");
+    let plan = &layout.plans[index];
 
     let mut rewriter = FunctionRewriter {
         layout,
         guest_local_count: function.complexity.local_count,
         injected_locals: Vec::new(),
-        barriers: BarrierTracker::new(function.complexity.local_count),
+        barriers: BarrierTracker::new(
+            function.complexity.local_count,
+            instructions.iter().map(|(operator, _)| operator),
+        ),
         code: Vec::new(),
     };
-    if let Some(index) = coverage_index {
+    if matches!(layout.tier, Tier::Baseline) {
         rewriter.get_sink().mark_function(index);
     }
-    let calls_guest = |(operator, _): &(Operator, _)| match *operator {
-        Operator::Call { function_index } => !layout.is_import(function_index),
-        _ => matches!(operator, Operator::CallIndirect { .. }),
-    };
-    if instructions.len() > MAX_UNCOUNTED_INSTRUCTION_COUNT || instructions.iter().any(calls_guest) {
-        rewriter.emit_prologue(compute_frame_bytes(&function.complexity), get_next_charge());
-    } else {
-        rewriter.emit_charge(get_next_charge());
+    if plan.counts_against_stack() {
+        rewriter.emit_prologue(compute_frame_bytes(&function.complexity), plan.entry_charge);
+    } else if plan.entry_charge != Charge::default() {
+        rewriter.emit_charge(plan.entry_charge, true);
     }
-    let mut reachability = ReachabilityTracker::default();
-    for (operator, encoding) in &instructions {
-        let charge = if metering::starts_region(operator) { get_next_charge() } else { Charge::default() };
+    let (mut reachability, mut charges) = (ReachabilityTracker::default(), plan.charges.iter().rev().peekable());
+    for (position, (operator, encoding)) in instructions.iter().enumerate() {
+        let charge = charges.next_if(|charge| charge.index == position);
         if reachability.handle_operator(operator) {
             rewriter.emit_instruction(operator, encoding);
-            rewriter.emit_charge(charge);
+            charge.into_iter().for_each(|inner| rewriter.emit_charge(inner.charge, inner.is_checked));
         }
     }
 
@@ -121,20 +111,24 @@ impl FunctionRewriter<'_> {
         self.guest_local_count + position as u32
     }
 
-    /// Charges the first region and the frame, with one branch for both checks.
+    /// Charges the fuel and the frame, with one branch for both checks.
     fn emit_prologue(&mut self, frame_bytes: i64, charge: Charge) {
         let (fuel, stack) = (self.get_local(InjectedLocal::Fuel), self.get_local(InjectedLocal::Stack));
         let mut sink = self.get_sink();
-        sink.compute_remaining_fuel(charge).local_tee(fuel).store_counter(Counter::Fuel, fuel);
         sink.load_counter(Counter::Stack).i64_const(frame_bytes).i64_sub().local_tee(stack);
-        sink.i64_or().i64_const(0).i64_lt_s().if_(BlockType::Empty);
+        if charge != Charge::default() {
+            sink.compute_remaining_fuel(charge).local_tee(fuel).store_counter(Counter::Fuel, fuel).i64_or();
+        }
+        sink.i64_const(0).i64_lt_s().if_(BlockType::Empty);
         sink.store_counter(Counter::Stack, stack).unreachable().end();
     }
 
-    fn emit_charge(&mut self, charge: Charge) {
-        if charge.cost > 0 {
+    fn emit_charge(&mut self, charge: Charge, is_checked: bool) {
+        if is_checked {
             let fuel = self.get_local(InjectedLocal::Fuel);
             self.get_sink().compute_remaining_fuel(charge).store_and_check_fuel(fuel);
+        } else {
+            self.get_sink().subtract_fuel(charge);
         }
     }
 
@@ -146,13 +140,23 @@ impl FunctionRewriter<'_> {
         let layout = self.layout;
         match *operator {
             Operator::Call { function_index } => {
-                if !layout.is_import(function_index) {
+                let position = layout.find_position(function_index);
+                if position.is_some_and(|position| layout.plans[position].counts_against_stack()) {
                     self.emit_stack_handover();
+                }
+                if let Some(position) = position.filter(|position| !layout.tier.has_function(*position)) {
+                    self.get_sink().i32_const(position as i32);
+                    self.emit_callee_store();
                 }
                 self.get_sink().call(layout.map_function(function_index));
             }
             Operator::CallIndirect { type_index, table_index } => {
                 self.emit_stack_handover();
+                if matches!(layout.tier, Tier::Optimized(_)) {
+                    let element = self.get_local(InjectedLocal::Address);
+                    self.get_sink().local_tee(element).local_get(element).i32_const(-1).i32_xor();
+                    self.emit_callee_store();
+                }
                 self.get_sink().call_indirect(table_index, type_index);
             }
             Operator::GlobalGet { global_index }
@@ -181,6 +185,12 @@ impl FunctionRewriter<'_> {
                 }
             }
         }
+    }
+
+    /// Pops the identity of the callee, and stores it for a stub.
+    fn emit_callee_store(&mut self) {
+        let callee = self.get_local(InjectedLocal::Value(ValType::I32));
+        self.get_sink().local_set(callee).store_number(ValType::I32, CALLEE_OFFSET, callee);
     }
 
     /// Tells the callee how much stack remains. Nothing needs to be restored when it returns.

@@ -16,6 +16,7 @@ mod bulk;
 mod control;
 mod function;
 mod metering;
+mod plan;
 mod reachability;
 
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
@@ -27,6 +28,7 @@ use wasm_encoder::{
 use wasmparser::WasmFeatures;
 
 pub use self::function::get_nondeterministic_nan_type;
+use self::plan::FunctionPlan;
 use crate::memory::{CONTROL_BYTES, GLOBALS_OFFSET};
 use crate::validate::ParsedModule;
 use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
@@ -64,7 +66,7 @@ pub enum Tier<'a> {
     Optimized(&'a [bool]),
 }
 
-/// The indices of the injected functions, and the positions of the globals.
+/// The indices of the injected functions, the positions of the globals, and the plans of the guest's functions.
 #[derive(Clone, Copy)]
 struct Layout<'a> {
     /// Follows the guest's imports.
@@ -75,6 +77,39 @@ struct Layout<'a> {
     dispatch_function: u32,
     /// For each mutable global, its type and its offset in the control memory.
     globals: &'a [Option<(ValType, usize)>],
+    plans: &'a [FunctionPlan],
+    tier: Tier<'a>,
+    selection: &'a Selection,
+}
+
+impl Tier<'_> {
+    fn has_function(self, position: usize) -> bool {
+        !matches!(self, Self::Optimized(is_hot) if !is_hot[position])
+    }
+}
+
+/// The functions of a rewritten module that stand for those of the guest.
+struct Selection {
+    /// The position of each in [`ParsedModule::functions`]. A stub has that of the first function that it stands for.
+    positions: Vec<usize>,
+    /// For each function of the guest, an index into `positions`.
+    indices: Vec<u32>,
+}
+
+fn select_functions(module: &ParsedModule, tier: Tier) -> Selection {
+    let (mut positions, mut stubs) = (Vec::new(), vec![None; module.types.len()]);
+    let indices = Vec::from_iter(module.functions.iter().enumerate().map(|(position, function)| {
+        let mut add_function = || {
+            positions.push(position);
+            positions.len() as u32 - 1
+        };
+        if tier.has_function(position) {
+            add_function()
+        } else {
+            *stubs[function.type_index as usize].get_or_insert_with(add_function)
+        }
+    }));
+    Selection { positions, indices }
 }
 
 fn locate_globals(module: &ParsedModule) -> Vec<Option<(ValType, usize)>> {
@@ -84,27 +119,46 @@ fn locate_globals(module: &ParsedModule) -> Vec<Option<(ValType, usize)>> {
 }
 
 impl<'a> Layout<'a> {
-    fn new(module: &ParsedModule, globals: &'a [Option<(ValType, usize)>]) -> Self {
+    fn new(
+        module: &ParsedModule,
+        globals: &'a [Option<(ValType, usize)>],
+        plans: &'a [FunctionPlan],
+        tier: Tier<'a>,
+        selection: &'a Selection,
+    ) -> Self {
         let grow_function = module.imports.len() as u32;
-        let copy_function = grow_function + INJECTED_IMPORT_COUNT + module.functions.len() as u32;
+        let copy_function = grow_function + INJECTED_IMPORT_COUNT + selection.positions.len() as u32;
         let (baseline_function, fill_function, dispatch_function) =
             (grow_function + 1, copy_function + 1, copy_function + 2);
-        Self { grow_function, baseline_function, copy_function, fill_function, dispatch_function, globals }
+        Self {
+            grow_function,
+            baseline_function,
+            copy_function,
+            fill_function,
+            dispatch_function,
+            globals,
+            plans,
+            tier,
+            selection,
+        }
     }
 
-    fn is_import(self, guest_index: u32) -> bool {
-        guest_index < self.grow_function
+    /// Returns the position of a function in [`ParsedModule::functions`], or `None` for an import.
+    fn find_position(self, guest_index: u32) -> Option<usize> {
+        guest_index.checked_sub(self.grow_function).map(|position| position as usize)
     }
 
     fn map_function(self, guest_index: u32) -> u32 {
-        if self.is_import(guest_index) { guest_index } else { guest_index + INJECTED_IMPORT_COUNT }
+        let first_index = self.grow_function + INJECTED_IMPORT_COUNT;
+        self.find_position(guest_index).map_or(guest_index, |position| first_index + self.selection.indices[position])
     }
 }
 
 /// Returns the rewritten binary of `module`.
 pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, ModuleError> {
-    let globals = locate_globals(module);
-    let layout = Layout::new(module, &globals);
+    let (globals, plans) = (locate_globals(module), plan::plan_functions(module)?);
+    let selection = select_functions(module, tier);
+    let layout = Layout::new(module, &globals, &plans, tier, &selection);
     let [grow_type, bulk_type, bridge_type] = [0, 1, 2].map(|index| module.types.len() as u32 + index);
 
     let mut imports = ImportSection::new();
@@ -113,13 +167,13 @@ pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, Modu
         imports.import(abi::IMPORT_MODULE, name, EntityType::Function(type_index));
     }
     let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
-    for (index, parsed) in module.functions.iter().enumerate() {
+    for &position in &selection.positions {
+        let parsed = &module.functions[position];
         functions.function(parsed.type_index);
-        code.function(&match tier {
-            Tier::Optimized(is_hot) if !is_hot[index] => {
-                bridge::build_stub(index, &module.types[parsed.type_index as usize], layout)
-            }
-            _ => function::rewrite_function(parsed, layout, matches!(tier, Tier::Baseline).then_some(index))?,
+        code.function(&if tier.has_function(position) {
+            function::rewrite_function(parsed, position, layout)?
+        } else {
+            bridge::build_stub(&module.types[parsed.type_index as usize], layout)
         });
     }
     for body in [bulk::Operation::Copy, bulk::Operation::Fill].map(bulk::build_function) {

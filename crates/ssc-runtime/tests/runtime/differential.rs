@@ -98,9 +98,9 @@ fn generate_stores() -> impl Strategy<Value = String> {
         2 => assignment("local.set"),
         1 => (address(), address(), offset()).prop_map(|(to, from, length)| format!("(memory.copy {to} {from} (i32.const {length}))")),
         1 => (address(), local(), offset()).prop_map(|(to, byte, length)| format!("(memory.fill {to} {byte} (i32.const {length}))")),
-        // Leaves the enclosing block or repeats the enclosing loop, at most 20 times in total.
-        2 => local().prop_map(|value| format!(
-            "(br_if 0 (i32.and {value} (i32.lt_u (local.tee 2 (i32.add (local.get 2) (i32.const 1))) (i32.const 20))))"
+        // Leaves an enclosing block or repeats an enclosing loop, at most 20 times in total.
+        3 => (0..3, local()).prop_map(|(depth, value)| format!(
+            "(br_if {depth} (i32.and {value} (i32.lt_u (local.tee 2 (i32.add (local.get 2) (i32.const 1))) (i32.const 20))))"
         )),
     ];
     let join =
@@ -120,7 +120,7 @@ fn generate_stores() -> impl Strategy<Value = String> {
     )
 }
 
-fn create_config() -> ProptestConfig {
+pub fn create_config() -> ProptestConfig {
     let config =
         ProptestConfig { max_global_rejects: u32::MAX, failure_persistence: None, ..ProptestConfig::default() };
     if config.rng_seed == RngSeed::Random { ProptestConfig { rng_seed: RngSeed::Fixed(1), ..config } } else { config }
@@ -150,7 +150,7 @@ proptest! {
 
     #[test]
     fn stores_with_shared_barriers_agree_with_wasmi(bodies in prop::collection::vec(generate_stores(), 8)) {
-        let functions: String = bodies.iter().map(|body| format!("(func (param i32 i32 i32) (local.set 2 (i32.const 0)) {body})")).collect();
+        let functions: String = bodies.iter().map(|body| format!("(func (param i32 i32 i32) (local.set 2 (i32.const 0)) (block (block {body})))")).collect();
         let (wasm, method_count) = add_entry_points(&wat::parse_str(format!("(module (memory 1) {functions})")).unwrap());
         compare_with_oracle(&wasm, method_count);
     }

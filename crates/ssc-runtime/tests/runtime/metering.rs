@@ -1,8 +1,10 @@
 //! Fuel, stack and memory limits, traps, NaNs and tiering.
 
+use proptest::prelude::*;
 use ssc_runtime::{Compiler, End};
 use ssc_types::FailureReason::{LimitExceeded, OutOfFuel, Trapped};
 
+use crate::differential::create_config;
 use crate::support::*;
 
 const STACK_MESSAGE: &str = "the call stack exceeded its limit of 524288 bytes";
@@ -47,6 +49,78 @@ fn fuel_is_pinned_and_the_limit_is_exact() {
         let transaction = guest.run_method("run");
         assert_eq!(transaction.fuel_used, expected.min(fuel_limit));
         assert_eq!(matches!(transaction.end, End::Replied { .. }), fuel_limit >= expected);
+    }
+}
+
+/// Generates branches between runs of instructions that add their own cost to global 0.
+fn generate_counted_code() -> impl Strategy<Value = String> {
+    // A pseudo-random number below 4, or 0 once global 0 is large, which ends every loop.
+    const RANDOM: &str = "(global.set 1 (i32.add (i32.mul (global.get 1) (i32.const 69069)) (i32.const 1)))
+        (global.set 0 (i32.add (global.get 0) (i32.const 18)))
+        (i32.mul (i32.shr_u (global.get 1) (i32.const 30)) (i32.lt_u (global.get 0) (i32.const 100000)))";
+    let statement = prop_oneof![
+        4 => (1..30usize).prop_map(|count| "(global.set 0 (i32.add (global.get 0) (i32.const 4)))".repeat(count)),
+        3 => (0..3).prop_map(|depth| format!("(br_if {depth} {RANDOM})")),
+        1 => Just(format!("(block (br_table 0 1 2 3 {RANDOM}))")),
+        1 => Just("(call $callee)".to_owned()),
+    ];
+    let join = |inner| prop::collection::vec(inner, 1..4).prop_map(|statements: Vec<String>| statements.concat());
+    statement.prop_recursive(4, 30, 3, move |inner| {
+        prop_oneof![
+            join(inner.clone()).prop_map(|body| format!("(block {body})")),
+            join(inner.clone()).prop_map(|body| format!("(loop {body})")),
+            (join(inner.clone()), join(inner))
+                .prop_map(|(first, second)| format!("(if {RANDOM} (then {first}) (else {second}))")),
+        ]
+    })
+}
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn every_executed_instruction_is_paid_for(caller in generate_counted_code(), callee in generate_counted_code()) {
+        let mut guest = TestGuest::load_fields(&format!(
+            r#"(global (mut i32) (i32.const 0)) (global (mut i32) (i32.const 0x9e3779b9))
+               (func $callee (block (block {})))
+               (func (export "ssc_query_run") (block (block (block {caller})))
+                 (i32.store (i32.const 0) (global.get 0)) (call $reply (i32.const 0) (i32.const 4) (i32.const 0)))"#,
+            callee.replace("(call $callee)", "")
+        ));
+        let transaction = guest.run_method("run");
+        let (start, instructions, reply, dirty_line) = (200 + 3 * 8, 2 + 3 + 7, 40 + 8, 24);
+        let counted_fuel = transaction.fuel_used - (start + instructions + reply + dirty_line);
+        prop_assert!(counted_fuel >= get_i32_reply(transaction) as u64);
+    }
+}
+
+#[test]
+fn a_tree_of_small_functions_without_a_loop_runs_out_of_fuel() {
+    let build_function = |level: u32| {
+        format!("(func $level{level} (br_if 0 (i32.const 0)) {})", format!("(call $level{})", level + 1).repeat(20))
+    };
+    let functions: String = (0..20).map(build_function).collect();
+    let mut guest = TestGuest::load_fields(&format!(
+        r#"{functions} (func $level20) (func (export "ssc_query_run") (call $level0))"#
+    ));
+    guest.fuel_limit = 100_000;
+    assert_failure(guest.run_method("run"), OutOfFuel, "the transaction exceeded its fuel limit of 100000");
+}
+
+#[test]
+fn functions_that_share_a_stub_stay_distinct() {
+    let mut guest = TestGuest::load_fields(
+        r#"(table 5 funcref) (elem (i32.const 1) $ten $hundred $thousand)
+           (func $ten (result i32) (i32.const 10)) (func $hundred (result i32) (i32.const 100))
+           (func $thousand (result i32) (i32.const 1000))
+           (func (export "ssc_query_first") (call $reply_i32 (call $ten)))
+           (func (export "ssc_query_second") (call $reply_i32 (i32.add (call $hundred)
+             (i32.add (call_indirect (result i32) (i32.const 1)) (call_indirect (result i32) (i32.const 3))))))"#,
+    );
+    for position in 0..10 {
+        let job = guest.modules[2].take_partial_compile_job(|index| index == position).unwrap();
+        guest.modules[2].install(job.run());
+        assert_eq!(["first", "second"].map(|method| get_i32_reply(guest.run_method(method))), [10, 1110]);
     }
 }
 

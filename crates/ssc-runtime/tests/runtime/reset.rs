@@ -31,11 +31,15 @@ fn no_write_survives_its_transaction() {
         "(i64.store offset=65527 (i32.add (local.get $address) (i32.const 1)) (i64.const -1))",
         // The second store shares the barrier of the first, and ends as far from the marked line as is possible.
         "(local.set $address (i32.const 1023))
-         (i32.store8 (local.get $address) (i32.const 1)) (i64.store offset=63 (local.get $address) (i64.const -1))",
+         (i32.store8 (local.get $address) (i32.const 1)) (i64.store offset=191 (local.get $address) (i64.const -1))",
         // The local changes between its use as an address and the store.
         "(i32.store (local.get $address) (local.tee $address (i32.const 9000)))",
         // The first barrier is not on every path, or does not hold in later iterations.
         "(block (br_if 0 (i32.const 1)) (i32.store (local.get $address) (i32.const 1)))
+         (i32.store (local.get $address) (i32.const 2))",
+        // The branch has one barrier, and another one has taken its position in the list by the end.
+        "(block (block (br_if 0 (i32.const 0)) (i32.store (i32.const 9000) (i32.const 1)) (br 1))
+                (i32.store (local.get $address) (i32.const 1)))
          (i32.store (local.get $address) (i32.const 2))",
         "(if (i32.const 0) (then (i32.store (local.get $address) (i32.const 1)))
                            (else (i32.store (local.get $address) (i32.const 2))))",
