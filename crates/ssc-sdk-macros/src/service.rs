@@ -11,6 +11,9 @@ use crate::description::describe_interface;
 use crate::method::{Kind, Method};
 use crate::value_checks::insert_value_checks;
 
+/// The longest tuple that serde decodes.
+const MAX_TUPLE_LENGTH: usize = 16;
+
 pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<TokenStream> {
     let interfaces = parse_interfaces(arguments)?;
     let service = get_service_identifier(&item)?;
@@ -131,14 +134,13 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
         quote_spanned!(parameter_type.span()=> read_parameter::<#parameter_type>(#reencode))
     });
     // The encoded argument is freed before the method runs, which keeps it out of a continuation.
-    let read_parameters = quote! {
-        let mut buffer = #support::InputBuffer::uninit();
-        let argument = #support::get_argument(&mut buffer);
-        let mut reader = #support::ArgumentReader::new(&argument, &[#(#parameter_names),*]);
-        #(let #values = reader.#reads;)*
-        reader.finish();
-        ::core::mem::drop(argument);
+    let (names, read) = (quote!(&[#(#parameter_names),*]), quote!(|reader| (#(reader.#reads,)*)));
+    let parameters = if values.len() <= MAX_TUPLE_LENGTH {
+        quote!(#support::read_parameters(#names, #read))
+    } else {
+        quote!(#support::read_each_parameter(&#support::get_argument(&mut #support::InputBuffer::uninit()), #names, #read))
     };
+    let read_parameters = quote!(let (#(#values,)*) = #parameters;);
     let await_suffix = method.is_async.then(|| quote!(.await));
     let is_query = method.kind == Kind::Query;
     let run_method = quote! {
@@ -152,7 +154,7 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
         quote! {
             #support::begin_async_invocation();
             #support::start_task(async {
-                let (#(#values,)*) = { #read_parameters (#(#values,)*) };
+                #read_parameters
                 #run_method
             });
         }

@@ -16,10 +16,10 @@ type GrowMemory = fn(required_end: usize) -> Option<usize>;
 
 #[repr(C)]
 struct Heap {
-    /// The start of the memory that is neither allocated nor in a free list.
+    /// The start of the memory that is neither allocated nor in a free list. It is aligned for the smallest block.
     top: *mut u8,
-    /// The address of the end of the accessible memory.
-    end: usize,
+    /// The end of the memory that is known to be accessible.
+    end: *mut u8,
     is_zeroing: bool,
     /// The first word of a free block points to the next one.
     free_lists: [*mut u8; CLASS_COUNT],
@@ -32,32 +32,46 @@ fn compute_class(size: usize) -> usize {
 }
 
 impl Heap {
-    const fn new(start: *mut u8) -> Self {
-        Self { top: start, end: 0, is_zeroing: false, free_lists: [ptr::null_mut(); CLASS_COUNT] }
+    const fn new(start: *mut u8, end: *mut u8) -> Self {
+        Self { top: start, end, is_zeroing: false, free_lists: [ptr::null_mut(); CLASS_COUNT] }
     }
 
     /// Moves `top` to the end of a block of `class` at `block`.
     #[inline]
     fn extend_top(&mut self, block: *mut u8, class: usize, grow_memory: GrowMemory) -> Option<*mut u8> {
         let block_end = block.addr().checked_add(MIN_BLOCK_BYTES << class)?;
-        if block_end > self.end {
-            self.end = grow_memory(block_end)?;
+        if block_end > self.end.addr() {
+            self.end = block.with_addr(grow_memory(block_end)?);
         }
         self.top = block.with_addr(block_end);
         Some(block)
     }
 
-    #[inline]
-    fn allocate(&mut self, layout: Layout, grow_memory: GrowMemory) -> Option<*mut u8> {
-        let class = compute_class(layout.size());
+    /// Returns a block with the alignment of the smallest one, unless the memory must grow for it.
+    #[inline(always)]
+    fn take_block(&mut self, size: usize) -> Option<*mut u8> {
+        let class = compute_class(size);
         let free_list = self.free_lists.get_mut(class)?;
         let block = *free_list;
-        if !block.is_null() && block.addr() & (layout.align() - 1) == 0 {
+        if !block.is_null() {
             // SAFETY: a block in a free list is unused, aligned, and starts with the link to the next one.
             *free_list = unsafe { block.cast::<*mut u8>().replace(ptr::null_mut()) };
             return Some(block);
         }
-        let mask = layout.align().max(MIN_BLOCK_BYTES) - 1;
+        let (block, block_bytes) = (self.top, MIN_BLOCK_BYTES << class);
+        if self.end.addr().wrapping_sub(block.addr()) < block_bytes {
+            return None;
+        }
+        self.top = block.wrapping_add(block_bytes);
+        Some(block)
+    }
+
+    fn allocate(&mut self, layout: Layout, grow_memory: GrowMemory) -> Option<*mut u8> {
+        let (class, mask) = (compute_class(layout.size()), layout.align() - 1);
+        let free_block = *self.free_lists.get(class)?;
+        if !free_block.is_null() && free_block.addr() & mask == 0 {
+            return self.take_block(layout.size());
+        }
         self.extend_top(self.top.with_addr(self.top.addr().checked_add(mask)? & !mask), class, grow_memory)
     }
 
@@ -71,7 +85,7 @@ impl Heap {
             unsafe { block.write_bytes(0, size) };
         }
         let class = compute_class(size);
-        if block.addr() + (MIN_BLOCK_BYTES << class) == self.top.addr() {
+        if block.wrapping_add(MIN_BLOCK_BYTES.wrapping_shl(class as u32)) == self.top {
             self.top = block;
         } else if let Some(free_list) = self.free_lists.get_mut(class) {
             // SAFETY: every block has the size and alignment of at least one pointer.
@@ -118,13 +132,15 @@ mod global {
     use std::arch::wasm32;
     use std::cell::UnsafeCell;
 
-    use super::Heap;
+    use super::{Heap, MIN_BLOCK_BYTES};
 
     const PAGE_BYTES: usize = 1 << 16;
 
     unsafe extern "C" {
-        /// The linker places it after the stack and the static data.
+        /// The linker places it after the stack and the static data, at a multiple of 16.
         static mut __heap_base: u8;
+        /// The end of the initial memory.
+        static mut __heap_end: u8;
     }
 
     #[repr(align(64))]
@@ -134,7 +150,7 @@ mod global {
     unsafe impl Sync for Allocator {}
 
     #[global_allocator]
-    static ALLOCATOR: Allocator = Allocator(UnsafeCell::new(Heap::new(&raw mut __heap_base)));
+    static ALLOCATOR: Allocator = Allocator(UnsafeCell::new(Heap::new(&raw mut __heap_base, &raw mut __heap_end)));
 
     /// Zeroes all memory that is freed from now on.
     pub fn enable_zeroing() {
@@ -158,13 +174,30 @@ mod global {
         crate::host::abort("out of memory: the invocation exceeds its memory limit");
     }
 
+    #[cold]
+    #[inline(never)]
+    fn allocate_block(layout: Layout) -> *mut u8 {
+        // SAFETY: a service has one thread, and no method of the heap is running.
+        unsafe { (*ALLOCATOR.0.get()).allocate(layout, grow_memory) }.unwrap_or_else(abort_out_of_memory)
+    }
+
+    /// Every block has the alignment that nearly all types need, so this function has no code for it.
+    #[inline(never)]
+    fn allocate_bytes(size: usize) -> *mut u8 {
+        // SAFETY: as in `allocate_block`, and `size` is that of a layout.
+        unsafe {
+            (*ALLOCATOR.0.get())
+                .take_block(size)
+                .unwrap_or_else(|| allocate_block(Layout::from_size_align_unchecked(size, 1)))
+        }
+    }
+
     // SAFETY: `Heap` returns disjoint blocks of the requested size and alignment. A service has one thread and the
     // methods of `Heap` do not allocate, so each has exclusive access.
     unsafe impl GlobalAlloc for Allocator {
-        #[inline(never)]
+        #[inline]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-            // SAFETY: see the comment on the implementation.
-            unsafe { (*self.0.get()).allocate(layout, grow_memory) }.unwrap_or_else(abort_out_of_memory)
+            if layout.align() <= MIN_BLOCK_BYTES { allocate_bytes(layout.size()) } else { allocate_block(layout) }
         }
 
         #[inline(never)]
@@ -191,7 +224,8 @@ mod tests {
     const ARENA_BYTES: usize = 1 << 22;
 
     fn create_heap(arena: &mut [u8]) -> Heap {
-        Heap { end: arena.as_ptr().addr() + arena.len(), is_zeroing: true, ..Heap::new(arena.as_mut_ptr()) }
+        let std::ops::Range { start, end } = arena.as_mut_ptr_range();
+        Heap { is_zeroing: true, ..Heap::new(start.map_addr(|address| address.next_multiple_of(MIN_BLOCK_BYTES)), end) }
     }
 
     fn refuse_growth(_: usize) -> Option<usize> {

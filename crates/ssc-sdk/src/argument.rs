@@ -9,7 +9,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::cbor::{Error, Fingerprint, Head, NULL, Reader, Reencode, Writer};
+use crate::cbor::{Error, Fingerprint, Head, NULL, Reader, Reencode, Writer, decode_exactly};
 use crate::{Caller, get_caller, host};
 
 /// Decodes a parameter as the callee will; see [`crate::cbor::check_decoding`].
@@ -73,16 +73,19 @@ fn abort_invocation(error: Error) -> ! {
 
 impl<'a> ArgumentReader<'a> {
     /// Starts to read `argument`.
+    #[inline(never)]
     pub fn new(argument: &'a [u8], parameter_names: &'static [&'static str]) -> Self {
         Self::try_new(argument, parameter_names).unwrap_or_else(|error| abort_invocation(error))
     }
 
     /// Returns the next parameter.
+    #[inline(never)]
     pub fn read_parameter<T: DeserializeOwned>(&mut self, reencode: Reencode<T>) -> T {
         self.try_read_parameter(reencode, is_called_by_client).unwrap_or_else(|error| abort_invocation(error))
     }
 
     /// Checks that no bytes follow the last parameter.
+    #[inline(never)]
     pub fn finish(self) {
         self.reader.check_end().unwrap_or_else(|error| abort_invocation(error));
     }
@@ -142,6 +145,33 @@ impl<'a> ArgumentReader<'a> {
         let result = self.reader.read_value_strictly(reencode, is_strict);
         result.map_err(|error| describe_parameter(self.parameter_names[index], is_present, error))
     }
+}
+
+/// Returns the tuple of all parameters. If the argument is not its exact encoding, `read` takes them one by one.
+#[inline(always)]
+pub fn read_parameters<T: DeserializeOwned>(
+    names: &'static [&'static str],
+    read: impl FnOnce(&mut ArgumentReader) -> T,
+) -> T {
+    let mut buffer = host::InputBuffer::uninit();
+    let argument = host::get_argument(&mut buffer);
+    match decode_exactly(&argument, false) {
+        Some(parameters) => parameters,
+        None => read_each_parameter(&argument, names, read),
+    }
+}
+
+/// Returns what `read` takes from `argument`, which must be all of it.
+#[inline(never)]
+pub fn read_each_parameter<T>(
+    argument: &[u8],
+    names: &'static [&'static str],
+    read: impl FnOnce(&mut ArgumentReader) -> T,
+) -> T {
+    let mut reader = ArgumentReader::new(argument, names);
+    let parameters = read(&mut reader);
+    reader.finish();
+    parameters
 }
 
 /// Decodes and drops the next parameter of a call or timer.

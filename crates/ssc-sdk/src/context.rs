@@ -3,14 +3,11 @@
 use crate::{Caller, PublicKey, ServiceName, host};
 
 /// Returns who started this invocation. For a timer, that is the service itself; for a device, its account.
+#[inline(never)]
 pub fn get_caller() -> Caller {
-    let mut encoded = host::get_caller();
-    match encoded.as_slice() {
+    match &*host::get_caller(&mut host::InputBuffer::uninit()) {
         [1, key @ ..] => Caller::User(PublicKey(key.try_into().expect("the host passes a key of 32 bytes"))),
-        [2, ..] => {
-            encoded.remove(0);
-            Caller::Service(convert_name(encoded))
-        }
+        [2, name @ ..] => Caller::Service(convert_name(name.into())),
         _ => Caller::Anonymous,
     }
 }

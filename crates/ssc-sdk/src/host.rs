@@ -152,9 +152,10 @@ pub fn get_argument(buffer: &mut InputBuffer) -> Cow<'_, [u8]> {
     unsafe { borrow_value(buffer, |buffer, capacity| import::get_argument(buffer, capacity)) }.unwrap_or_default()
 }
 
-pub fn get_caller() -> Vec<u8> {
+#[inline]
+pub fn get_caller(buffer: &mut InputBuffer) -> Cow<'_, [u8]> {
     // SAFETY: the import follows the protocol of `read_value`.
-    unsafe { read_value(64, |buffer, capacity| import::get_caller(buffer, capacity)) }.unwrap_or_default()
+    unsafe { borrow_value(buffer, |buffer, capacity| import::get_caller(buffer, capacity)) }.unwrap_or_default()
 }
 
 pub fn get_device() -> Option<Vec<u8>> {

@@ -78,7 +78,9 @@ pub use types::{Bytes, Caller, PublicKey, ServiceName};
 /// Items that the macros use. They are not a stable interface.
 #[doc(hidden)]
 pub mod macro_support {
-    pub use crate::argument::{ArgumentReader, ArgumentWriter, check_argument, check_parameter};
+    pub use crate::argument::{
+        ArgumentReader, ArgumentWriter, check_argument, check_parameter, read_each_parameter, read_parameters,
+    };
     pub use crate::executor::{resume_task, start_task};
     pub use crate::export::*;
     pub use crate::host::{InputBuffer, get_argument};

@@ -36,13 +36,14 @@ pub trait Value: Serialize + DeserializeOwned {}
 
 impl<T: Serialize + DeserializeOwned> Value for T {}
 
+#[inline]
 fn build_key<K: Key + ?Sized>(prefix: &str, key: &K) -> Vec<u8> {
     let mut encoded = start_key(prefix);
     key.encode_key(&mut encoded);
     encoded
 }
 
-#[inline(never)]
+#[inline(always)]
 fn start_key(prefix: &str) -> Vec<u8> {
     let mut encoded = Vec::with_capacity(64);
     encoded.extend_from_slice(prefix.as_bytes());
@@ -57,7 +58,11 @@ fn abort_access(key: &[u8], problem: &str, cause: &dyn std::fmt::Display) -> ! {
 }
 
 fn decode_value<T: DeserializeOwned>(key: &[u8], encoded: &[u8]) -> T {
-    cbor::decode(encoded).unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error))
+    match cbor::decode_exactly(encoded, true) {
+        Some(value) => value,
+        None => cbor::decode_inexactly(encoded)
+            .unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error)),
+    }
 }
 
 #[inline]

@@ -1,18 +1,21 @@
-//! The fast path of the round-trip check: a deserializer that accepts only the inverse of each call of the serializer.
+//! The fast path of decoding and of the round-trip check: a deserializer that accepts only the inverse of each call of
+//! the serializer. After any error, the general decoder starts over.
 //!
 //! A type that it decodes has asked for each item by its kind and has got each of its fields, so it has read what was
-//! written. Its errors carry no data and the value is unused, so the compiler removes most copies and allocations.
+//! written. Its errors carry no data, so its state stays in registers. In a check the value is unused, so the compiler
+//! also removes most copies and allocations.
 
 use std::any::type_name;
 use std::fmt;
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 
-use super::reader::split_argument;
+use super::reader::convert_wide_big_endian;
 use super::round_trip::{RoundTrip, erase_lifetime};
-use super::{ARRAY, BYTES, FALSE, FLOAT32, FLOAT64, MAP, NEGATIVE, NULL, SIMPLE, SOME_HEAD, TEXT, UNSIGNED};
+use super::{ARRAY, BYTES, FALSE, FLOAT32, FLOAT64, MAP, MAX_DEPTH, NEGATIVE, NULL, SIMPLE, SOME_HEAD, TEXT, UNSIGNED};
 use crate::{Bytes, PublicKey};
 
 /// Returns whether `T` decodes `encoded` without a choice, a default or a skipped item.
@@ -39,8 +42,16 @@ pub fn always_round_trips<T>() -> bool {
 #[inline(never)]
 fn try_decoding<T: RoundTrip, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
     // SAFETY: The value is dropped at once.
-    let mut input = Input::<DROPS_ELEMENTS>(unsafe { erase_lifetime(encoded) });
-    T::deserialize(&mut input).is_ok() && input.0.is_empty()
+    let mut input = Input::<true, DROPS_ELEMENTS>::new(unsafe { erase_lifetime(encoded) }, true);
+    T::deserialize(&mut input).is_ok() && input.is_complete()
+}
+
+/// Returns the value that spans `encoded`, or `None` if that takes the general decoder. Unless it `accepts_maps`, of whose
+/// duplicate keys a type may keep one, no part of the input is discarded.
+#[inline(always)]
+pub fn decode_exactly<'a, T: de::Deserialize<'a>>(encoded: &'a [u8], accepts_maps: bool) -> Option<T> {
+    let mut input = Input::<false, false>::new(encoded, accepts_maps);
+    T::deserialize(&mut input).ok().filter(|_| input.is_complete())
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,37 +66,117 @@ impl de::Error for Inexact {
 
 type Result<T> = std::result::Result<T, Inexact>;
 
-/// Output of the serializer, which has bounded its depth.
-struct Input<'de, const DROPS_ELEMENTS: bool>(&'de [u8]);
+/// With `IS_CHECK`, it is output of the serializer, which has bounded its depth.
+///
+/// Each nested item is read from a copy. So a function that is not inlined gets the address of that copy only, and the
+/// original stays in registers.
+#[derive(Clone, Copy)]
+struct Input<'de, const IS_CHECK: bool, const DROPS_ELEMENTS: bool> {
+    /// The unread bytes are a `&'de [u8]` from here to `end`. Unlike with a slice, a read changes one word.
+    position: *const u8,
+    end: *const u8,
+    depth: u8,
+    accepts_maps: bool,
+    /// A type may discard an error, which the general decoder might not have returned.
+    has_failed: bool,
+    lifetime: PhantomData<&'de [u8]>,
+}
 
-struct Container<'a, 'de, const D: bool> {
-    input: &'a mut Input<'de, D>,
+struct Container<'de, const C: bool, const D: bool> {
+    input: Input<'de, C, D>,
     remaining_count: usize,
 }
 
-impl<'de, const D: bool> Input<'de, D> {
+impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
+    #[inline(always)]
+    fn new(bytes: &'de [u8], accepts_maps: bool) -> Self {
+        let Range { start, end } = bytes.as_ptr_range();
+        Self { position: start, end, depth: 0, accepts_maps, has_failed: false, lifetime: PhantomData }
+    }
+
+    #[inline(always)]
+    fn is_complete(&self) -> bool {
+        self.position == self.end && !self.has_failed
+    }
+
+    #[inline(always)]
+    fn read_bytes(&mut self, length: usize) -> Result<&'de [u8]> {
+        if self.end.addr().wrapping_sub(self.position.addr()) < length {
+            return Err(Inexact);
+        }
+        // SAFETY: `length` bytes of the original slice follow `position`.
+        let bytes = unsafe { std::slice::from_raw_parts(self.position, length) };
+        self.position = bytes.as_ptr_range().end;
+        Ok(bytes)
+    }
+
+    #[inline(always)]
+    fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        self.read_bytes(N)?.try_into().or(Err(Inexact))
+    }
+
+    #[inline(always)]
+    fn peek_byte(mut self) -> Result<u8> {
+        self.read_array().map(u8::from_le_bytes)
+    }
+
+    #[inline(always)]
+    fn track_failure<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        read(self).inspect_err(|_| self.has_failed = true)
+    }
+
+    #[inline(always)]
+    fn copy_one_level_deeper(self) -> Result<Self> {
+        match self.depth {
+            _ if C => Ok(self),
+            depth if u32::from(depth) < MAX_DEPTH => Ok(Self { depth: depth + 1, ..self }),
+            _ => Err(Inexact),
+        }
+    }
+
+    #[inline(always)]
+    fn continue_after(&mut self, copy: &Self) {
+        (self.position, self.has_failed) = (copy.position, copy.has_failed);
+    }
+
     #[inline(always)]
     fn skip_byte(&mut self, expected: u8) -> bool {
-        self.0.split_first().filter(|(first, _)| **first == expected).map(|(_, remainder)| self.0 = remainder).is_some()
+        self.peek_byte().is_ok_and(|byte| byte == expected) && self.read_bytes(1).is_ok()
     }
 
     #[inline(always)]
     fn read_argument(&mut self, major_type: u8) -> Result<u64> {
-        let (initial_byte, remainder) = self.0.split_first().ok_or(Inexact)?;
-        let argument;
-        (argument, self.0) = split_argument(initial_byte ^ major_type, remainder).ok_or(Inexact)?;
-        Ok(argument)
+        let information = u8::from_le_bytes(self.read_array()?) ^ major_type;
+        // Comparisons of order do not become a jump table.
+        if information < 24 {
+            Ok(information.into())
+        } else if information < 26 {
+            let bytes = self.read_bytes(usize::from(information - 23))?;
+            let (first, last) = (u32::from(bytes[0]), u32::from(bytes[bytes.len() - 1]));
+            Ok((first << (8 * (information & 1)) | last).into())
+        } else if information < 28 {
+            self.read_bytes(4 << (information & 1)).map(convert_wide_big_endian)
+        } else {
+            Err(Inexact)
+        }
+    }
+
+    #[inline(always)]
+    fn read_length(&mut self, major_type: u8) -> Result<usize> {
+        let length = usize::try_from(self.read_argument(major_type)?).or(Err(Inexact))?;
+        // Every element takes at least one byte.
+        { *self }.read_bytes(length).map(|_| length)
     }
 
     #[inline(always)]
     fn read_string(&mut self, major_type: u8) -> Result<&'de [u8]> {
-        let length = self.read_argument(major_type)? as usize;
-        self.0.split_off(..length).ok_or(Inexact)
+        let length = self.read_length(major_type)?;
+        self.read_bytes(length)
     }
 
     #[inline]
     fn read_float_bits(&mut self, initial_byte: u8) -> Result<u64> {
-        if self.0.first() == Some(&initial_byte) { self.read_argument(SIMPLE) } else { Err(Inexact) }
+        if self.peek_byte()? == initial_byte { self.read_argument(SIMPLE) } else { Err(Inexact) }
     }
 
     #[inline(always)]
@@ -93,16 +184,19 @@ impl<'de, const D: bool> Input<'de, D> {
         &mut self,
         major_type: u8,
         expected_count: Option<usize>,
-        visit: impl FnOnce(&mut Container<'_, 'de, D>) -> Result<T>,
+        visit: impl FnOnce(&mut Container<'de, C, D>) -> Result<T>,
     ) -> Result<T> {
         let remaining_count = match expected_count {
             Some(count @ 0..24) => self.skip_byte(major_type | count as u8).then_some(count),
             Some(count) => (self.read_argument(major_type)? == count as u64).then_some(count),
-            None => Some(self.read_argument(major_type)? as usize),
+            None => self.read_length(major_type).ok(),
         };
-        let mut container = Container { input: self, remaining_count: remaining_count.ok_or(Inexact)? };
-        let value = visit(&mut container)?;
-        if container.remaining_count == 0 { Ok(value) } else { Err(Inexact) }
+        let mut container =
+            Container { input: self.copy_one_level_deeper()?, remaining_count: remaining_count.ok_or(Inexact)? };
+        let result = visit(&mut container);
+        self.continue_after(&container.input);
+        self.has_failed |= container.remaining_count != 0;
+        result
     }
 }
 
@@ -110,65 +204,70 @@ impl<'de, const D: bool> Input<'de, D> {
 macro_rules! define_methods {
     ($input:ident, $visitor:ident: $($($method:ident($($name:tt: $kind:ty),*))+ => $body:expr,)*) => {
         $($(#[inline(always)]
-        fn $method<V: Visitor<'de>>($input, $($name: $kind,)* $visitor: V) -> Result<V::Value> {
-            $body
+        fn $method<V: Visitor<'de>>(self, $($name: $kind,)* $visitor: V) -> Result<V::Value> {
+            self.track_failure(#[inline(always)] |$input| $body)
         })+)*
     };
 }
 
 type Name = &'static str;
 
-impl<'de, const D: bool> Deserializer<'de> for &mut Input<'de, D> {
+impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C, D> {
     type Error = Inexact;
 
-    define_methods! { self, visitor:
+    define_methods! { input, visitor:
         deserialize_bool() => {
-            let is_true = self.skip_byte(FALSE | 1);
-            if is_true || self.skip_byte(FALSE) { visitor.visit_bool(is_true) } else { Err(Inexact) }
+            let is_true = input.skip_byte(FALSE | 1);
+            if is_true || input.skip_byte(FALSE) { visitor.visit_bool(is_true) } else { Err(Inexact) }
         },
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128() =>
-            visitor.visit_u64(self.read_argument(UNSIGNED)?),
+            visitor.visit_u64(input.read_argument(UNSIGNED)?),
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128() => {
-            let major_type = self.0.first().ok_or(Inexact)? & NEGATIVE;
-            match self.read_argument(major_type)? {
+            let major_type = input.peek_byte()? & NEGATIVE;
+            match input.read_argument(major_type)? {
                 value if major_type == UNSIGNED => visitor.visit_u64(value),
                 value => visitor.visit_i64(!i64::try_from(value).or(Err(Inexact))?),
             }
         },
-        deserialize_f32() => visitor.visit_f64(f32::from_bits(self.read_float_bits(FLOAT32)? as u32).into()),
-        deserialize_f64() => visitor.visit_f64(f64::from_bits(self.read_float_bits(FLOAT64)?)),
-        deserialize_char() => visitor.visit_char(char::from_u32(de::Deserialize::deserialize(self)?).ok_or(Inexact)?),
+        deserialize_f32() => visitor.visit_f64(f32::from_bits(input.read_float_bits(FLOAT32)? as u32).into()),
+        deserialize_f64() => visitor.visit_f64(f64::from_bits(input.read_float_bits(FLOAT64)?)),
+        deserialize_char() => visitor.visit_char(char::from_u32(de::Deserialize::deserialize(input)?).ok_or(Inexact)?),
         deserialize_str() deserialize_string() =>
-            visitor.visit_borrowed_str(str::from_utf8(self.read_string(TEXT)?).or(Err(Inexact))?),
-        deserialize_identifier() => visitor.visit_borrowed_bytes(self.read_string(TEXT)?),
-        deserialize_bytes() deserialize_byte_buf() => visitor.visit_borrowed_bytes(self.read_string(BYTES)?),
-        deserialize_option() => match self.0 {
-            [] => Err(Inexact),
-            [first, ..] if *first == SOME_HEAD[0] => Err(Inexact),
-            _ => if self.skip_byte(NULL[0]) { visitor.visit_none() } else { visitor.visit_some(self) },
+            visitor.visit_borrowed_str(str::from_utf8(input.read_string(TEXT)?).or(Err(Inexact))?),
+        deserialize_identifier() => visitor.visit_borrowed_bytes(input.read_string(TEXT)?),
+        deserialize_bytes() deserialize_byte_buf() => visitor.visit_borrowed_bytes(input.read_string(BYTES)?),
+        deserialize_option() => match input.peek_byte()? {
+            first if first == SOME_HEAD[0] => Err(Inexact),
+            _ => if input.skip_byte(NULL[0]) { visitor.visit_none() } else { visitor.visit_some(input) },
         },
         deserialize_unit() deserialize_unit_struct(_: Name) =>
-            if self.skip_byte(NULL[0]) { visitor.visit_unit() } else { Err(Inexact) },
-        deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(self),
-        deserialize_seq() => self.visit_container(ARRAY, None, |elements| {
+            if input.skip_byte(NULL[0]) { visitor.visit_unit() } else { Err(Inexact) },
+        deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(input),
+        deserialize_seq() => input.visit_container(ARRAY, None, |elements| {
             if D { visitor.visit_seq(DroppedElements(elements)) } else { visitor.visit_seq(elements) }
         }),
         deserialize_tuple(count: usize) deserialize_tuple_struct(_: Name, count: usize) =>
-            self.visit_container(ARRAY, Some(count), |elements| visitor.visit_seq(elements)),
-        deserialize_map() => self.visit_container(MAP, None, |entries| visitor.visit_map(entries)),
+            input.visit_container(ARRAY, Some(count), |elements| visitor.visit_seq(elements)),
+        deserialize_map() => match input.accepts_maps {
+            true => input.visit_container(MAP, None, |entries| visitor.visit_map(entries)),
+            false => Err(Inexact),
+        },
         deserialize_struct(_: Name, fields: &'static [Name]) =>
-            self.visit_container(MAP, Some(fields.len()), |entries| visitor.visit_map(entries)),
-        deserialize_enum(_: Name, _: &'static [Name]) => if self.skip_byte(MAP | 1) {
-            visitor.visit_enum(self)
+            input.visit_container(MAP, Some(fields.len()), |entries| visitor.visit_map(entries)),
+        deserialize_enum(_: Name, _: &'static [Name]) => if input.skip_byte(MAP | 1) {
+            let mut content = input.copy_one_level_deeper()?;
+            let result = visitor.visit_enum(&mut content);
+            input.continue_after(&content);
+            result
         } else {
-            visitor.visit_enum(BorrowedStrDeserializer::new(de::Deserialize::deserialize(self)?))
+            visitor.visit_enum(BorrowedStrDeserializer::new(de::Deserialize::deserialize(input)?))
         },
     }
 
     serde::forward_to_deserialize_any!(ignored_any);
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
-        Err(Inexact)
+        self.track_failure(|_| Err(Inexact))
     }
 
     fn is_human_readable(&self) -> bool {
@@ -176,7 +275,7 @@ impl<'de, const D: bool> Deserializer<'de> for &mut Input<'de, D> {
     }
 }
 
-impl<'de, const D: bool> de::SeqAccess<'de> for Container<'_, 'de, D> {
+impl<'de, const C: bool, const D: bool> de::SeqAccess<'de> for Container<'de, C, D> {
     type Error = Inexact;
 
     #[inline(always)]
@@ -188,7 +287,7 @@ impl<'de, const D: bool> de::SeqAccess<'de> for Container<'_, 'de, D> {
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
         let Some(remaining_count) = self.remaining_count.checked_sub(1) else { return Ok(None) };
         self.remaining_count = remaining_count;
-        seed.deserialize(&mut *self.input).map(Some)
+        de::MapAccess::next_value_seed(self, seed).map(Some)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -212,7 +311,7 @@ impl<'de, A: de::SeqAccess<'de, Error = Inexact>> de::SeqAccess<'de> for Dropped
     }
 }
 
-impl<'de, const D: bool> de::MapAccess<'de> for Container<'_, 'de, D> {
+impl<'de, const C: bool, const D: bool> de::MapAccess<'de> for Container<'de, C, D> {
     type Error = Inexact;
 
     #[inline]
@@ -220,13 +319,16 @@ impl<'de, const D: bool> de::MapAccess<'de> for Container<'_, 'de, D> {
         de::SeqAccess::next_element_seed(self, seed)
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value> {
-        seed.deserialize(&mut *self.input)
+        let mut item = self.input;
+        let result = seed.deserialize(&mut item);
+        self.input.continue_after(&item);
+        result
     }
 }
 
-impl<'de, const D: bool> de::EnumAccess<'de> for &mut Input<'de, D> {
+impl<'de, const C: bool, const D: bool> de::EnumAccess<'de> for &mut Input<'de, C, D> {
     type Error = Inexact;
     type Variant = Self;
 
@@ -236,12 +338,12 @@ impl<'de, const D: bool> de::EnumAccess<'de> for &mut Input<'de, D> {
     }
 }
 
-impl<'de, const D: bool> de::VariantAccess<'de> for &mut Input<'de, D> {
+impl<'de, const C: bool, const D: bool> de::VariantAccess<'de> for &mut Input<'de, C, D> {
     type Error = Inexact;
 
-    define_methods! { self, visitor:
-        tuple_variant(count: usize) => self.deserialize_tuple(count, visitor),
-        struct_variant(fields: &'static [Name]) => self.deserialize_struct("", fields, visitor),
+    define_methods! { input, visitor:
+        tuple_variant(count: usize) => input.deserialize_tuple(count, visitor),
+        struct_variant(fields: &'static [Name]) => input.deserialize_struct("", fields, visitor),
     }
 
     fn unit_variant(self) -> Result<()> {

@@ -19,7 +19,7 @@ use std::cell::Cell;
 use std::fmt;
 
 pub use digest::compute_digest;
-pub use exact::always_round_trips;
+pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;
 pub use reader::{Head, Reader};
 pub use round_trip::{Fingerprint, RoundTrip, check_decoding, encode_checked, encode_query_reply};
@@ -165,7 +165,15 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Decodes one value that spans all of `bytes`.
+#[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error> {
+    decode_exactly(bytes, true).map_or_else(|| decode_inexactly(bytes), Ok)
+}
+
+/// Like [`decode`], after [`decode_exactly`] has failed.
+#[cold]
+#[inline(never)]
+pub fn decode_inexactly<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error> {
     let mut reader = Reader::new(bytes);
     let value = reader.read_value()?;
     reader.check_end()?;
@@ -250,7 +258,37 @@ mod tests {
         assert!(decode::<de::IgnoredAny>(&[0x81; 100_000]).unwrap_err().to_string().contains("nested"));
     }
 
+    #[test]
+    fn exact_decoder_bounds_the_depth_and_reports_a_discarded_error() {
+        #[derive(Debug, Deserialize)]
+        struct Nested(#[expect(dead_code, reason = "only the depth matters")] Vec<Nested>);
+        let build_input = |depth| [vec![0x81; depth as usize - 1], vec![0x80]].concat();
+        assert!(decode_exactly::<Nested>(&build_input(MAX_DEPTH), true).is_some());
+        assert!(decode::<Nested>(&build_input(MAX_DEPTH + 1)).unwrap_err().to_string().contains("nested"));
+
+        fn read_or_default<'de, D: de::Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+            Ok(f32::deserialize(input).unwrap_or_default().into())
+        }
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Lenient(#[serde(deserialize_with = "read_or_default")] f64, u8);
+        assert_eq!(decode_exactly::<Lenient>(b"\x82\x03", true), None);
+        assert_eq!(decode(b"\x82\x03\x04"), Ok(Lenient(3.0, 4)));
+    }
+
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+        #[test]
+        fn exact_decoder_agrees_with_the_general_one(index: prop::sample::Index, byte: u8, shift in 0..64) {
+            let children = [None, Some(Sample::Newtype(Err("é".into()))), Some(Sample::Tuple(i64::MIN >> shift, u64::MAX >> shift, 'a'))];
+            let sample = Sample::Struct { key: PublicKey([7; 32]), payload: Bytes(vec![1]), children: (0..).zip(children).collect(), ratio: 1.5 };
+            let mut encoded = encode(&sample);
+            prop_assert_eq!(decode_exactly(&encoded, true), Some(sample));
+            *index.get_mut(&mut encoded) = byte;
+            if let Some(value) = decode_exactly::<Sample>(&encoded, true) {
+                prop_assert_eq!(encode(&value), encode(&decode_inexactly::<Sample>(&encoded)?));
+            }
+        }
+
         #[test]
         fn corrupt_input_never_panics(index: prop::sample::Index, byte: u8) {
             let mut encoded = encode(&build_sample());

@@ -78,7 +78,7 @@ fn describe_unsupported(initial_byte: u8) -> Error {
 
 /// Splits the argument of a head from `input`, which follows an initial byte with this `additional_information`.
 #[inline(always)]
-pub(super) fn split_argument(additional_information: u8, input: &[u8]) -> Option<(u64, &[u8])> {
+fn split_argument(additional_information: u8, input: &[u8]) -> Option<(u64, &[u8])> {
     if additional_information < 24 {
         return Some((additional_information.into(), input));
     }
@@ -96,7 +96,7 @@ pub(super) fn split_argument(additional_information: u8, input: &[u8]) -> Option
 
 /// Converts 4 or 8 bytes. It is not inlined, because fuel is also charged for branches that are not taken.
 #[inline(never)]
-fn convert_wide_big_endian(bytes: &[u8]) -> u64 {
+pub(super) fn convert_wide_big_endian(bytes: &[u8]) -> u64 {
     let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) else { return 0 };
     let high = if bytes.len() == 8 { u32::from_be_bytes(*first) } else { 0 };
     u64::from(high) << 32 | u64::from(u32::from_be_bytes(*last))
@@ -134,17 +134,10 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Decodes the next item.
-    #[inline]
+    /// Decodes the next item, and repeats that whenever a failure has extended `flat_option_types`.
+    #[inline(never)]
     pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, Error> {
         let input = self.input;
-        T::deserialize(&mut *self).or_else(|_| self.read_value_again(input))
-    }
-
-    /// Decodes from `input` on, and repeats that whenever a failure has extended `flat_option_types`.
-    #[cold]
-    #[inline(never)]
-    pub(super) fn read_value_again<T: Deserialize<'a>>(&mut self, input: &'a [u8]) -> Result<T, Error> {
         loop {
             let type_count = self.flat_option_types.len();
             self.input = input;

@@ -109,7 +109,7 @@ fn decode_again<T: RoundTrip>(encoded: &[u8]) -> Result<(T, bool), Error> {
     // SAFETY: Both callers drop the value before they return.
     let encoded = unsafe { erase_lifetime(encoded) };
     let mut reader = Reader::new(encoded);
-    let result = reader.read_value_again(encoded).and_then(|value| reader.check_end().map(|()| value));
+    let result = reader.read_value().and_then(|value| reader.check_end().map(|()| value));
     let is_buffered = reader.observations.has_untyped_item;
     result.map(|value| (value, is_buffered)).map_err(|error| describe_undecodable(error, is_buffered))
 }

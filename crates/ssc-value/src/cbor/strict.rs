@@ -24,26 +24,11 @@ impl<'a> Reader<'a> {
         is_strict: fn() -> bool,
     ) -> Result<T, Error> {
         let input = self.input;
-        match T::deserialize(&mut *self) {
-            Ok(value) if !self.observations.may_discard_input() => Ok(value),
-            result => self.check_value(result.ok(), input, reencode, is_strict),
-        }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn check_value<T: DeserializeOwned>(
-        &mut self,
-        value: Option<T>,
-        input: &'a [u8],
-        reencode: Reencode<T>,
-        is_strict: fn() -> bool,
-    ) -> Result<T, Error> {
-        let value = value.map_or_else(|| self.read_value_again(input), Ok)?;
+        let value = self.read_value()?;
         let observations = std::mem::take(&mut self.observations);
-        if is_strict() {
+        if observations.may_discard_input() && is_strict() {
             let decode = |input: &[u8], is_encoded: bool| {
-                let value = Reader::new(input).read_value_again::<T>(input).ok()?;
+                let value = Reader::new(input).read_value::<T>().ok()?;
                 Some(if is_encoded { reencode(&value)? } else { Vec::new() })
             };
             check_input(input, observations, &|| reencode(&value), &decode)?;

@@ -21,9 +21,6 @@ pub struct Writer<const RECORDS_TYPES: bool = false> {
     pub(super) samples: ManuallyDrop<Option<Box<Samples>>>,
 }
 
-// Each function writes an item with one capacity check and no further call. Fuel is charged in advance, also for
-// branches that are not taken, so arguments of more than two bytes have their own function.
-
 const MAX_HEAD_BYTES: usize = 9;
 
 #[cold]
@@ -56,11 +53,24 @@ fn append_item(output: &mut Vec<u8>, major_type: u8, argument: u64, content: &[u
 /// [`MAX_HEAD_BYTES`] must be writable at `start`.
 #[inline(always)]
 unsafe fn store_head(start: *mut u8, major_type: u8, argument: u64) -> usize {
+    if argument >= 24 {
+        // SAFETY: The caller provides the bytes.
+        return unsafe { store_long_head(start, major_type, argument) };
+    }
+    // SAFETY: The caller provides the bytes.
+    unsafe { start.write(major_type | argument as u8) };
+    1
+}
+
+/// # Safety
+///
+/// As for [`store_head`].
+#[inline]
+unsafe fn store_long_head(start: *mut u8, major_type: u8, argument: u64) -> usize {
     // SAFETY: The caller provides the bytes.
     let Ok(short) = u16::try_from(argument) else { return unsafe { store_wide_head(start, major_type, argument) } };
     let (word, head_bytes) = match u32::from(short) {
-        value @ ..24 => (value, 1),
-        value @ 24..0x100 => (value << 8 | 24, 2),
+        value @ ..0x100 => (value << 8 | 24, 2),
         value => (value << 16 | value & 0xff00 | 25, 3),
     };
     // SAFETY: The caller provides the bytes.
@@ -183,17 +193,25 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
 
     #[inline]
     pub(super) fn write_byte(&mut self, byte: u8) {
-        append_byte(&mut self.output, byte);
+        if RECORDS_TYPES { append_byte(&mut self.output, byte) } else { self.output.push(byte) }
     }
 
     #[inline]
     pub(super) fn write_head(&mut self, major_type: u8, argument: u64) {
-        append_head(&mut self.output, major_type, argument);
+        if RECORDS_TYPES {
+            append_head(&mut self.output, major_type, argument)
+        } else {
+            append_item(&mut self.output, major_type, argument, &[])
+        }
     }
 
     #[inline]
     pub(super) fn write_string(&mut self, major_type: u8, content: &[u8]) {
-        append_string(&mut self.output, major_type, content);
+        if RECORDS_TYPES {
+            append_string(&mut self.output, major_type, content)
+        } else {
+            append_item(&mut self.output, major_type, content.len() as u64, content)
+        }
     }
 
     /// Writes the content of a `Some`, with a tag if it would otherwise read as `None`.
