@@ -56,13 +56,6 @@ pub struct InstanceTemplate {
 impl InstanceTemplate {
     pub fn new(module: &ParsedModule) -> Self {
         let get_position = |index: &u32| index.saturating_sub(module.imports.len() as u32);
-        let mut table = vec![0; module.table_size.unwrap_or(0) as usize];
-        for (offset, indices) in &module.elements {
-            table[*offset as usize..]
-                .iter_mut()
-                .zip(indices)
-                .for_each(|(element, index)| *element = get_position(index));
-        }
         Self {
             image: Arc::new(MemoryImage::new(module.initial_pages as usize * PAGE_BYTES, &module.data)),
             initial_globals: module
@@ -74,7 +67,7 @@ impl InstanceTemplate {
             shadow_stack_bytes: module.get_shadow_stack_bytes(),
             declared_max_pages: module.declared_max_pages,
             entry_positions: module.entry_points.iter().map(|(_, index)| get_position(index)).collect(),
-            table: table.into(),
+            table: module.list_table_elements().iter().map(|index| index.as_ref().map_or(0, get_position)).collect(),
             can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
         }
     }

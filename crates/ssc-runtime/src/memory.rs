@@ -25,7 +25,7 @@ const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
 pub const GLOBALS_OFFSET: usize = 32;
 /// 8 bytes for each parameter or result of a call from optimized code to baseline code.
 pub const BRIDGE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
-/// The callee of such a call, as an `i32`: its position among the guest's functions, or the complement of a table index.
+/// The callee of a stub or selector, as an `i32`: its position among the guest's functions, or the complement of a table index.
 pub const CALLEE_OFFSET: usize = BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum;
 pub const DIRTY_MAP_OFFSET: usize = (CALLEE_OFFSET + 4).next_multiple_of(64);
 pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;

@@ -1,7 +1,7 @@
 //! Which functions of a module have run, and how much baseline code has. All instances of the module report to it.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crate::validate::ParsedModule;
 
@@ -11,7 +11,7 @@ const HOT_FUEL_PER_COST: u64 = 4_000;
 /// No job exceeds this optimization cost. See `journal/compilers.md`.
 pub const MAX_OPTIMIZATION_COST: u64 = 600_000;
 /// The optimization cost of the stub of a function type.
-const STUB_COST: u64 = 200;
+const STUB_COST: u64 = 100;
 /// The first job omits a function that has run in reports with less than one part in this many of the fuel, such as `init`.
 const MAX_FIRST_JOB_RARITY: u64 = 16;
 
@@ -29,7 +29,7 @@ impl Profile {
         let costs = module.functions.iter().map(|function| function.complexity.estimate_optimization_cost());
         Self {
             functions: costs.map(|cost| (cost, 0.into())).collect(),
-            executed_cost: (STUB_COST * module.types.len() as u64).into(),
+            executed_cost: (STUB_COST * module.types.len().min(module.functions.len()) as u64).into(),
             baseline_fuel: 0.into(),
         }
     }

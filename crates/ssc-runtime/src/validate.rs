@@ -88,7 +88,7 @@ pub struct ParsedModule<'a> {
     /// The total of [`FunctionComplexity::compile_cost`].
     pub compile_cost: u64,
     /// The type index of each function, imports included.
-    function_types: Vec<u32>,
+    pub function_types: Vec<u32>,
     exports_memory: bool,
     total_local_count: u32,
 }
@@ -300,6 +300,15 @@ impl<'a> ParsedModule<'a> {
         let type_index = self.function_types[validator.index() as usize];
         self.functions.push(ParsedFunction { body, type_index, complexity, callees });
         Ok(())
+    }
+
+    /// Returns the function index at each index of the table.
+    pub fn list_table_elements(&self) -> Vec<Option<u32>> {
+        let mut table = vec![None; self.table_size.unwrap_or(0) as usize];
+        for (offset, indices) in &self.elements {
+            table[*offset as usize..].iter_mut().zip(indices).for_each(|(element, index)| *element = Some(*index));
+        }
+        table
     }
 
     /// Returns the size of the stack in linear memory, or 0 if the module does not have the linker's stack-first

@@ -6,6 +6,7 @@
 //! ready within a transaction.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BinaryHeap;
 use std::pin::Pin;
 use std::ptr;
 use std::task::{Context, RawWaker, RawWakerVTable, Waker};
@@ -110,9 +111,10 @@ impl Executor {
             [] => host::abort("the invocation awaits a future that waits for no call, credit or timer"),
             [_] => host::suspend(&handles, ResumeMode::AllReady),
             waiters => {
-                let mut first_handles: Vec<u32> = waiters.iter().map(|waiter| waiter.handle).collect();
+                // A heap sort adds the least code to a module.
+                let mut first_handles =
+                    BinaryHeap::from_iter(waiters.iter().map(|waiter| waiter.handle)).into_sorted_vec();
                 // A future that is polled twice registers twice.
-                first_handles.sort_unstable();
                 first_handles.dedup();
                 host::suspend(&first_handles, ResumeMode::AnyReady);
             }

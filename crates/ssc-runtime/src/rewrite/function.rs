@@ -152,12 +152,13 @@ impl FunctionRewriter<'_> {
             }
             Operator::CallIndirect { type_index, table_index } => {
                 self.emit_stack_handover();
-                if matches!(layout.tier, Tier::Optimized(_)) {
-                    let element = self.get_local(InjectedLocal::Address);
-                    self.get_sink().local_tee(element).local_get(element).i32_const(-1).i32_xor();
-                    self.emit_callee_store();
+                let element = self.get_local(InjectedLocal::Address);
+                self.get_sink().local_tee(element).i32_const(-1).i32_xor();
+                self.emit_callee_store();
+                match layout.tier {
+                    Tier::Baseline => _ = self.get_sink().call(layout.get_selector(type_index)),
+                    _ => _ = self.get_sink().local_get(element).call_indirect(table_index, type_index),
                 }
-                self.get_sink().call_indirect(table_index, type_index);
             }
             Operator::GlobalGet { global_index }
                 if let Some((value_type, offset)) = layout.globals[global_index as usize] =>
@@ -187,7 +188,7 @@ impl FunctionRewriter<'_> {
         }
     }
 
-    /// Pops the identity of the callee, and stores it for a stub.
+    /// Pops the identity of the callee, and stores it for a stub or a selector.
     fn emit_callee_store(&mut self) {
         let callee = self.get_local(InjectedLocal::Value(ValType::I32));
         self.get_sink().local_set(callee).store_number(ValType::I32, CALLEE_OFFSET, callee);

@@ -5,7 +5,8 @@
 //! - a second memory, the control memory, with the counters of fuel, stack and memory size, the values of the
 //!   mutable globals, and the dirty map;
 //! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`;
-//! - an import and a function for calls from optimized code to baseline code.
+//! - an import and a function for calls from optimized code to baseline code;
+//! - in baseline code, one function per type that replaces `call_indirect`.
 //!
 //! Validation precedes the rewrite, so guest code cannot name any of these. Data segments are dropped, because the
 //! runtime writes the initial memory itself.
@@ -15,6 +16,7 @@ mod bridge;
 mod bulk;
 mod control;
 mod function;
+mod indirect;
 mod metering;
 mod plan;
 mod reachability;
@@ -80,6 +82,7 @@ struct Layout<'a> {
     plans: &'a [FunctionPlan],
     tier: Tier<'a>,
     selection: &'a Selection,
+    canonical_types: &'a [u32],
 }
 
 impl Tier<'_> {
@@ -118,29 +121,10 @@ fn locate_globals(module: &ParsedModule) -> Vec<Option<(ValType, usize)>> {
     types.map(|value_type| Some((value_type?, offsets.next()?))).collect()
 }
 
-impl<'a> Layout<'a> {
-    fn new(
-        module: &ParsedModule,
-        globals: &'a [Option<(ValType, usize)>],
-        plans: &'a [FunctionPlan],
-        tier: Tier<'a>,
-        selection: &'a Selection,
-    ) -> Self {
-        let grow_function = module.imports.len() as u32;
-        let copy_function = grow_function + INJECTED_IMPORT_COUNT + selection.positions.len() as u32;
-        let (baseline_function, fill_function, dispatch_function) =
-            (grow_function + 1, copy_function + 1, copy_function + 2);
-        Self {
-            grow_function,
-            baseline_function,
-            copy_function,
-            fill_function,
-            dispatch_function,
-            globals,
-            plans,
-            tier,
-            selection,
-        }
+impl Layout<'_> {
+    /// The selectors follow the dispatcher.
+    fn get_selector(self, type_index: u32) -> u32 {
+        self.dispatch_function + 1 + self.canonical_types[type_index as usize]
     }
 
     /// Returns the position of a function in [`ParsedModule::functions`], or `None` for an import.
@@ -158,7 +142,20 @@ impl<'a> Layout<'a> {
 pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, ModuleError> {
     let (globals, plans) = (locate_globals(module), plan::plan_functions(module)?);
     let selection = select_functions(module, tier);
-    let layout = Layout::new(module, &globals, &plans, tier, &selection);
+    let grow_function = module.imports.len() as u32;
+    let copy_function = grow_function + INJECTED_IMPORT_COUNT + selection.positions.len() as u32;
+    let layout = Layout {
+        grow_function,
+        baseline_function: grow_function + 1,
+        copy_function,
+        fill_function: copy_function + 1,
+        dispatch_function: copy_function + 2,
+        globals: &globals,
+        plans: &plans,
+        tier,
+        selection: &selection,
+        canonical_types: &indirect::canonicalize_types(module),
+    };
     let [grow_type, bulk_type, bridge_type] = [0, 1, 2].map(|index| module.types.len() as u32 + index);
 
     let mut imports = ImportSection::new();
@@ -183,13 +180,20 @@ pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, Modu
     let dispatched_count = if matches!(tier, Tier::Baseline) { module.functions.len() } else { 0 };
     functions.function(bridge_type);
     code.function(&bridge::build_dispatcher(module, dispatched_count, layout));
+    let has_selectors = matches!(tier, Tier::Baseline) && module.table_size.is_some();
+    if has_selectors {
+        for (type_index, selector) in (0..).zip(indirect::build_selectors(module, layout)) {
+            functions.function(type_index);
+            code.function(&selector);
+        }
+    }
     let mut tables = TableSection::new();
     if let Some(size) = module.table_size.map(u64::from) {
         let element_type = RefType::FUNCREF;
         tables.table(TableType { element_type, table64: false, minimum: size, maximum: Some(size), shared: false });
     }
     let mut elements = ElementSection::new();
-    for (offset, items) in &module.elements {
+    for (offset, items) in module.elements.iter().filter(|_| !has_selectors) {
         let items = items.iter().map(|&index| layout.map_function(index)).collect();
         elements.active(None, &ConstExpr::i32_const(*offset as i32), Elements::Functions(items));
     }

@@ -125,6 +125,20 @@ fn functions_that_share_a_stub_stay_distinct() {
 }
 
 #[test]
+fn an_indirect_call_accepts_an_equal_type_and_reaches_the_last_segment_and_imports() {
+    let mut guest = TestGuest::load_fields(
+        r#"(type $first (func (result i32))) (type $second (func (result i32)))
+           (table 3 funcref) (elem (i32.const 0) $one $one $log) (elem (i32.const 1) $two)
+           (func $one (type $first) (i32.const 1)) (func $two (type $first) (i32.const 2))
+           (func (export "ssc_query_run")
+             (call_indirect (param i32 i32) (i32.const 0) (i32.const 0) (i32.const 2))
+             (call $reply_i32 (call_indirect (type $second) (i32.const 1))))"#,
+    );
+    assert_eq!(get_i32_reply(guest.run_method("run")), 2);
+    assert_eq!(guest.host.events, ["log "]);
+}
+
+#[test]
 fn a_load_costs_one_more_unit_per_mebibyte_of_memory() {
     let measure_fuel = |page_count, body: &str| {
         let fields = format!(r#"(func (export "ssc_query_run") (loop {body}) (call $reply_i32 (i32.const 0)))"#);

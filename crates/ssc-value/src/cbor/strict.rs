@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use super::digest::{hash_bytes, hash_integer};
 use super::unread_fields::{Decode, find_unread_field};
-use super::{Error, Head, Observations, Reader, describe_f32_overflow, overflows_f32};
+use super::{Error, Head, Observations, Reader, always_round_trips, describe_f32_overflow, overflows_f32};
 
 /// Returns the encoding of a decoded value, or `None` if its type has none.
 pub type Reencode<T> = fn(&T) -> Option<Vec<u8>>;
@@ -26,7 +26,7 @@ impl<'a> Reader<'a> {
         let input = self.input;
         let value = self.read_value()?;
         let observations = std::mem::take(&mut self.observations);
-        if observations.may_discard_input() && is_strict() {
+        if !always_round_trips::<T>() && observations.may_discard_input() && is_strict() {
             let decode = |input: &[u8], is_encoded: bool| {
                 let value = Reader::new(input).read_value::<T>().ok()?;
                 Some(if is_encoded { reencode(&value)? } else { Vec::new() })
