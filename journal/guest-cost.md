@@ -45,8 +45,41 @@ transaction again under Winch would have needed an undo of its host calls.
 | Together: a precomputed load surcharge, no stack check in small leaf functions, no copy of a pending result, globals in the control memory | Within the noise of about 3%. Mixed code needs the last |
 | No metering at all, as a bound | 13 to 23% of most of Beryl's transactions, measured on different cores |
 
-Given that bound, fuel in a register and a shadow stack without barriers were not built.
+Given that bound, fuel in a register was not built.
 
 Checking the reply of a query raised a feed read from 44,300 to 56,000 fuel, or to 50,500 without building its sequences.
 It now takes 53,300, and took 53,900 in version 1. Beryl's modules are half as large again as in version 1.
 The check first compared encodings with the guest's bytewise `memcmp`, and a reply of 900 kB ran out of fuel.
+
+## A second attempt to halve it
+
+It missed: execution got a tenth faster. Both builds ran `peak` at the same time on one core, three times, and took 28.6, 34.7 and
+18.8 µs per operation before, and 25.6, 30.8 and 17.0 after. The fuel per transaction fell from 24,800 to 21,100.
+
+The next table is for the guests alone: the methods of `--bench beryl` in the proportions of `peak`, with that benchmark's host,
+in µs per operation. The rows of a column ran at the same time on one core, and each includes those above it.
+
+| Change | Cranelift | Winch |
+|---|---|---|
+| Before | 5.39, 4.90, 5.45 | 10.9, 10.5, 13.7 |
+| The runtime: path metering, callers that pay for small functions, fewer barriers, cheaper short copies and entry | 5.14, 4.78, 5.29 | 9.9, 9.5, 12.5 |
+| The SDK: the exact decoder first, an inlined encoder, a fast path in the allocator | 4.14, 3.63, 3.80 | 7.3, 7.3, 9.7 |
+
+| Change, by itself | CPU time for three modules, ms, before | After |
+|---|---|---|
+| One stub per type instead of per function, and no rare functions in the first job | Optimizing: 355, 384, 333 | 229, 224, 200 |
+| A search instead of the table in baseline code, which saves its trampolines | Loading: 329, 373, 390 | 260, 310, 310 |
+
+The guess was that the hot functions take an optimizing job's time. A job with nothing but stubs took half as long.
+
+What gained nothing, or was not built:
+
+- Branches that prepay 128 units instead of 64 were 0 to 2% faster, and raised the fuel of deployed modules by up to 11%.
+  Prepaying for all callees raised it by 25%, because branches then pay for their error paths.
+- Cranelift's inliner changed no time and lengthened a job by two thirds. Without optimizations, a job was 12% shorter and its code 17% slower.
+- The round-trip check is 3% of the guests' time. A schema cannot replace it, because it does not show a validating `try_from`.
+  So only scalars, strings, `Bytes` and `PublicKey` skip it.
+
+The remaining profile is flat, down to single instructions. Of the guests' time, decoding and encoding Beryl's `Entry` take 15%, copies 10%,
+the runtime and its imports about a quarter, of which the scan of the dirty map is 4%, and the allocator 5%. Modules did not shrink: most of their
+code is the general decoder, the checks and the schema, which rarely run.
