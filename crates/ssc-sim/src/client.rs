@@ -155,8 +155,13 @@ impl Simulation {
             attempts.timeout_count += 1;
             self.queue.schedule_after(timeout, Event::SubmitOperation { operation, attempt: attempt + 1 });
         }
-        let (tag, request) = (self.clients.tags.len() as RequestTag, &self.clients.requests[request_index].1);
         self.clients.tags.push((request_index, attempt + 1));
+        self.send_request(self.clients.tags.len() as RequestTag - 1, Duration::ZERO);
+    }
+
+    /// Sends the request of `tag` to a random replica after `extra_delay`.
+    fn send_request(&mut self, tag: RequestTag, extra_delay: Duration) {
+        let (operation, ref request) = self.clients.requests[self.clients.tags[tag as usize].0];
         let message = Box::new(ClientMessage::Submit { tag, request: request.get_request().clone() });
         let mut recipients = self.list_group_processes(request.get_group());
         let is_running = |index: &ProcessIndex| self.processes[*index].running.is_some();
@@ -166,7 +171,7 @@ impl Simulation {
         let recipient = self.random.draw_item(&recipients);
         tracing::trace!(time = ?self.queue.get_time(), operation, tag, replica = %self.processes[recipient].config.id, "submit");
         let (delay, client) = (self.draw_network_delay(recipient), ClientId(operation as u64 % 3));
-        self.queue.schedule_after(delay, Event::DeliverRequest { recipient, client, message });
+        self.queue.schedule_after(delay + extra_delay, Event::DeliverRequest { recipient, client, message });
     }
 
     /// Sends the operation again soon, if `tag` is its newest attempt.
@@ -242,7 +247,9 @@ impl Simulation {
             && outcome == RequestOutcome::Unknown(UnknownReason::RetentionPassed);
         match (&outcome, &record.completion) {
             _ if attempts.request != Some(request_index) => {}
-            (RequestOutcome::Completed(_) | RequestOutcome::Expired, Some((first, _))) if is_update => {
+            (RequestOutcome::Completed(_) | RequestOutcome::Expired | RequestOutcome::Moved(_), Some((first, _)))
+                if is_update =>
+            {
                 let is_consistent = *first == outcome || matches!(first, RequestOutcome::Unknown(_));
                 require!(
                     is_consistent,
@@ -251,6 +258,14 @@ impl Simulation {
                 );
             }
             (_, Some(_)) | (RequestOutcome::Pending, _) => {}
+            (RequestOutcome::Moved(route), _) => {
+                (record.group, attempts.request) = (route.group, None);
+                self.retry_attempt(tag);
+                self.count_occurrence("followed_route");
+                // A faulty replica submits the old request again, perhaps after its service has returned.
+                let delay = self.random.draw_up_to(self.scenario.fault_phase_duration);
+                self.send_request(tag, delay);
+            }
             (RequestOutcome::Unknown(UnknownReason::Overloaded), _) => self.retry_attempt(tag),
             (RequestOutcome::Unknown(UnknownReason::ExpiryTooLate), _) if !is_from_clock_step => {
                 self.retry_attempt(tag)

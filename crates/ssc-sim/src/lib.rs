@@ -18,6 +18,7 @@ mod export;
 mod fault;
 mod guest;
 mod membership;
+mod moves;
 mod network;
 mod overload;
 mod process;

@@ -95,6 +95,7 @@ impl Simulation {
             delay_spike_probability: 0.0,
             step_delay: Duration::from_micros(200),
             job_delays: JobLane::ALL.map(|_| Duration::from_millis(2)),
+            moves: Default::default(),
             ..*scenario
         };
         let registry = &scenario.registry;

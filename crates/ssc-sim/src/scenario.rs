@@ -44,6 +44,7 @@ pub struct Scenario {
     pub max_fault_duration_ms: u64,
     /// If set, the only fault of the environment is that this group loses its quorum.
     pub outage_group: Option<GroupId>,
+    pub moves: crate::moves::MovePlan,
     /// How often the operator replaces members during the fault phase.
     pub membership_change_count: usize,
     /// The probability of a fault at each step of a key generation or a handover.
@@ -86,6 +87,7 @@ impl Scenario {
             mean_fault_interval: random.draw_duration_ms(80, 1500),
             max_fault_duration_ms: random.draw_item(&[300, 2000, 4000]),
             outage_group: has_outage.then(|| GroupId(random.draw_index(group_sizes.len()) as u16)),
+            moves: Default::default(),
             membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
             membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),

@@ -177,6 +177,7 @@ impl Simulation {
 
     /// Schedules the operations of the scenario in bursts, which fill batches, queues and windows.
     fn schedule_workload(&mut self) {
+        self.schedule_moves();
         let mut delay = Duration::ZERO;
         for _ in 0..self.scenario.operation_count {
             if self.random.draw_bool(self.scenario.burst_start_probability) {

@@ -65,12 +65,14 @@ pub enum Operation {
         allows_incomplete: bool,
     },
     ExportStep(Box<ExportStep>),
+    MoveStep(Box<crate::moves::MoveStep>),
 }
 
 impl Operation {
     pub fn get_group(&self, scenario: &Scenario) -> GroupId {
         match *self {
             Self::UploadModule { group, .. } => group,
+            Self::MoveStep(ref step) => step.group,
             Self::ExportStep(ref step) => scenario.registry.route_service(&step.service),
             Self::Update { invocation: Invocation { service, .. }, .. }
             | Self::Deploy { service, .. }
@@ -108,11 +110,18 @@ impl Operation {
     pub fn involves_group(&self, scenario: &Scenario, group: GroupId) -> bool {
         fn involves_group(invocation: &Invocation, scenario: &Scenario, group: GroupId) -> bool {
             scenario.get_service_group(invocation.service) == group
+                || scenario.moves.services.contains(&invocation.service)
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
         match self.get_invocation() {
             Some(invocation) => involves_group(invocation, scenario, group),
-            None => self.get_group(scenario) == group,
+            None => {
+                let action = self.build_action(scenario);
+                let is_moved = |service: &ServiceIndex| action.get_service() == Some(&scenario.services[*service]);
+                self.get_group(scenario) == group
+                    || scenario.moves.services.iter().any(is_moved)
+                    || matches!(self, Self::MoveStep(_))
+            }
         }
     }
 
@@ -140,6 +149,7 @@ impl Operation {
                 build_command(service, Command::StartExport { allows_incomplete })
             }
             Self::ExportStep(ref step) => step.action.clone(),
+            Self::MoveStep(ref step) => step.action.clone(),
         }
     }
 }
@@ -177,7 +187,9 @@ impl Workload {
             5..30 => Operation::Delete(service),
             30..65 if is_transient => Operation::Deploy { service, version },
             100..102 => Operation::Pause(service),
-            102..104 => Operation::StartExport { service, allows_incomplete: random.draw_bool(0.5) },
+            102..104 if !scenario.moves.moves_slots => {
+                Operation::StartExport { service, allows_incomplete: random.draw_bool(0.5) }
+            }
             104.. => {
                 let start_index = random.draw_bool(0.8).then(|| random.draw_scaled(1, 256) - 1);
                 Operation::Subscribe { service, start_index }
@@ -260,6 +272,7 @@ impl Simulation {
                 Some(reply) => self.start_export(operation, service, reply),
                 None => self.count_occurrence("export_refused"),
             },
+            Operation::MoveStep(step) => self.continue_move(step, &record),
             Operation::ExportStep(step) => {
                 match step.purpose {
                     Purpose::Retry(_) if record.get_reply().is_some() => self.count_occurrence("imported_key"),

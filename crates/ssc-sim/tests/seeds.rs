@@ -11,6 +11,12 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         ["handover_proved_by_descendant", "late_key_share", "replaced_dead_member", "power_loss_at_key_change"];
     let workload_names = [
         "keyed_retry",
+        "move_copying",
+        "move_installing",
+        "move_cancelled",
+        "moved_name",
+        "moved_slots",
+        "followed_route",
         "update_while_paused",
         "event_backlog",
         "event_gap",
