@@ -4,6 +4,7 @@ import { setTimeout as delay } from "node:timers/promises";
 
 import type { Cluster } from "./cluster.js";
 import { type Context, hasExited, printProgress } from "./context.js";
+import { SERVICES_PER_GROUP } from "./deployment.js";
 import { Random } from "./random.js";
 import type { RoundRecord } from "./record.js";
 import type { Gateway, Interruption, Replica } from "./server.js";
@@ -16,6 +17,7 @@ export const FAULTS = [
   ...INTERRUPTIONS.map((interruption) => `Minority${interruption}` as const),
   ...INTERRUPTIONS.map((interruption) => `Outage${interruption}` as const),
   ...(["Wipe", "Rollback", "KillAll", "Flapping", "Replacement", "KeyRotation", "Drain", "GatewayKill"] as const),
+  "Move" as const,
 ];
 
 /** In a soak, no fault ends the process of member 0, so that a leak in it can grow. */
@@ -56,6 +58,7 @@ export class FaultInjector {
       Replacement: () => this.injectReplacement(),
       KeyRotation: () => this.injectKeyRotation(),
       Drain: () => this.injectDrain(),
+      Move: () => this.injectMoves(),
       GatewayKill: () => this.injectGatewayKill(),
     };
     for (const fault of this.random.shuffleElements(FAULTS)) {
@@ -213,6 +216,28 @@ export class FaultInjector {
     const [isAccepted, phase] = [code === 0, (await replica.fetchStatus())?.phase];
     if (isAccepted !== hasOtherQuorum) printProgress(`the drain of ${replica.id} printed ${JSON.stringify(output)}`);
     this.record.drains.push({ replica: replica.id, hasOtherQuorum, isAccepted, phase });
+  }
+
+  /** Moves one service of every group to the next group, then to any group, and then back. */
+  private async injectMoves(): Promise<void> {
+    const [{ operations }, { groupCount }] = [this.workload, this.context.options];
+    const offset = this.random.drawInteger(SERVICES_PER_GROUP);
+    const services = this.record.services.filter((_, index) => index % SERVICES_PER_GROUP === offset);
+    operations.hasMovedServices = true;
+    for (const drawDistance of [() => 1, () => this.random.drawInteger(groupCount), () => 0]) {
+      const moves = services.map(({ name, group }) =>
+        this.context.runCommand([
+          "service",
+          "move",
+          name,
+          `--group=${(group + drawDistance()) % groupCount}`,
+          ...operations.deployment.requestArguments,
+        ]),
+      );
+      await Promise.all([...moves, this.injectOverlappingFault()]);
+      await this.holdFault(4);
+    }
+    operations.hasMovedServices = false;
   }
 
   private async injectGatewayKill(): Promise<void> {

@@ -49,6 +49,8 @@ type Identity = Pick<ClientOptions, "signer" | "delegation">;
 
 export class Operations {
   record: RoundRecord;
+  /** Whether a new client must learn the group of a service before it signs an update. */
+  hasMovedServices = false;
   /** They start at different gateways, so a read or a duplicate takes another path than the update before it. */
   private readonly clients: Client[];
   private lastId = 0;
@@ -265,8 +267,13 @@ export class Operations {
     return this.getCalls(service).runPlan({ id, transfers, behavior, timer_delay_ms: timerDelayMs }, padding);
   }
 
-  private signUpdate(options: Partial<ClientOptions>, call: Call<"update", unknown>, idempotencyKey?: string) {
-    return this.createClient(options).prepareUpdate(call, idempotencyKey);
+  private async signUpdate(options: Partial<ClientOptions>, call: Call<"update", unknown>, idempotencyKey?: string) {
+    const client = this.createClient(options);
+    if (this.hasMovedServices) {
+      // The client learns the route even if the query then expires.
+      await client.query(new AccountCalls(call.service).getPosition(), { isAnonymous: true }).catch(() => undefined);
+    }
+    return client.prepareUpdate(call, idempotencyKey);
   }
 
   private createClient(options: Partial<ClientOptions>): Client {
@@ -315,6 +322,8 @@ function convertOutcome(operation: Operation, certified: CertifiedOutcome): Obse
     case "failed":
       if (certified.message.includes("its outcome is withheld")) return { height, outcome: "Withheld" };
       return { height, outcome: certified.hasCommitted ? "FailedAfterCommit" : "Failed" };
+    // Both prove that the request never runs.
+    case "moved":
     case "expired":
       return { height, outcome: "Expired" };
     default:
