@@ -81,6 +81,16 @@ impl Simulation {
         }
     }
 
+    /// Returns the group of `service` once all moves have ended.
+    pub fn find_host(&mut self, service: ServiceIndex) -> Result<GroupId, Violation> {
+        if !self.scenario.moves.moves_slots && !self.scenario.moves.services.contains(&service) {
+            return Ok(self.scenario.get_service_group(service));
+        }
+        self.schedule_operation(Duration::ZERO, Operation::Read(service));
+        self.wait_for_operations("the read of a moved service")?;
+        Ok(self.clients.records.last().expect("the read is recorded").group)
+    }
+
     fn schedule_move_step(&mut self, delay: Duration, step: MoveStep) {
         self.schedule_operation(delay, Operation::MoveStep(Box::new(step)));
     }

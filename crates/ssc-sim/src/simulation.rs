@@ -121,8 +121,10 @@ impl Simulation {
         // Latency estimates and backoffs from the fault phase expire first.
         self.run_for(IDLE_STREAM_AGE)?;
         let (sender, recipient) = self.random.draw_item(&[(0, 1), (1, 0)]);
-        let (source, destination) =
-            (self.scenario.get_service_group(sender), self.scenario.get_service_group(recipient));
+        let (source, destination) = (self.find_host(sender)?, self.find_host(recipient)?);
+        if source == destination {
+            return Ok(());
+        }
         let get_end_index =
             |simulation: &Self| simulation.read_streams(source, |streams| streams.get_head(destination).end_index);
         let end_index = get_end_index(self);

@@ -4,6 +4,7 @@ use serde::de::IgnoredAny;
 use ssc_types::*;
 
 use super::*;
+use crate::registry::{build_payload, sign_change};
 
 #[track_caller]
 fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
@@ -83,4 +84,33 @@ fn service_runs_while_its_move_waits_for_a_group_and_after_its_cancellation() {
     cluster.drain_work();
     assert_eq!(cluster.route_name(&services[0]), GroupId(0));
     cluster.finish_move_test(&services);
+}
+
+#[test]
+fn rollback_of_either_group_at_any_step_leaves_no_call_without_a_response() {
+    let mut stayed_count = 0;
+    for (round_count, restored_group) in (0..24).zip([0, 1].into_iter().cycle()) {
+        let (mut cluster, [service, _, caller]) = Cluster::with_services(build_limits(), [0, 1, 2]);
+        let height = cluster.groups[restored_group].replica.executor.get_header().height;
+        cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+        let mut ids = Vec::new();
+        for round in 0..round_count + 10 {
+            ids.push(cluster.submit_update(&caller, "count_hops", ([&service, &caller, &service],)));
+            cluster.run_rounds(1);
+            if round == round_count {
+                cluster.restore_group(restored_group, height);
+                let peers = vec![GroupId(1 - restored_group as u16), GroupId(2)];
+                let change = RegistryChange::RepairStreams { group: GroupId(restored_group as u16), peers };
+                let repair = sign_change(&cluster.registry, change);
+                (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+            }
+        }
+        cluster.drain_work();
+        ids.into_iter().for_each(|id| _ = cluster.wait_for_reply::<IgnoredAny>(id));
+        (0..3).for_each(|group| {
+            assert_eq!(cluster.count_keys(group, 0x61..0x65) + cluster.count_keys(group, 0x4b..0x4d), 0)
+        });
+        stayed_count += u32::from(cluster.groups[0].replica.executor.get_routes().unwrap().get_starts().len() == 3);
+    }
+    assert!((13..24).contains(&stayed_count), "the source kept the service in {stayed_count} of 24 runs");
 }
