@@ -38,7 +38,7 @@ Moving half of a group must not leave a routing entry per service.
 **Routes.** Each group has a map from intervals of name hashes to groups. An entry that names the group itself is
 authoritative. Any other entry names a group that has hosted those names later than this group did, so following entries ends at the host.
 
-**Copy.** A signed request names one service or a range of slots, and a destination. The source then works in batches of at most 1,024 services:
+**Copy.** An owner or an operator permits one name or a range of slots in the destination, and then orders the move in the source. The source then works in batches of at most 1,024 services:
 
 1. It scans its service records for the names in the range, and offers them with their size.
 2. The destination checks its space, brings its own route for the range up to date, and accepts or refuses.
@@ -74,8 +74,30 @@ their indices and the service ID that subscribers know. The counters of the dest
 Now each group announces its *successors*, the groups to which it moves names, and waits until all groups have acknowledged a new one.
 A group may speak for a name if a chain of successors leads to it from the group of the slot. So the first move between two groups waits, with the service running, while any group lacks its quorum.
 
+The permit exists because a destination installs records that it cannot check. Without it, a corrupt group could halt any other with a malformed handoff.
+
+## Review
+
+A second model reviewed the design before its code existed.
+
+| Finding | Resolution |
+|---|---|
+| A stream repair drops pages, fences and forwarded calls | It fails the move and the relays. A hold repeats its fence after 5 s |
+| A repair can also drop the handoff after the source has erased its copy | Not resolved. A repair follows a rollback, and a destination that is rolled back a moment later loses the service too |
+| Migrated idempotency keys without a service would stay behind | The move fails while the name has any |
+| `Moved` for a request whose record has expired would let it run twice | The record, the expiry and the space for a record are checked before the route |
+| Served time and timer time differ between groups | Expiries travel as durations, and timers as block times |
+| Mirrored writes to a dead destination grow without bound | The move fails at 64 MiB |
+| A late answer to a fence could install an older host | A destination accepts only without an open hold for the range |
+
+## What failed
+
+- Accepting an offer can start a hold, which takes a sequence number. That first happened after the block had written its counters, and replays with restarts diverged.
+- A listing reads the groups one after the other, so it could miss a service in transit. Each page now has a checksum of the group's ranges, and the client repeats until they sum to 0.
+
 ## Known limits
 
 - A rollback of either group to before a move, which takes more than f faults, leaves the names in both groups or in neither. Forwarding is bounded at 64 hops.
 - Sealed lanes ignore `max_unacknowledged_response_bytes`, because one stalled group would otherwise block all callers of the service.
 - A handoff is one message, so timers, suspended invocations and queued calls together have a size limit.
+- `ssc trace` does not follow relays, so it shows a call that was open during a move as in transit.

@@ -1,4 +1,4 @@
-//! Moving names, with their services, between groups. `moving.md` describes the protocol.
+//! Moving names, with their services, between groups. `journal/moving-services.md` describes the protocol.
 //!
 //! # Invariants
 //!
