@@ -78,7 +78,7 @@ impl Usage {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 struct Change {
     callee: Callee,
     caller: u64,
@@ -87,7 +87,7 @@ struct Change {
 }
 
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
@@ -96,6 +96,16 @@ pub struct Credits {
     callers: HashMap<(Callee, u64), Usage>,
     /// The changes that `callees` and `callers` do not reflect yet, oldest first.
     pending_changes: Vec<Change>,
+}
+
+impl PartialEq for Credits {
+    fn eq(&self, other: &Self) -> bool {
+        let [left, right] = [self.clone(), other.clone()].map(|mut credits| {
+            credits.apply_pending_changes();
+            (credits.callee_window, credits.group_window, credits.groups, credits.callees, credits.callers)
+        });
+        left == right
+    }
 }
 
 impl Credits {

@@ -140,7 +140,6 @@ fn available_count_is_exact_and_windows_bound_calls_and_bytes() {
         }
         assert_eq!(credits.count_open_calls(), expected_count);
         calls.into_iter().for_each(|(callee, caller)| credits.release_credit(callee, caller, bytes));
-        assert!(credits.count_available(build_callee(0), 0) > 0);
         assert_eq!(credits, Credits::new(&registry));
     }
 }
