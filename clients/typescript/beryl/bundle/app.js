@@ -490,7 +490,9 @@ async function computeNameHash(service) {
   return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
 }
 function routeHash(keys, hash) {
-  return keys.groups.findLastIndex((group, index) => index === 0 || group?.first_slot > 0 && group.first_slot <= hash >> 48n);
+  return keys.groups.findLastIndex(
+    (group, index) => index === 0 || group?.first_slot > 0 && group.first_slot <= hash >> 48n
+  );
 }
 function encodeCall(kind, service, method, argument) {
   if (!isServicePrefix(service) || !service.includes("/")) {
@@ -560,7 +562,9 @@ var AddedGroups = class {
     if (typeof key !== "string") return false;
     const entry = this.entries.get(group) ?? { firstKey: key, certifiers: /* @__PURE__ */ new Set() };
     if (entry.firstKey !== key) {
-      throw new VerificationError(`groups ${[...entry.certifiers, certifier].join(", ")} disagree about the key of group ${group}`);
+      throw new VerificationError(
+        `groups ${[...entry.certifiers, certifier].join(", ")} disagree about the key of group ${group}`
+      );
     }
     entry.certifiers.add(certifier);
     this.entries.set(group, entry);
@@ -570,7 +574,10 @@ var AddedGroups = class {
   /** As `learnGroup`, for a request that another client has prepared. Any exported group may have sent that client there. */
   async learnStoredGroup(group, signal) {
     if (group < this.exportedCount) return true;
-    const results = Array.from({ length: this.exportedCount }, (_, certifier) => this.learnGroup(group, certifier, signal));
+    const results = Array.from(
+      { length: this.exportedCount },
+      (_, certifier) => this.learnGroup(group, certifier, signal)
+    );
     return (await Promise.all(results)).every(Boolean);
   }
   async fetchFirstKey(group, certifier, signal) {
@@ -1267,7 +1274,8 @@ var Client = class {
   }
   /** Returns whether `outcome` has a route that the client can follow. */
   async learnRoute(outcome, signal) {
-    if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal)) return false;
+    if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal))
+      return false;
     this.routes.learnRoute(outcome.route);
     return true;
   }
