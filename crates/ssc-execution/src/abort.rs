@@ -10,85 +10,83 @@ use crate::cost::{SLOT_FUEL, SUSPENSION_FUEL};
 use crate::error_reports::ErrorKind;
 use crate::invocation::CONTINUATION_HANDLE;
 use crate::invocation_table::build_blob_key;
-use crate::management::{SUCCESS, reject_unauthorized};
+use crate::management::{SUCCESS, may_manage, reject_unauthorized};
 use crate::requests::build_rejection;
 use crate::service_log::LogBuffer;
 use crate::task::{InvocationKey, Origin, RequestOrigin};
 use crate::transaction::{build_failure, reject_missing_service};
 
-impl BlockContext<'_> {
-    /// Completes the request in this block and not through the service's queue, which may be what is stuck.
-    pub fn accept_abort(
-        &mut self,
-        origin: &RequestOrigin,
-        sender: &PublicKey,
-        name: &ServiceName,
-        invocation_id: u64,
-    ) -> Result<(), StateError> {
-        let outcome = if !self.may_manage(&Caller::User(*sender), name)? {
-            reject_unauthorized(&Caller::User(*sender), name)
-        } else if self.output.statistics.fuel_used >= self.limits.max_block_fuel {
-            self.answer_overloaded(origin);
-            return Ok(());
-        } else {
-            self.abort_on_request(sender, name, invocation_id)?
-        };
-        self.complete_request(origin, outcome);
-        Ok(())
-    }
+/// Completes the request in this block and not through the service's queue, which may be what is stuck.
+pub fn accept_abort(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    sender: &PublicKey,
+    name: &ServiceName,
+    invocation_id: u64,
+) -> Result<(), StateError> {
+    let outcome = if !may_manage(context, &Caller::User(*sender), name)? {
+        reject_unauthorized(&Caller::User(*sender), name)
+    } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
+        context.answer_overloaded(origin);
+        return Ok(());
+    } else {
+        abort_on_request(context, sender, name, invocation_id)?
+    };
+    context.complete_request(origin, outcome);
+    Ok(())
+}
 
-    fn abort_on_request(
-        &mut self,
-        sender: &PublicKey,
-        name: &ServiceName,
-        invocation_id: u64,
-    ) -> Result<CallOutcome, StateError> {
-        let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return Ok(reject_missing_service(name));
-        };
-        let message = format!("invocation {invocation_id} of {name} was aborted by key {sender}");
-        if !self.end_invocation(InvocationKey { service_id: service.id, invocation_id }, |_| message.clone())? {
-            let message = format!("service {name} has no suspended invocation {invocation_id}");
-            return Ok(build_rejection(RejectionReason::InvalidRequest, message));
-        }
-        let mut log = LogBuffer::default();
-        log.push_line(message, true);
-        let log_fuel = self.append_log(service.id, log)?;
-        self.charge_fuel(SUSPENSION_FUEL + log_fuel);
-        Ok(SUCCESS)
+fn abort_on_request(
+    context: &mut BlockContext,
+    sender: &PublicKey,
+    name: &ServiceName,
+    invocation_id: u64,
+) -> Result<CallOutcome, StateError> {
+    let Some(service) = context.state.services.find_service(context.tree, name)? else {
+        return Ok(reject_missing_service(name));
+    };
+    let message = format!("invocation {invocation_id} of {name} was aborted by key {sender}");
+    if !end_invocation(context, InvocationKey { service_id: service.id, invocation_id }, |_| message.clone())? {
+        let message = format!("service {name} has no suspended invocation {invocation_id}");
+        return Ok(build_rejection(RejectionReason::InvalidRequest, message));
     }
+    let mut log = LogBuffer::default();
+    log.push_line(message, true);
+    let log_fuel = context.append_log(service.id, log)?;
+    context.charge_fuel(SUSPENSION_FUEL + log_fuel);
+    Ok(SUCCESS)
+}
 
-    /// Ends a suspended invocation of a deleted service with a failure.
-    pub fn abort_invocation(&mut self, key: InvocationKey) -> Result<(), StateError> {
-        self.end_invocation(key, |name| format!("service {name} was deleted")).map(drop)
-    }
+/// Ends a suspended invocation of a deleted service with a failure.
+pub fn abort_invocation(context: &mut BlockContext, key: InvocationKey) -> Result<(), StateError> {
+    end_invocation(context, key, |name| format!("service {name} was deleted")).map(drop)
+}
 
-    /// Ends an invocation with a failure and returns `true`, if it is suspended.
-    fn end_invocation(
-        &mut self,
-        key: InvocationKey,
-        build_message: impl FnOnce(&ServiceName) -> String,
-    ) -> Result<bool, StateError> {
-        let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(false) };
-        let invocation = &mut entry.invocation;
-        let suspension = invocation.suspension.take().expect("it is suspended");
-        if suspension.continuation.is_none() {
-            self.tree.delete(&build_blob_key(key, CONTINUATION_HANDLE));
-        }
-        self.charge_fuel(invocation.slots.entries.len() as u64 * SLOT_FUEL);
-        let last_handle = invocation.slots.last_handle;
-        let sleep_change = self.settle_slots(key, &mut invocation.slots, last_handle, true);
-        let name = &invocation.service;
-        if let Some(mut service) = self.state.services.find_same_service(self.tree, name, key.service_id)? {
-            service.timer_count = service.timer_count.strict_add_signed(sleep_change);
-            self.state.services.set_service(name, Some(service));
-        }
-        let message = build_message(name);
-        if suspension.frame.origin == Origin::Timer {
-            self.report_errors(name, key.service_id, ErrorKind::FailedTimer, message.clone(), 1);
-        }
-        let failure = build_failure(FailureReason::Aborted, true, message);
-        self.state.invocations.put_entry(self.tree, key, entry);
-        self.send_outcome(suspension.frame.origin, failure).map(|()| true)
+/// Ends an invocation with a failure and returns `true`, if it is suspended.
+fn end_invocation(
+    context: &mut BlockContext,
+    key: InvocationKey,
+    build_message: impl FnOnce(&ServiceName) -> String,
+) -> Result<bool, StateError> {
+    let Some(mut entry) = context.state.invocations.take_suspended(context.tree, key)? else { return Ok(false) };
+    let invocation = &mut entry.invocation;
+    let suspension = invocation.suspension.take().expect("it is suspended");
+    if suspension.continuation.is_none() {
+        context.tree.delete(&build_blob_key(key, CONTINUATION_HANDLE));
     }
+    context.charge_fuel(invocation.slots.entries.len() as u64 * SLOT_FUEL);
+    let last_handle = invocation.slots.last_handle;
+    let sleep_change = context.settle_slots(key, &mut invocation.slots, last_handle, true);
+    let name = &invocation.service;
+    if let Some(mut service) = context.state.services.find_same_service(context.tree, name, key.service_id)? {
+        service.timer_count = service.timer_count.strict_add_signed(sleep_change);
+        context.state.services.set_service(name, Some(service));
+    }
+    let message = build_message(name);
+    if suspension.frame.origin == Origin::Timer {
+        context.report_errors(name, key.service_id, ErrorKind::FailedTimer, message.clone(), 1);
+    }
+    let failure = build_failure(FailureReason::Aborted, true, message);
+    context.state.invocations.put_entry(context.tree, key, entry);
+    context.send_outcome(suspension.frame.origin, failure).map(|()| true)
 }

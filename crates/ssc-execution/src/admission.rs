@@ -6,9 +6,11 @@ use ssc_types::{
 };
 
 use crate::Payload;
+use crate::abort::accept_abort;
 use crate::context::BlockContext;
 use crate::delegation::{build_caller, has_wrong_signer};
-use crate::management::reject_unauthorized;
+use crate::management::{may_manage, pin_module, reject_unauthorized, upload_module};
+use crate::moving::{find_foreign_route, run_move_action};
 use crate::requests::{build_rejection, validate_request};
 use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
 
@@ -64,7 +66,7 @@ impl<'a> Admission<'a> {
             return Ok(());
         }
         if request.action.is_read()
-            && let Some(route) = context.find_foreign_route(&request.action)
+            && let Some(route) = find_foreign_route(context, &request.action)
         {
             context.output.replies.push_reply(&origin, RequestOutcome::Moved(route));
             return Ok(());
@@ -108,7 +110,7 @@ fn accept_request(
         context.withdraw_request(&origin);
         return Ok(());
     }
-    if let Some(route) = context.find_foreign_route(&request.action) {
+    if let Some(route) = find_foreign_route(context, &request.action) {
         context.complete_moved_request(&origin, route);
         return Ok(());
     }
@@ -125,24 +127,24 @@ fn accept_request(
         Action::UploadModule(wasm) => return accept_upload(context, &origin, sender, wasm),
         Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
         Action::PinModule { module, namespace, is_pinned } => {
-            let outcome = context.pin_module(sender, module, namespace, *is_pinned)?;
+            let outcome = pin_module(context, sender, module, namespace, *is_pinned)?;
             context.complete_request(&origin, outcome);
             return Ok(());
         }
         Action::PermitMove(_) | Action::StartMove(_) => {
-            let outcome = context.run_move_action(sender, &request.action);
+            let outcome = run_move_action(context, sender, &request.action);
             context.complete_request(&origin, outcome);
             return Ok(());
         }
         Action::Abort { service, invocation } => {
-            return context.accept_abort(&origin, sender, service, *invocation);
+            return accept_abort(context, &origin, sender, service, *invocation);
         }
         Action::Query(_) | Action::Lookup(_) | Action::Diagnose(_) | Action::Subscribe(_) | Action::Inspect(_) => {
             unreachable!("reads are not accepted")
         }
     };
     let is_management = operation.get_method().is_none();
-    if is_management && !context.may_manage(&Caller::User(*sender), service)? {
+    if is_management && !may_manage(context, &Caller::User(*sender), service)? {
         context.complete_request(&origin, reject_unauthorized(&Caller::User(*sender), service));
         return Ok(());
     }
@@ -171,7 +173,7 @@ fn accept_upload(
     } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
         context.withdraw_request(origin);
     } else {
-        let outcome = context.upload_module(wasm)?;
+        let outcome = upload_module(context, wasm)?;
         context.complete_request(origin, outcome);
     }
     Ok(())

@@ -9,6 +9,7 @@ use crate::cost::CALL_FUEL;
 use crate::host::{NewCall, TransactionState};
 use crate::invocation::{Invocation, SlotState, Slots};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
+use crate::moving::dispatch_call;
 use crate::services::Service;
 use crate::task::{CallOrigin, InvocationKey, QueuedCall, Task, compute_task_bytes};
 use crate::waits::Timer;
@@ -42,7 +43,7 @@ impl BlockContext<'_> {
             let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
             let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };
             if self.state.moves.has_holds() {
-                self.dispatch_call(callee_name, call, Some(callee.group))?;
+                dispatch_call(self, callee_name, call, Some(callee.group))?;
             } else if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));
             } else {

@@ -17,7 +17,7 @@ use crate::context::BlockContext;
 use crate::invocation::{HandleSlot, Invocation, SlotState};
 use crate::invocation_table::read_invocation;
 use crate::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
-use crate::management::reject_unauthorized;
+use crate::management::{may_manage, reject_unauthorized};
 use crate::reads::check_freshness;
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
 use crate::transaction::reject_missing_service;
@@ -104,7 +104,7 @@ fn run_diagnostic_query(
 ) -> Result<CallOutcome, StateError> {
     let (mut service_id, mut public_id) = (0, 0);
     if let Some(name) = query.get_service() {
-        if !context.may_manage(&Caller::User(*sender), name)? {
+        if !may_manage(context, &Caller::User(*sender), name)? {
             return Ok(reject_unauthorized(&Caller::User(*sender), name));
         }
         let Some(service) = context.state.services.find_service(context.tree, name)? else {
@@ -130,7 +130,7 @@ fn run_diagnostic_query(
     let next_cursor = search_page(context, &Key::from_slice(cursor).clamp(start, end.clone()), &end, &mut search)?;
     let mut page = InvocationPage { next_cursor, ..InvocationPage::default() };
     for report in search.reports {
-        if context.may_manage(&Caller::User(*sender), &report.service)? {
+        if may_manage(context, &Caller::User(*sender), &report.service)? {
             page.reports.push(report);
         } else {
             page.unauthorized_origins.push(report.origin);

@@ -14,14 +14,17 @@ mod quota;
 mod transfer;
 
 use serde::{Deserialize, Serialize};
+use ssc_store::StateTree;
 use ssc_types::{
-    Bytes, CallOutcome, Caller, DeviceUse, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding,
-    MethodCall, PublicKey, RejectionReason, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec,
+    Bytes, CallOutcome, Caller, DeviceUse, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding, Limits,
+    MethodCall, PublicKey, Registry, RejectionReason, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec,
 };
 
-use self::device::build_withheld_outcome;
+pub use self::device::classify_device_use;
+use self::device::{build_withheld_outcome, free_key_of_refused_device, may_receive_outcome};
 pub use self::moving::{MovedKeyTotals, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
+pub use self::transfer::{erase_idempotency_keys, import_known_account};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
@@ -128,102 +131,16 @@ fn is_refusal(outcome: &CallOutcome) -> bool {
     )
 }
 
-impl BlockContext<'_> {
-    /// Runs `call` if the request `origin` is the first with `key`. Otherwise answers the request or makes it wait.
-    pub fn run_keyed_update(
-        &mut self,
-        origin: RequestOrigin,
-        caller: Caller,
-        key: &IdempotencyKey,
-        call: &MethodCall,
-    ) -> Result<(), ExecutionError> {
-        let name = &call.service;
-        let Some(service) = self.state.services.find_service(self.tree, name)? else {
-            return Ok(self.send_outcome(Origin::Request(origin), reject_missing_service(name))?);
-        };
-        let (account, device) = match &caller {
-            Caller::User(account) => (*account, None),
-            Caller::Device { account, device } => (*account, Some(**device)),
-            Caller::Anonymous | Caller::Service(_) => unreachable!("an update is signed"),
-        };
-        self.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
-        let provenance = self.read_provenance(name, service.id)?;
-        let key_digest = Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key));
-        let call_digest =
-            Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument));
-        let reference = KeyReference { key_digest, name: name.clone(), account, service_id: service.id };
-        let record_key = reference.build_record_key();
-        let outcome = match self.find_key_record(&reference, provenance.unassigned_key_time)? {
-            None if let Some(refusal) = self.refuse_new_key(&reference)? => refusal,
-            None => {
-                let record = KeyRecord {
-                    binding: KeyBinding { call_digest, device, device_use: DeviceUse::Never },
-                    start_sequence: self.state.counters.allocate_sequence(),
-                    has_effects: true,
-                    state: KeyState::Running(Vec::new()),
-                };
-                self.tree.put(&record_key, codec::encode(&record));
-                self.tree.put_new(&build_reference_key(&origin), codec::encode(&reference));
-                let origin = Origin::Request(RequestOrigin { holds_idempotency_key: true, ..origin });
-                self.start_update(name, origin, caller, &call.method, &call.argument)?;
-                return if device.is_some() {
-                    self.free_key_of_refused_device(&reference, service, call)
-                } else {
-                    Ok(())
-                };
-            }
-            Some(record) if record.binding.call_digest != call_digest => {
-                let message =
-                    format!("the idempotency key {:?} was used with another method or argument", key.to_string());
-                build_rejection(RejectionReason::IdempotencyKeyReused, message)
-            }
-            Some(record) if !self.may_receive_outcome(service, call, account, device, &record)? => {
-                build_withheld_outcome()
-            }
-            Some(mut record) => match record.state {
-                KeyState::Completed { outcome, .. }
-                    if self.state.requests.usage.has_retry_capacity(measure_outcome(&outcome)) =>
-                {
-                    outcome
-                }
-                KeyState::Completed { .. } => {
-                    self.withdraw_request(&origin);
-                    return Ok(());
-                }
-                KeyState::Running(ref mut retries) => {
-                    if retries.len() < MAX_WAITING_REQUEST_COUNT {
-                        retries.push((origin, device));
-                        self.tree.put(&record_key, codec::encode(&record));
-                    } else {
-                        self.withdraw_request(&origin);
-                    }
-                    return Ok(());
-                }
-            },
-        };
-        Ok(self.send_outcome(Origin::Request(origin), outcome)?)
-    }
+/// The stored keys of a group and their accounting. It reaches no other state, and runs no guest.
+pub struct KeyStore<'a> {
+    registry: &'a Registry,
+    limits: &'a Limits,
+    /// The time by which records expire.
+    time: Timestamp,
+    tree: &'a mut StateTree,
+}
 
-    fn find_key_record(
-        &mut self,
-        reference: &KeyReference,
-        unassigned_key_time: Option<Timestamp>,
-    ) -> Result<Option<KeyRecord>, StateError> {
-        let mut record: Option<KeyRecord> = read_record(self.tree, &reference.build_record_key())?;
-        if let (None, Some(max_time)) = (&record, unassigned_key_time)
-            && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
-                self.tree,
-                &Section::UnassignedKeys.build_key(GROUP_ID, &reference.key_digest.0),
-            )?
-            && completion_time <= max_time
-        {
-            let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Never };
-            record = Some(KeyRecord::from_outcome(binding, outcome));
-        }
-        self.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
-        Ok(record)
-    }
-
+impl KeyStore<'_> {
     /// Returns whether keys of `service` may be outside its key range, so that an export would miss them.
     pub fn has_unassigned_keys(&self, name: &ServiceName, service_id: u64) -> Result<bool, StateError> {
         let provenance = self.read_provenance(name, service_id)?;
@@ -258,38 +175,135 @@ impl BlockContext<'_> {
         if has_effects { Ok(None) } else { self.refuse_key_without_effects(&reference) }
     }
 
-    /// Stores the `outcome` of the request `origin` under its key, and completes the retries that wait for it.
-    pub fn complete_idempotency_key(
-        &mut self,
-        origin: &RequestOrigin,
-        outcome: &CallOutcome,
-    ) -> Result<(), StateError> {
-        let (reference, mut record) = self.read_running_key(origin)?;
-        self.tree.delete(&build_reference_key(origin));
-        if let KeyState::Running(retries) = record.state {
-            for (retry, device) in retries {
-                let is_withheld =
-                    record.binding.device_use.is_read() && device.is_some() && device != record.binding.device;
-                let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
-                self.send_outcome(Origin::Request(retry), outcome)?;
-            }
-        }
-        if is_refusal(outcome) {
-            self.tree.delete(&reference.build_record_key());
-            return Ok(());
-        }
-        let outcome = self.charge_outcome(&reference, outcome, record.has_effects)?;
-        record.state = KeyState::Completed { sequence: self.state.counters.allocate_sequence(), outcome };
-        self.put_retained(&reference.build_record_key(), codec::encode(&record));
-        Ok(())
-    }
-
     fn put_retained(&mut self, key: &[u8], value: Bytes) {
-        self.tree.put_expiring(key, value, self.get_retention_time().add_ms(self.limits.idempotency_retention_ms));
+        self.tree.put_expiring(key, value, self.time.add_ms(self.limits.idempotency_retention_ms));
     }
+}
 
-    /// Returns the time by which the records of keys expire.
-    fn get_retention_time(&self) -> Timestamp {
-        self.state.clock.served_time
+/// Runs `call` if the request `origin` is the first with `key`. Otherwise answers the request or makes it wait.
+pub fn run_keyed_update(
+    context: &mut BlockContext,
+    origin: RequestOrigin,
+    caller: Caller,
+    key: &IdempotencyKey,
+    call: &MethodCall,
+) -> Result<(), ExecutionError> {
+    let name = &call.service;
+    let Some(service) = context.state.services.find_service(context.tree, name)? else {
+        return Ok(context.send_outcome(Origin::Request(origin), reject_missing_service(name))?);
+    };
+    let (account, device) = match &caller {
+        Caller::User(account) => (*account, None),
+        Caller::Device { account, device } => (*account, Some(**device)),
+        Caller::Anonymous | Caller::Service(_) => unreachable!("an update is signed"),
+    };
+    context.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
+    let provenance = open_key_store(context).read_provenance(name, service.id)?;
+    let key_digest = Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key));
+    let call_digest = Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument));
+    let reference = KeyReference { key_digest, name: name.clone(), account, service_id: service.id };
+    let record_key = reference.build_record_key();
+    let outcome = match find_key_record(context, &reference, provenance.unassigned_key_time)? {
+        None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,
+        None => {
+            let record = KeyRecord {
+                binding: KeyBinding { call_digest, device, device_use: DeviceUse::Never },
+                start_sequence: context.state.counters.allocate_sequence(),
+                has_effects: true,
+                state: KeyState::Running(Vec::new()),
+            };
+            context.tree.put(&record_key, codec::encode(&record));
+            context.tree.put_new(&build_reference_key(&origin), codec::encode(&reference));
+            let origin = Origin::Request(RequestOrigin { holds_idempotency_key: true, ..origin });
+            context.start_update(name, origin, caller, &call.method, &call.argument)?;
+            return if device.is_some() {
+                free_key_of_refused_device(context, &reference, service, call)
+            } else {
+                Ok(())
+            };
+        }
+        Some(record) if record.binding.call_digest != call_digest => {
+            let message = format!("the idempotency key {:?} was used with another method or argument", key.to_string());
+            build_rejection(RejectionReason::IdempotencyKeyReused, message)
+        }
+        Some(record) if !may_receive_outcome(context, service, call, account, device, &record)? => {
+            build_withheld_outcome()
+        }
+        Some(mut record) => match record.state {
+            KeyState::Completed { outcome, .. }
+                if context.state.requests.usage.has_retry_capacity(measure_outcome(&outcome)) =>
+            {
+                outcome
+            }
+            KeyState::Completed { .. } => {
+                context.withdraw_request(&origin);
+                return Ok(());
+            }
+            KeyState::Running(ref mut retries) => {
+                if retries.len() < MAX_WAITING_REQUEST_COUNT {
+                    retries.push((origin, device));
+                    context.tree.put(&record_key, codec::encode(&record));
+                } else {
+                    context.withdraw_request(&origin);
+                }
+                return Ok(());
+            }
+        },
+    };
+    Ok(context.send_outcome(Origin::Request(origin), outcome)?)
+}
+
+fn find_key_record(
+    context: &mut BlockContext,
+    reference: &KeyReference,
+    unassigned_key_time: Option<Timestamp>,
+) -> Result<Option<KeyRecord>, StateError> {
+    let mut record: Option<KeyRecord> = read_record(context.tree, &reference.build_record_key())?;
+    if let (None, Some(max_time)) = (&record, unassigned_key_time)
+        && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
+            context.tree,
+            &Section::UnassignedKeys.build_key(GROUP_ID, &reference.key_digest.0),
+        )?
+        && completion_time <= max_time
+    {
+        let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Never };
+        record = Some(KeyRecord::from_outcome(binding, outcome));
+    }
+    context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
+    Ok(record)
+}
+
+/// Stores the `outcome` of the request `origin` under its key, and completes the retries that wait for it.
+pub fn complete_idempotency_key(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    outcome: &CallOutcome,
+) -> Result<(), StateError> {
+    let (reference, mut record) = open_key_store(context).read_running_key(origin)?;
+    context.tree.delete(&build_reference_key(origin));
+    if let KeyState::Running(retries) = record.state {
+        for (retry, device) in retries {
+            let is_withheld =
+                record.binding.device_use.is_read() && device.is_some() && device != record.binding.device;
+            let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
+            context.send_outcome(Origin::Request(retry), outcome)?;
+        }
+    }
+    if is_refusal(outcome) {
+        context.tree.delete(&reference.build_record_key());
+        return Ok(());
+    }
+    let outcome = open_key_store(context).charge_outcome(&reference, outcome, record.has_effects)?;
+    record.state = KeyState::Completed { sequence: context.state.counters.allocate_sequence(), outcome };
+    open_key_store(context).put_retained(&reference.build_record_key(), codec::encode(&record));
+    Ok(())
+}
+
+pub fn open_key_store<'a>(context: &'a mut BlockContext) -> KeyStore<'a> {
+    KeyStore {
+        registry: context.registry,
+        limits: context.limits,
+        time: context.state.clock.served_time,
+        tree: context.tree,
     }
 }

@@ -7,8 +7,11 @@ use ssc_types::{CallOutcome, GroupId, RejectionReason, StateError};
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
 use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
+use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
-use crate::moving::MOVE_MESSAGE_TAG;
+use crate::moving::{
+    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, may_send_call, relay_response, take_foreign_request,
+};
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, Task};
 use crate::wire::{Incoming, MessageReader, iter_receivers};
@@ -39,7 +42,7 @@ impl BlockContext<'_> {
         let mut verified_caller = None;
         for message in messages {
             if message.first() == Some(&MOVE_MESSAGE_TAG) {
-                self.induct_move_message(source, &message)?;
+                induct_move_message(self, source, &message)?;
                 continue;
             }
             for incoming in MessageReader::new(source, &message) {
@@ -53,7 +56,7 @@ impl BlockContext<'_> {
                         if verified_caller.as_ref() != Some(&call.caller) {
                             if self.state.moves.routes.route_service(&call.caller) == source {
                                 verified_caller = Some(call.caller.clone());
-                            } else if !self.may_send_call(source, &call.caller, &callee) {
+                            } else if !may_send_call(self, source, &call.caller, &callee) {
                                 let message = format!("caller {} does not belong to group {source}", call.caller);
                                 self.send_response(
                                     call.origin,
@@ -65,7 +68,7 @@ impl BlockContext<'_> {
                         if let Err(outcome) = self.check_queued_call(&callee, call.payload.argument.len()) {
                             self.send_response(call.origin, outcome)?;
                         } else if self.state.moves.may_divert_calls() {
-                            self.dispatch_call(callee, call, None)?;
+                            dispatch_call(self, callee, call, None)?;
                         } else {
                             self.state.scheduler.push_task(&callee, Task::Call(call));
                         }
@@ -82,9 +85,9 @@ impl BlockContext<'_> {
         match origin {
             Origin::Request(origin) => {
                 if origin.holds_idempotency_key {
-                    self.complete_idempotency_key(&origin, &outcome)?;
+                    complete_idempotency_key(self, &origin, &outcome)?;
                 }
-                match self.take_foreign_request(&origin.id) {
+                match take_foreign_request(self, &origin.id) {
                     Some(relay) => self.send_response(relay, outcome)?,
                     None => self.complete_request(&origin, outcome),
                 }
@@ -121,7 +124,7 @@ impl BlockContext<'_> {
         outcome: CallOutcome,
     ) -> Result<Option<Callee>, StateError> {
         let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
-            return self.relay_response(source, key, handle, outcome).map(|()| None);
+            return relay_response(self, source, key, handle, outcome).map(|()| None);
         };
         let Some(slot) = invocation.slots.find_slot(handle) else { return Ok(None) };
         let SlotState::Call { callee, bytes } = slot.state else { return Ok(None) };

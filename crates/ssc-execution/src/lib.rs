@@ -10,6 +10,15 @@
 //! 6. Write what is still queued or suspended to the state tree.
 //! 7. Answer diagnostic queries.
 //!
+//! # Layers
+//!
+//! | Layer | Modules | Reaches |
+//! |---|---|---|
+//! | Phases | `phases`, `admission`, `waves`, `speculation`, `reads`, `diagnostics` | The context. Nothing below calls them |
+//! | Subsystems | `management`, `moving`, `idempotency`, `reclaim`, `abort` | The context. Each exports its few entry points |
+//! | The context | `BlockContext`: one transaction, its commit and the delivery of its outcome | The parts, and those entry points |
+//! | Parts | `RequestLedger`, `KeyStore`, `Scheduler`, `InvocationTable`, `ServiceTable`, `ServiceStates` | Their own state and tables |
+//!
 //! # Invariants
 //!
 //! - Between blocks, every in-memory structure is a function of the state tree. Caches affect neither results, fuel

@@ -3,6 +3,7 @@
 //! A command is a task in the queue of its service, so it is ordered with that service's requests. It is authorized
 //! when it runs.
 
+mod access;
 mod deployment;
 mod deployment_checks;
 mod export;
@@ -21,13 +22,24 @@ use ssc_types::{
     PublicKey, RejectionReason, ServiceName, StateError, StateWrite, Timestamp, Upgrade, codec,
 };
 
-use self::deployment::Deployment;
-use self::import::Replacement;
-pub use self::moving::{MovedModule, MovedRecords};
+pub use self::access::is_manager;
+use self::access::{find_controller, find_owner_key, is_valid_controller, read_metadata};
+use self::deployment::{Deployment, create_service, deploy_service, upgrade_service};
+pub use self::export::save_preimages;
+use self::export::{finish_export, start_export};
+use self::import::{Replacement, cancel_import, finish_import, import_page, start_import};
+pub use self::inspection::run_inspection;
+pub use self::module_store::{pin_module, read_module_digest, release_module, upload_module};
+pub use self::moving::{
+    MovedModule, MovedRecords, install_moved_records, list_pinned_modules, read_moved_module, read_moved_records,
+    store_moved_module,
+};
+pub use self::retention::reclaim_unused;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
-use crate::keys::{Table, build_controller_prefix, decode_record, join_key, read_required};
+use crate::keys::{Table, build_controller_prefix, join_key};
+use crate::reclaim::start_reclaiming;
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::Origin;
@@ -150,216 +162,194 @@ impl Instruction {
     }
 }
 
-impl BlockContext<'_> {
-    /// Returns whether `caller` may manage and inspect the service `name`, which need not exist.
-    ///
-    /// The owners of its namespace and its controllers may. A service may also take a free name below its own.
-    pub fn may_manage(&mut self, caller: &Caller, name: &ServiceName) -> Result<bool, StateError> {
-        if self.find_owner_key(caller, name).is_some() {
-            return Ok(true);
+/// Returns whether `caller` may manage and inspect the service `name`, which need not exist.
+///
+/// The owners of its namespace and its controllers may. A service may also take a free name below its own.
+pub fn may_manage(context: &mut BlockContext, caller: &Caller, name: &ServiceName) -> Result<bool, StateError> {
+    if find_owner_key(context.registry, caller, name).is_some() {
+        return Ok(true);
+    }
+    Ok(match (context.state.services.find_service(context.tree, name)?, caller) {
+        (Some(service), _) => is_manager(context.registry, context.tree, caller, name, service.id)?,
+        (None, Caller::Service(parent)) => {
+            name.as_str().strip_prefix(parent.as_str()).is_some_and(|suffix| suffix.starts_with('/'))
         }
-        Ok(match (self.state.services.find_service(self.tree, name)?, caller) {
-            (Some(service), _) => self.find_controller(&self.read_metadata(&service)?, caller, name).is_some(),
-            (None, Caller::Service(parent)) => {
-                name.as_str().strip_prefix(parent.as_str()).is_some_and(|suffix| suffix.starts_with('/'))
-            }
-            (None, _) => false,
-        })
-    }
+        (None, _) => false,
+    })
+}
 
-    /// Returns the key of `caller` if it owns the namespace of `name`.
-    fn find_owner_key(&self, caller: &Caller, name: &ServiceName) -> Option<PublicKey> {
-        let Caller::User(key) = caller else { return None };
-        self.registry.is_namespace_owner(name.get_namespace(), key).then_some(*key)
+/// Runs `instruction` and sends its outcome. `depth` is that of the call which carries it.
+pub fn run_instruction(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    origin: Origin,
+    caller: Caller,
+    depth: u32,
+    instruction: Instruction,
+) -> Result<(), ExecutionError> {
+    // Commands read the storage of their service from the state tree.
+    context.state.service_states.flush_writes(context.tree)?;
+    if !may_manage(context, &caller, name)? {
+        return Ok(context.send_outcome(origin, reject_unauthorized(&caller, name))?);
     }
-
-    fn is_valid_controller(&self, controller: &Controller, name: &ServiceName) -> bool {
-        controller.grantor.is_none_or(|key| self.registry.is_namespace_owner(name.get_namespace(), &key))
-    }
-
-    fn find_controller<'a>(
-        &self,
-        metadata: &'a Metadata,
-        caller: &Caller,
-        name: &ServiceName,
-    ) -> Option<&'a Controller> {
-        metadata.controllers.iter().find(|entry| entry.caller == *caller && self.is_valid_controller(entry, name))
-    }
-
-    /// Runs `instruction` and sends its outcome. `depth` is that of the call which carries it.
-    pub fn run_instruction(
-        &mut self,
-        name: &ServiceName,
-        origin: Origin,
-        caller: Caller,
-        depth: u32,
-        instruction: Instruction,
-    ) -> Result<(), ExecutionError> {
-        // Commands read the storage of their service from the state tree.
-        self.state.service_states.flush_writes(self.tree)?;
-        if !self.may_manage(&caller, name)? {
-            return Ok(self.send_outcome(origin, reject_unauthorized(&caller, name))?);
+    let is_forced = matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
+    let deployment = Deployment { name, origin, caller, depth, is_forced };
+    // The invocation of `init` or `post_upgrade` sends its own outcome.
+    let result = match instruction {
+        Instruction::Deploy(module, argument) => {
+            deploy_service(context, deployment, &build_upgrade(module, argument)).map(|()| None)
         }
-        let is_forced =
-            matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
-        let deployment = Deployment { name, origin, caller, depth, is_forced };
-        // The invocation of `init` or `post_upgrade` sends its own outcome.
-        let result = match instruction {
-            Instruction::Deploy(module, argument) => {
-                self.deploy_service(deployment, &build_upgrade(module, argument)).map(|()| None)
-            }
-            Instruction::ForceUpgrade(upgrade) => self.upgrade_service(deployment, &upgrade).map(|()| None),
-            Instruction::Delete => self.require_no_work(name).and_then(|()| self.delete_service(name)).map(Some),
-            Instruction::Command(command) => self.run_command(deployment, command),
-        };
-        if let Some(result) = result.transpose() {
-            self.send_outcome(origin, convert_result(result)?)?;
+        Instruction::ForceUpgrade(upgrade) => upgrade_service(context, deployment, &upgrade).map(|()| None),
+        Instruction::Delete => require_no_work(context, name).and_then(|()| delete_service(context, name)).map(Some),
+        Instruction::Command(command) => run_command(context, deployment, command),
+    };
+    if let Some(result) = result.transpose() {
+        context.send_outcome(origin, convert_result(result)?)?;
+    }
+    Ok(())
+}
+
+fn run_command(
+    context: &mut BlockContext,
+    deployment: Deployment,
+    command: Command,
+) -> CommandResult<Option<CallOutcome>> {
+    let name = deployment.name;
+    let result = match command {
+        Command::Create { module, argument, controllers } => {
+            return create_service(context, deployment, &module, &argument, controllers).map(|()| None);
         }
-        Ok(())
-    }
-
-    fn run_command(&mut self, deployment: Deployment, command: Command) -> CommandResult<Option<CallOutcome>> {
-        let name = deployment.name;
-        let result = match command {
-            Command::Create { module, argument, controllers } => {
-                return self.create_service(deployment, &module, &argument, controllers).map(|()| None);
-            }
-            Command::Upgrade(upgrade) => return self.upgrade_service(deployment, &upgrade).map(|()| None),
-            Command::ForceDeploy(upgrade) => return self.deploy_service(deployment, &upgrade).map(|()| None),
-            Command::ForceDelete => self.delete_service(name),
-            Command::UploadModule(wasm) => Ok(self.upload_module(&wasm)?),
-            Command::Pause => self.set_paused(name, true),
-            Command::Resume => self.set_paused(name, false),
-            Command::SetController { controller, is_controller } => {
-                self.set_controller(name, &deployment.caller, controller, is_controller)
-            }
-            Command::StartExport { allows_incomplete } => self.start_export(name, allows_incomplete),
-            Command::FinishExport(id) => self.finish_export(name, id),
-            Command::StartImport(plan) => self.start_import(name, plan),
-            Command::ImportPage { checksum, index, entries } => self.import_page(name, &checksum, index, &entries),
-            Command::FinishImport { checksum, may_replace, is_paused } => {
-                let replacement = if may_replace { Replacement::Checked } else { Replacement::Forbidden };
-                self.finish_import(name, &checksum, replacement, is_paused)
-            }
-            Command::ForceImport { checksum, is_paused } => {
-                self.finish_import(name, &checksum, Replacement::Forced, is_paused)
-            }
-            Command::CancelImport => self.cancel_import(name),
-        };
-        result.map(Some)
-    }
-
-    fn set_paused(&mut self, name: &ServiceName, is_paused: bool) -> CommandResult {
-        self.require_service(name)?;
-        self.state.scheduler.set_paused(name, is_paused);
-        Ok(SUCCESS)
-    }
-
-    fn set_controller(
-        &mut self,
-        name: &ServiceName,
-        sender: &Caller,
-        caller: Caller,
-        is_controller: bool,
-    ) -> CommandResult {
-        let service = self.require_service(name)?;
-        let mut metadata = self.read_metadata(&service)?;
-        let old_bytes = metadata.measure_records();
-        let grantor =
-            self.find_owner_key(sender, name).or_else(|| self.find_controller(&metadata, sender, name)?.grantor);
-        let is_removed = |other: &mut Controller| other.caller == caller || !self.is_valid_controller(other, name);
-        let removed = Vec::from_iter(metadata.controllers.extract_if(.., is_removed));
-        let added = is_controller.then_some(Controller { caller, grantor });
-        metadata.controllers.extend(added.clone());
-        check_controllers(&metadata.controllers)?;
-        self.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
-        self.index_controllers(name, &removed, false);
-        self.index_controllers(name, added.as_slice(), true);
-        self.write_metadata(&service, &metadata, old_bytes);
-        Ok(SUCCESS)
-    }
-
-    /// Rejects the command if removing the service `name` would discard work that it has accepted.
-    fn require_no_work(&mut self, name: &ServiceName) -> CommandResult<()> {
-        let service = self.require_service(name)?;
-        let amounts = [
-            ("queued calls", "queued_call_count", self.state.scheduler.get_call_count(name)),
-            ("suspended invocations", "suspended_bytes", self.state.invocations.get_suspended_bytes(service.id)),
-            ("timers or sleeps", "timer_count", service.timer_count),
-        ];
-        let work = amounts.iter().filter(|(.., amount)| *amount > 0);
-        let work = Vec::from_iter(work.map(|(kind, property, amount)| format!("{kind} ({property} = {amount})")));
-        if work.is_empty() {
-            return Ok(());
+        Command::Upgrade(upgrade) => return upgrade_service(context, deployment, &upgrade).map(|()| None),
+        Command::ForceDeploy(upgrade) => return deploy_service(context, deployment, &upgrade).map(|()| None),
+        Command::ForceDelete => delete_service(context, name),
+        Command::UploadModule(wasm) => Ok(upload_module(context, &wasm)?),
+        Command::Pause => set_paused(context, name, true),
+        Command::Resume => set_paused(context, name, false),
+        Command::SetController { controller, is_controller } => {
+            set_controller(context, name, &deployment.caller, controller, is_controller)
         }
-        let work = work.join(" and ");
-        let message = format!("service {name} has {work}; let that work finish, or discard it with --force");
-        Err(build_command_error(RejectionReason::Conflict, message))
-    }
-
-    /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
-    fn delete_service(&mut self, name: &ServiceName) -> CommandResult {
-        let service = self.require_service(name)?;
-        self.remove_service(name, &service)?;
-        self.state.scheduler.set_paused(name, false);
-        Ok(SUCCESS)
-    }
-
-    /// Removes the records of a service that is deleted or has moved, and starts to erase its state.
-    pub fn remove_service(&mut self, name: &ServiceName, service: &Service) -> Result<(), StateError> {
-        let metadata = self.read_metadata(service)?;
-        self.add_group_bytes(-metadata.measure_records());
-        let Metadata { controllers, previous_module_id, .. } = metadata;
-        self.index_controllers(name, &controllers, false);
-        for module_id in [service.module_id].into_iter().chain(previous_module_id) {
-            self.release_module(module_id)?;
+        Command::StartExport { allows_incomplete } => start_export(context, name, allows_incomplete),
+        Command::FinishExport(id) => finish_export(context, name, id),
+        Command::StartImport(plan) => start_import(context, name, plan),
+        Command::ImportPage { checksum, index, entries } => import_page(context, name, &checksum, index, &entries),
+        Command::FinishImport { checksum, may_replace, is_paused } => {
+            let replacement = if may_replace { Replacement::Checked } else { Replacement::Forbidden };
+            finish_import(context, name, &checksum, replacement, is_paused)
         }
-        self.tree.delete(&Table::Metadata.build_key(&[service.id]));
-        self.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
-        self.state.services.set_service(name, None);
-        self.output.events.end_subscriptions(name, *service);
-        self.start_reclaiming(service);
-        Ok(())
-    }
-
-    fn require_service(&mut self, name: &ServiceName) -> CommandResult<Service> {
-        let service = self.state.services.find_service(self.tree, name)?;
-        service.ok_or_else(|| CommandError::Outcome(reject_missing_service(name)))
-    }
-
-    fn require_free_name(&mut self, name: &ServiceName) -> CommandResult<()> {
-        match self.state.services.find_service(self.tree, name)? {
-            Some(_) => Err(build_command_error(RejectionReason::Conflict, format!("service {name} already exists"))),
-            None => Ok(()),
+        Command::ForceImport { checksum, is_paused } => {
+            finish_import(context, name, &checksum, Replacement::Forced, is_paused)
         }
-    }
+        Command::CancelImport => cancel_import(context, name),
+    };
+    result.map(Some)
+}
 
-    pub fn allocate_service(&mut self, module_id: u64) -> Service {
-        self.state.counters.last_service_id += 1;
-        Service { id: self.state.counters.last_service_id, module_id, ..Service::default() }
-    }
+fn set_paused(context: &mut BlockContext, name: &ServiceName, is_paused: bool) -> CommandResult {
+    require_service(context, name)?;
+    context.state.scheduler.set_paused(name, is_paused);
+    Ok(SUCCESS)
+}
 
-    /// Adds the service `name` to the listings of the keys among `controllers`, or removes it.
-    fn index_controllers(&mut self, name: &ServiceName, controllers: &[Controller], is_controller: bool) {
-        for controller in controllers {
-            let Caller::User(key) = &controller.caller else { continue };
-            let key = join_key(&build_controller_prefix(key), name.as_str().as_bytes());
-            if is_controller { self.tree.put(&key, Bytes::new()) } else { self.tree.delete(&key) }
-        }
-    }
+fn set_controller(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    sender: &Caller,
+    caller: Caller,
+    is_controller: bool,
+) -> CommandResult {
+    let service = require_service(context, name)?;
+    let mut metadata = read_metadata(context.tree, service.id)?;
+    let old_bytes = metadata.measure_records();
+    let grantor = find_owner_key(context.registry, sender, name)
+        .or_else(|| find_controller(context.registry, &metadata, sender, name)?.grantor);
+    let is_removed =
+        |other: &mut Controller| other.caller == caller || !is_valid_controller(context.registry, other, name);
+    let removed = Vec::from_iter(metadata.controllers.extract_if(.., is_removed));
+    let added = is_controller.then_some(Controller { caller, grantor });
+    metadata.controllers.extend(added.clone());
+    check_controllers(&metadata.controllers)?;
+    context.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
+    index_controllers(context, name, &removed, false);
+    index_controllers(context, name, added.as_slice(), true);
+    write_metadata(context, &service, &metadata, old_bytes);
+    Ok(SUCCESS)
+}
 
-    fn read_metadata(&self, service: &Service) -> Result<Metadata, StateError> {
-        let key = Table::Metadata.build_key(&[service.id]);
-        decode_record(&key, &read_required(self.tree, &key)?)
+/// Rejects the command if removing the service `name` would discard work that it has accepted.
+fn require_no_work(context: &mut BlockContext, name: &ServiceName) -> CommandResult<()> {
+    let service = require_service(context, name)?;
+    let amounts = [
+        ("queued calls", "queued_call_count", context.state.scheduler.get_call_count(name)),
+        ("suspended invocations", "suspended_bytes", context.state.invocations.get_suspended_bytes(service.id)),
+        ("timers or sleeps", "timer_count", service.timer_count),
+    ];
+    let work = amounts.iter().filter(|(.., amount)| *amount > 0);
+    let work = Vec::from_iter(work.map(|(kind, property, amount)| format!("{kind} ({property} = {amount})")));
+    if work.is_empty() {
+        return Ok(());
     }
+    let work = work.join(" and ");
+    let message = format!("service {name} has {work}; let that work finish, or discard it with --force");
+    Err(build_command_error(RejectionReason::Conflict, message))
+}
 
-    /// Replaces metadata whose records counted `old_bytes`.
-    fn write_metadata(&mut self, service: &Service, metadata: &Metadata, old_bytes: i64) {
-        self.add_group_bytes(metadata.measure_records() - old_bytes);
-        let value = codec::encode(metadata);
-        self.charge_fuel(value.len() as u64 * DATA_BYTE_FUEL);
-        self.tree.put(&Table::Metadata.build_key(&[service.id]), value);
+/// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
+fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResult {
+    let service = require_service(context, name)?;
+    remove_service(context, name, &service)?;
+    context.state.scheduler.set_paused(name, false);
+    Ok(SUCCESS)
+}
+
+/// Removes the records of a service that is deleted or has moved, and starts to erase its state.
+pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &Service) -> Result<(), StateError> {
+    let metadata = read_metadata(context.tree, service.id)?;
+    context.add_group_bytes(-metadata.measure_records());
+    let Metadata { controllers, previous_module_id, .. } = metadata;
+    index_controllers(context, name, &controllers, false);
+    for module_id in [service.module_id].into_iter().chain(previous_module_id) {
+        release_module(context, module_id)?;
     }
+    context.tree.delete(&Table::Metadata.build_key(&[service.id]));
+    context.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
+    context.state.services.set_service(name, None);
+    context.output.events.end_subscriptions(name, *service);
+    start_reclaiming(context, service);
+    Ok(())
+}
+
+fn require_service(context: &mut BlockContext, name: &ServiceName) -> CommandResult<Service> {
+    let service = context.state.services.find_service(context.tree, name)?;
+    service.ok_or_else(|| CommandError::Outcome(reject_missing_service(name)))
+}
+
+fn require_free_name(context: &mut BlockContext, name: &ServiceName) -> CommandResult<()> {
+    match context.state.services.find_service(context.tree, name)? {
+        Some(_) => Err(build_command_error(RejectionReason::Conflict, format!("service {name} already exists"))),
+        None => Ok(()),
+    }
+}
+
+pub fn allocate_service(context: &mut BlockContext, module_id: u64) -> Service {
+    context.state.counters.last_service_id += 1;
+    Service { id: context.state.counters.last_service_id, module_id, ..Service::default() }
+}
+
+/// Adds the service `name` to the listings of the keys among `controllers`, or removes it.
+fn index_controllers(context: &mut BlockContext, name: &ServiceName, controllers: &[Controller], is_controller: bool) {
+    for controller in controllers {
+        let Caller::User(key) = &controller.caller else { continue };
+        let key = join_key(&build_controller_prefix(key), name.as_str().as_bytes());
+        if is_controller { context.tree.put(&key, Bytes::new()) } else { context.tree.delete(&key) }
+    }
+}
+
+/// Replaces metadata whose records counted `old_bytes`.
+fn write_metadata(context: &mut BlockContext, service: &Service, metadata: &Metadata, old_bytes: i64) {
+    context.add_group_bytes(metadata.measure_records() - old_bytes);
+    let value = codec::encode(metadata);
+    context.charge_fuel(value.len() as u64 * DATA_BYTE_FUEL);
+    context.tree.put(&Table::Metadata.build_key(&[service.id]), value);
 }
 
 fn check_controllers(controllers: &[Controller]) -> CommandResult<()> {

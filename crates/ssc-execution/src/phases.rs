@@ -3,10 +3,14 @@
 use crate::admission::Admission;
 use crate::context::BlockContext;
 use crate::diagnostics::answer_diagnostic_queries;
+use crate::management::reclaim_unused;
+use crate::moving::{advance_moves, answer_move_peers, mirror_writes};
 use crate::prefetch::prefetch_state;
 use crate::reads::{answer_reads, plan_reads};
+use crate::reclaim::reclaim_deleted_services;
 use crate::requests::Replies;
 use crate::speculation::Speculator;
+use crate::stream_repair::repair_streams;
 use crate::waves::run_tasks;
 use crate::{BlockStatistics, ExecutionError, Payload};
 
@@ -23,15 +27,15 @@ pub fn execute_payloads(
     context.apply_disk_reports(payloads);
     let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
     context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
-    if !context.repair_streams(payloads)? {
-        context.advance_moves()?;
+    if !repair_streams(context, payloads)? {
+        advance_moves(context)?;
     }
     for payload in payloads {
         context.induct_slices(&payload.slices)?;
     }
     context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
-    context.reclaim_deleted_services()?;
-    context.reclaim_unused()?;
+    reclaim_deleted_services(context)?;
+    reclaim_unused(context)?;
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
     context.fire_timers()?;
@@ -48,9 +52,9 @@ pub fn execute_payloads(
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
-    context.answer_move_peers();
+    answer_move_peers(context);
     context.state.write_changes(context.tree, context.limits);
-    context.mirror_writes()?;
+    mirror_writes(context)?;
     answer_diagnostic_queries(context, admission.diagnostic_queries)?;
     context.state.requests.write_changes(context.tree)?;
     context.state.requests.usage.finish_block(context.tree);

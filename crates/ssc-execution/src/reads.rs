@@ -22,6 +22,7 @@ use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::delegation::build_caller;
 use crate::host::TransactionState;
 use crate::invocation::Slots;
+use crate::management::run_inspection;
 use crate::query_cache::QueryResult;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::service_state::PREFETCHED_SERVICE_COUNT;
@@ -155,7 +156,7 @@ fn answer_read(
             return Ok(false);
         }
         Action::Inspect(inspection) => {
-            let outcome = context.run_inspection(request.get_sender().expect("it is signed"), inspection)?;
+            let outcome = run_inspection(context, request.get_sender().expect("it is signed"), inspection)?;
             context.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
         }
         Action::Lookup(reference) => {

@@ -4,7 +4,9 @@
 
 use ssc_types::{Bytes, StateError, StateWrite, codec};
 
+use crate::abort::abort_invocation;
 use crate::context::BlockContext;
+use crate::idempotency::erase_idempotency_keys;
 use crate::keys::{Key, Table, build_storage_end, build_storage_prefix, read_key_number, read_record, scan_records};
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
@@ -21,115 +23,113 @@ pub struct Page {
     pub next_key: Option<Key>,
 }
 
-impl BlockContext<'_> {
-    /// Starts the removal of `service`, to which no name refers.
-    pub fn start_reclaiming(&mut self, service: &Service) {
-        let (service_id, event_bytes) = (service.id, service.events.usage.get_bytes());
-        if event_bytes > 0 {
-            self.tree.put(&Table::DeletedEventBytes.build_key(&[service_id]), codec::encode(&event_bytes));
-        }
-        self.state.counters.deleted_service_count += 1;
-        self.advance_cursor(Table::AbortingService, service_id, Some(Table::Invocation.build_key(&[service_id])));
+/// Starts the removal of `service`, to which no name refers.
+pub fn start_reclaiming(context: &mut BlockContext, service: &Service) {
+    let (service_id, event_bytes) = (service.id, service.events.usage.get_bytes());
+    if event_bytes > 0 {
+        context.tree.put(&Table::DeletedEventBytes.build_key(&[service_id]), codec::encode(&event_bytes));
     }
+    context.state.counters.deleted_service_count += 1;
+    advance_cursor(context, Table::AbortingService, service_id, Some(Table::Invocation.build_key(&[service_id])));
+}
 
-    pub fn reclaim_deleted_services(&mut self) -> Result<(), StateError> {
-        if self.state.counters.deleted_service_count == 0 {
-            return Ok(());
+pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateError> {
+    if context.state.counters.deleted_service_count == 0 {
+        return Ok(());
+    }
+    let mut budget_bytes = STAGE_BUDGET_BYTES;
+    for (service_id, cursor) in list_cursors(context, Table::AbortingService)? {
+        let page = read_page(context, &cursor, &Table::Invocation.build_key(&[service_id + 1]), &mut budget_bytes)?;
+        for (key, _) in page.entries {
+            abort_invocation(context, InvocationKey { service_id, invocation_id: read_key_number(&key, 1) })?;
         }
-        let mut budget_bytes = STAGE_BUDGET_BYTES;
-        for (service_id, cursor) in self.list_cursors(Table::AbortingService)? {
-            let page = self.read_page(&cursor, &Table::Invocation.build_key(&[service_id + 1]), &mut budget_bytes)?;
-            for (key, _) in page.entries {
-                self.abort_invocation(InvocationKey { service_id, invocation_id: read_key_number(&key, 1) })?;
-            }
-            if !self.advance_cursor(Table::AbortingService, service_id, page.next_key) {
+        if !advance_cursor(context, Table::AbortingService, service_id, page.next_key) {
+            break;
+        }
+        advance_cursor(context, Table::ErasingService, service_id, Some(Table::Idempotency.build_key(&[service_id])));
+    }
+    let mut budget_bytes = STAGE_BUDGET_BYTES;
+    for (service_id, mut cursor) in list_cursors(context, Table::ErasingService)? {
+        if cursor[0] == Table::Idempotency as u8 {
+            if let next_key @ Some(_) = erase_idempotency_keys(context, service_id, &cursor, &mut budget_bytes)? {
+                advance_cursor(context, Table::ErasingService, service_id, next_key);
                 break;
             }
-            self.advance_cursor(Table::ErasingService, service_id, Some(Table::Idempotency.build_key(&[service_id])));
+            cursor = Table::Event.build_key(&[service_id]);
         }
-        let mut budget_bytes = STAGE_BUDGET_BYTES;
-        for (service_id, mut cursor) in self.list_cursors(Table::ErasingService)? {
-            if cursor[0] == Table::Idempotency as u8 {
-                if let next_key @ Some(_) = self.erase_idempotency_keys(service_id, &cursor, &mut budget_bytes)? {
-                    self.advance_cursor(Table::ErasingService, service_id, next_key);
-                    break;
-                }
-                cursor = Table::Event.build_key(&[service_id]);
-            }
-            if cursor[0] == Table::Event as u8 {
-                if let next_key @ Some(_) = self.erase_events(service_id, &cursor, &mut budget_bytes)? {
-                    self.advance_cursor(Table::ErasingService, service_id, next_key);
-                    break;
-                }
-                cursor = build_storage_prefix(service_id);
-            }
-            let page = self.read_page(&cursor, &build_storage_end(service_id), &mut budget_bytes)?;
-            for (key, entry_bytes) in page.entries {
-                self.tree.delete(&key);
-                self.state.counters.storage_bytes -= entry_bytes;
-            }
-            if !self.advance_cursor(Table::ErasingService, service_id, page.next_key) {
+        if cursor[0] == Table::Event as u8 {
+            if let next_key @ Some(_) = erase_events(context, service_id, &cursor, &mut budget_bytes)? {
+                advance_cursor(context, Table::ErasingService, service_id, next_key);
                 break;
             }
-            self.state.counters.deleted_service_count -= 1;
-            budget_bytes = budget_bytes.saturating_sub(self.delete_log(service_id)? * ENTRY_COST_BYTES);
-            if budget_bytes == 0 {
-                break;
-            }
+            cursor = build_storage_prefix(service_id);
         }
-        Ok(())
-    }
-
-    /// Deletes one page of events from `cursor` on, and returns the next key. The last page frees their capacity.
-    fn erase_events(
-        &mut self,
-        service_id: u64,
-        cursor: &[u8],
-        budget_bytes: &mut u64,
-    ) -> Result<Option<Key>, StateError> {
-        let bytes_key = Table::DeletedEventBytes.build_key(&[service_id]);
-        let Some(event_bytes) = read_record::<u64>(self.tree, &bytes_key)? else { return Ok(None) };
-        let page = self.read_page(cursor, &Table::Event.build_key(&[service_id + 1]), budget_bytes)?;
-        page.entries.iter().for_each(|(key, _)| self.tree.delete(key));
-        if page.next_key.is_none() {
-            self.tree.delete(&bytes_key);
-            self.state.counters.storage_bytes -= event_bytes;
+        let page = read_page(context, &cursor, &build_storage_end(service_id), &mut budget_bytes)?;
+        for (key, entry_bytes) in page.entries {
+            context.tree.delete(&key);
+            context.state.counters.storage_bytes -= entry_bytes;
         }
-        Ok(page.next_key)
-    }
-
-    /// Returns the first services in the stage `table`, each with its next key.
-    fn list_cursors(&self, table: Table) -> Result<Vec<(u64, Key)>, StateError> {
-        let mut cursors = Vec::new();
-        scan_records(self.tree, &table.build_key(&[]), &table.get_end_key(), |key, cursor| {
-            cursors.push((read_key_number(key, 0), Key::from_slice(cursor)));
-            Ok(cursors.len() < 256)
-        })?;
-        Ok(cursors)
-    }
-
-    /// Stores `next_key`, or removes the service from the stage `table` and returns `true` if there is none.
-    fn advance_cursor(&mut self, table: Table, service_id: u64, next_key: Option<Key>) -> bool {
-        let key = table.build_key(&[service_id]);
-        match &next_key {
-            Some(next_key) => self.tree.put(&key, Bytes::copy_from_slice(next_key)),
-            None => self.tree.delete(&key),
+        if !advance_cursor(context, Table::ErasingService, service_id, page.next_key) {
+            break;
         }
-        next_key.is_none()
+        context.state.counters.deleted_service_count -= 1;
+        budget_bytes = budget_bytes.saturating_sub(context.delete_log(service_id)? * ENTRY_COST_BYTES);
+        if budget_bytes == 0 {
+            break;
+        }
     }
+    Ok(())
+}
 
-    pub fn read_page(&self, start: &[u8], end: &[u8], budget_bytes: &mut u64) -> Result<Page, StateError> {
-        let mut page = Page { entries: Vec::new(), next_key: None };
-        scan_records(self.tree, start, end, |key, value| {
-            if *budget_bytes == 0 {
-                page.next_key = Some(Key::from_slice(key));
-                return Ok(false);
-            }
-            let entry_bytes = compute_entry_bytes(key, value);
-            *budget_bytes = budget_bytes.saturating_sub(entry_bytes + ENTRY_COST_BYTES);
-            page.entries.push((Key::from_slice(key), entry_bytes));
-            Ok(true)
-        })?;
-        Ok(page)
+/// Deletes one page of events from `cursor` on, and returns the next key. The last page frees their capacity.
+fn erase_events(
+    context: &mut BlockContext,
+    service_id: u64,
+    cursor: &[u8],
+    budget_bytes: &mut u64,
+) -> Result<Option<Key>, StateError> {
+    let bytes_key = Table::DeletedEventBytes.build_key(&[service_id]);
+    let Some(event_bytes) = read_record::<u64>(context.tree, &bytes_key)? else { return Ok(None) };
+    let page = read_page(context, cursor, &Table::Event.build_key(&[service_id + 1]), budget_bytes)?;
+    page.entries.iter().for_each(|(key, _)| context.tree.delete(key));
+    if page.next_key.is_none() {
+        context.tree.delete(&bytes_key);
+        context.state.counters.storage_bytes -= event_bytes;
     }
+    Ok(page.next_key)
+}
+
+/// Returns the first services in the stage `table`, each with its next key.
+fn list_cursors(context: &BlockContext, table: Table) -> Result<Vec<(u64, Key)>, StateError> {
+    let mut cursors = Vec::new();
+    scan_records(context.tree, &table.build_key(&[]), &table.get_end_key(), |key, cursor| {
+        cursors.push((read_key_number(key, 0), Key::from_slice(cursor)));
+        Ok(cursors.len() < 256)
+    })?;
+    Ok(cursors)
+}
+
+/// Stores `next_key`, or removes the service from the stage `table` and returns `true` if there is none.
+fn advance_cursor(context: &mut BlockContext, table: Table, service_id: u64, next_key: Option<Key>) -> bool {
+    let key = table.build_key(&[service_id]);
+    match &next_key {
+        Some(next_key) => context.tree.put(&key, Bytes::copy_from_slice(next_key)),
+        None => context.tree.delete(&key),
+    }
+    next_key.is_none()
+}
+
+pub fn read_page(context: &BlockContext, start: &[u8], end: &[u8], budget_bytes: &mut u64) -> Result<Page, StateError> {
+    let mut page = Page { entries: Vec::new(), next_key: None };
+    scan_records(context.tree, start, end, |key, value| {
+        if *budget_bytes == 0 {
+            page.next_key = Some(Key::from_slice(key));
+            return Ok(false);
+        }
+        let entry_bytes = compute_entry_bytes(key, value);
+        *budget_bytes = budget_bytes.saturating_sub(entry_bytes + ENTRY_COST_BYTES);
+        page.entries.push((Key::from_slice(key), entry_bytes));
+        Ok(true)
+    })?;
+    Ok(page)
 }

@@ -12,6 +12,7 @@ use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
 use crate::error_reports::ErrorKind;
 use crate::keys::{Key, Table, build_record_error, join_key, read_record};
+use crate::management::save_preimages;
 use crate::task::{Origin, compute_task_bytes};
 use crate::waits::{Timer, TimerKey};
 
@@ -147,7 +148,7 @@ impl BlockContext<'_> {
         let timer = MethodTimer::decode(&key, &record)?;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
         if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
-            self.save_preimages(service, std::iter::once(key.clone()))?;
+            save_preimages(self, service, std::iter::once(key.clone()))?;
         }
         self.tree.delete(&key);
         if !timer.name.is_empty() {

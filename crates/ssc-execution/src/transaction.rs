@@ -19,14 +19,16 @@ use ssc_types::{
 };
 
 use crate::ExecutionError;
+use crate::abort::abort_invocation;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
 use crate::error_reports::ErrorKind;
 use crate::host::{Effects, Reservation, TransactionState};
+use crate::idempotency::{classify_device_use, open_key_store, run_keyed_update};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::{decode_record, read_required};
-use crate::management::Instruction;
+use crate::management::{Instruction, run_instruction, save_preimages};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{InvocationKey, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
@@ -69,13 +71,13 @@ impl BlockContext<'_> {
                     }
                     Operation::KeyedUpdate(method, key) => {
                         let call = MethodCall { service: name.clone(), method, argument };
-                        return self.run_keyed_update(origin, caller, &key, &call);
+                        return run_keyed_update(self, origin, caller, &key, &call);
                     }
                     Operation::Deploy(module) => Instruction::Deploy(module, argument),
                     Operation::Delete => Instruction::Delete,
                     Operation::Manage => Instruction::Command(decode_record(b"queued command", &argument)?),
                 };
-                self.run_instruction(name, Origin::Request(origin), caller, 0, instruction)
+                run_instruction(self, name, Origin::Request(origin), caller, 0, instruction)
             }
         }
     }
@@ -109,7 +111,7 @@ impl BlockContext<'_> {
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::DeadlinePassed, message))?);
         }
         if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
-            return self.run_instruction(name, origin, Caller::Service(caller), depth, instruction);
+            return run_instruction(self, name, origin, Caller::Service(caller), depth, instruction);
         }
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }
@@ -156,7 +158,7 @@ impl BlockContext<'_> {
 
     fn resume_invocation(&mut self, name: &ServiceName, mut key: InvocationKey) -> Result<(), ExecutionError> {
         let Some(service) = self.state.services.find_same_service(self.tree, name, key.service_id)? else {
-            return Ok(self.abort_invocation(key)?);
+            return Ok(abort_invocation(self, key)?);
         };
         let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
         let Suspension { frame, start, continuation, .. } =
@@ -213,8 +215,8 @@ impl BlockContext<'_> {
                 Verdict::Suspend { .. } => true,
             } || frame.await_count > 0;
             let has_await = frame.await_count > 0 || matches!(verdict, Verdict::Suspend { .. });
-            let device_use = self.classify_device_use(frame.module_id, &transaction.effects, has_effects, has_await)?;
-            if let Some(refusal) = self.observe_keyed_transaction(origin, has_effects, device_use)? {
+            let device_use = classify_device_use(self, frame.module_id, &transaction.effects, has_effects, has_await)?;
+            if let Some(refusal) = open_key_store(self).observe_keyed_transaction(origin, has_effects, device_use)? {
                 verdict = Verdict::Discard(refusal);
             }
         }
@@ -240,7 +242,8 @@ impl BlockContext<'_> {
                 let timer_keys = transaction.effects.timers.iter_deleted_keys(service.id);
                 let event_keys = self.list_replaced_event_keys(&service, &transaction.effects.events);
                 let storage_keys = self.state.service_states.list_written_keys(&transaction.effects.storage);
-                self.save_preimages(
+                save_preimages(
+                    self,
                     &mut transaction.service,
                     storage_keys.into_iter().chain(event_keys).chain(timer_keys),
                 )?;

@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Provenance, StateError, StateWrite};
 
 use super::quota::KNOWN_PERIOD_COUNT;
-use super::{KeyRecord, KeyReference, KeyState, Section, build_reference_key};
-use crate::context::BlockContext;
+use super::{KeyRecord, KeyReference, KeyState, KeyStore, Section, build_reference_key};
 use crate::task::RequestOrigin;
 
 /// The counted sections, each with the number of retention periods for which an amount counts.
@@ -33,7 +32,7 @@ impl RunningKey {
     }
 }
 
-impl BlockContext<'_> {
+impl KeyStore<'_> {
     pub fn read_key_totals(&self, service_id: u64) -> Result<MovedKeyTotals, StateError> {
         let mut totals = [0; 2];
         for (total, (section, _)) in totals.iter_mut().zip(COUNTERS) {

@@ -15,10 +15,10 @@
 use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, StateError, StateWrite, Timestamp, codec};
 
 use super::pace::Pace;
-use super::{GROUP_ID, KeyReference, Section};
-use crate::context::BlockContext;
+use super::{GROUP_ID, KeyReference, KeyStore, Section};
 use crate::expiring_usage::ExpiringUsage;
 use crate::keys::{Key, read_record};
+use crate::management::is_manager;
 use crate::requests::measure_outcome;
 use crate::transaction::build_failure;
 
@@ -53,7 +53,7 @@ struct Usage {
     account: Option<Counter>,
 }
 
-impl BlockContext<'_> {
+impl KeyStore<'_> {
     /// Returns the outcome of an update whose new key does not fit.
     pub(super) fn refuse_new_key(&mut self, key: &KeyReference) -> Result<Option<CallOutcome>, StateError> {
         let usage = self.read_usage(key)?;
@@ -154,7 +154,7 @@ impl BlockContext<'_> {
         account: &PublicKey,
         may_add: bool,
     ) -> Result<(), StateError> {
-        let (key, now) = (Section::KnownAccounts.build_key(service_id, &account.0), self.get_retention_time());
+        let (key, now) = (Section::KnownAccounts.build_key(service_id, &account.0), self.time);
         let renewal_time: Option<Timestamp> = read_record(self.tree, &key)?;
         if !renewal_time.map_or(may_add, |time| time < now) {
             return Ok(());
@@ -188,7 +188,7 @@ impl BlockContext<'_> {
     fn is_known_account(&mut self, key: &KeyReference) -> Result<bool, StateError> {
         let record_key = Section::KnownAccounts.build_key(key.service_id, &key.account.0);
         Ok(read_record::<Timestamp>(self.tree, &record_key)?.is_some()
-            || self.may_manage(&Caller::User(key.account), &key.name)?)
+            || is_manager(self.registry, self.tree, &Caller::User(key.account), &key.name, key.service_id)?)
     }
 
     fn get_reserve_bytes(&self) -> u64 {
@@ -230,7 +230,7 @@ impl BlockContext<'_> {
             key: Section::PacedBytes.build_key(id, &[]),
             period_bytes: self.get_reserve_bytes() / divisor,
             period_ms: self.limits.idempotency_retention_ms,
-            time: self.get_retention_time(),
+            time: self.time,
         })
     }
 
@@ -255,12 +255,12 @@ impl BlockContext<'_> {
 
     fn read_counter(&self, key: Key) -> Result<Counter, StateError> {
         let mut usage: ExpiringUsage = read_record(self.tree, &key)?.unwrap_or_default();
-        usage.remove_expired(self.get_retention_time());
+        usage.remove_expired(self.time);
         Ok(Counter { key, usage })
     }
 
     fn increase_counter(&mut self, mut counter: Counter, amount: u64, lifetime_ms: u64) {
-        let expiry = self.get_retention_time().add_ms(lifetime_ms);
+        let expiry = self.time.add_ms(lifetime_ms);
         counter.usage.add_amount(amount, expiry, lifetime_ms);
         self.write_counter(&counter);
     }

@@ -8,13 +8,14 @@ use ssc_types::{
 };
 
 use super::quota::RECORD_OVERHEAD_BYTES;
-use super::{KeyRecord, KeyState, RECORD_FUEL, Section};
+use super::{KeyRecord, KeyState, KeyStore, RECORD_FUEL, Section, open_key_store};
 use crate::context::BlockContext;
 use crate::keys::{Key, decode_record, read_record};
+use crate::reclaim::read_page;
 use crate::requests::measure_outcome;
 use crate::transaction::build_failure;
 
-impl BlockContext<'_> {
+impl KeyStore<'_> {
     /// Returns the provenance of a service that was imported or has unassigned keys.
     pub fn find_provenance(&self, service_id: u64) -> Result<Option<Provenance>, StateError> {
         read_record(self.tree, &Section::Provenance.build_key(service_id, &[]))
@@ -60,32 +61,36 @@ impl BlockContext<'_> {
         let record = KeyRecord::from_outcome(binding, outcome);
         self.put_retained(&Section::Keys.build_key(service_id, &key_digest.0), codec::encode(&record));
     }
+}
 
-    pub fn import_known_account(&mut self, service_id: u64, account: &PublicKey) -> Result<(), StateError> {
-        self.charge_fuel(RECORD_FUEL / 2);
-        self.register_account(service_id, account, true)
-    }
+pub fn import_known_account(
+    context: &mut BlockContext,
+    service_id: u64,
+    account: &PublicKey,
+) -> Result<(), StateError> {
+    context.charge_fuel(RECORD_FUEL / 2);
+    open_key_store(context).register_account(service_id, account, true)
+}
 
-    /// Deletes one page of the keys of a deleted service from `cursor` on, and returns the next key of the state tree.
-    pub fn erase_idempotency_keys(
-        &mut self,
-        service_id: u64,
-        cursor: &[u8],
-        budget_bytes: &mut u64,
-    ) -> Result<Option<Key>, StateError> {
-        let page = self.read_page(cursor, &Section::KeyBytes.build_key(service_id, &[]), budget_bytes)?;
-        let record_prefix = Section::Keys.build_key(service_id, &[]);
-        for (key, _) in &page.entries {
-            // A migrated request holds its key while it is queued, and needs the record when it completes.
-            let record: Option<KeyRecord> =
-                if key.starts_with(&record_prefix) { read_record(self.tree, key)? } else { None };
-            if record.is_none_or(|record| record.get_outcome().is_some()) {
-                self.tree.delete(key);
-            }
+/// Deletes one page of the keys of a deleted service from `cursor` on, and returns the next key of the state tree.
+pub fn erase_idempotency_keys(
+    context: &mut BlockContext,
+    service_id: u64,
+    cursor: &[u8],
+    budget_bytes: &mut u64,
+) -> Result<Option<Key>, StateError> {
+    let page = read_page(context, cursor, &Section::KeyBytes.build_key(service_id, &[]), budget_bytes)?;
+    let record_prefix = Section::Keys.build_key(service_id, &[]);
+    for (key, _) in &page.entries {
+        // A migrated request holds its key while it is queued, and needs the record when it completes.
+        let record: Option<KeyRecord> =
+            if key.starts_with(&record_prefix) { read_record(context.tree, key)? } else { None };
+        if record.is_none_or(|record| record.get_outcome().is_some()) {
+            context.tree.delete(key);
         }
-        if page.next_key.is_none() {
-            self.release_counters(service_id)?;
-        }
-        Ok(page.next_key)
     }
+    if page.next_key.is_none() {
+        open_key_store(context).release_counters(service_id)?;
+    }
+    Ok(page.next_key)
 }

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use ssc_runtime::{End, Entry, Method, MethodKind};
 use ssc_types::{Bytes, Caller, FieldFormat, MethodName, RejectionReason, ServiceName, Upgrade};
 
-use super::schema::ModuleSchema;
+use super::schema::field_check::list_field_objections;
+use super::schema::{ModuleSchema, add_formats};
+use super::timer_check::list_timer_objections;
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
@@ -45,116 +47,124 @@ fn describe_service_type(schema: &ModuleSchema) -> String {
     if schema.service_type.is_empty() { "unknown".into() } else { format!("`{}`", schema.service_type.escape_debug()) }
 }
 
-impl BlockContext<'_> {
-    pub(super) fn check_creation(&mut self, name: &ServiceName, module_id: u64, argument: &[u8]) -> CommandResult<()> {
-        require_no_objection(name, self.find_unused_argument(module_id, Entry::Init, argument)?.as_slice())
-    }
+pub(super) fn check_creation(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+    argument: &[u8],
+) -> CommandResult<()> {
+    require_no_objection(name, find_unused_argument(context, module_id, Entry::Init, argument)?.as_slice())
+}
 
-    /// Adds the new formats to `history`. A module that cannot read the stored data is refused even if `is_forced`.
-    pub(super) fn check_upgrade(
-        &mut self,
-        change: &ModuleChange,
-        upgrade: &Upgrade,
-        history: &mut Vec<FieldFormat>,
-        is_forced: bool,
-    ) -> CommandResult<()> {
-        let &ModuleChange { name, service, module_id, .. } = change;
-        let compares_modules = !is_forced && module_id != service.module_id;
-        let mut objections = Vec::from_iter(if compares_modules { self.find_other_service(change)? } else { None });
-        if objections.is_empty() {
-            self.add_formats(name, &service, history, change.new_schema.formats.clone(), &upgrade.unchecked_fields)?;
-        }
-        if compares_modules {
-            objections.extend(self.list_field_objections(change, &upgrade.unchecked_fields)?);
-            objections.extend(self.list_timer_objections(change)?);
-        }
-        if !is_forced {
-            objections.extend(self.find_unused_argument(module_id, Entry::PostUpgrade, &upgrade.argument)?);
-        }
-        require_no_objection(name, &objections)
+/// Adds the new formats to `history`. A module that cannot read the stored data is refused even if `is_forced`.
+pub(super) fn check_upgrade(
+    context: &mut BlockContext,
+    change: &ModuleChange,
+    upgrade: &Upgrade,
+    history: &mut Vec<FieldFormat>,
+    is_forced: bool,
+) -> CommandResult<()> {
+    let &ModuleChange { name, service, module_id, .. } = change;
+    let compares_modules = !is_forced && module_id != service.module_id;
+    let mut objections = Vec::from_iter(if compares_modules { find_other_service(context, change)? } else { None });
+    if objections.is_empty() {
+        add_formats(context, name, &service, history, change.new_schema.formats.clone(), &upgrade.unchecked_fields)?;
     }
+    if compares_modules {
+        objections.extend(list_field_objections(context, change, &upgrade.unchecked_fields)?);
+        objections.extend(list_timer_objections(context, change)?);
+    }
+    if !is_forced {
+        objections.extend(find_unused_argument(context, module_id, Entry::PostUpgrade, &upgrade.argument)?);
+    }
+    require_no_objection(name, &objections)
+}
 
-    fn find_unused_argument(&mut self, module_id: u64, entry: Entry, argument: &[u8]) -> CommandResult<Option<String>> {
-        if EMPTY_ARGUMENTS.contains(&argument) {
+fn find_unused_argument(
+    context: &mut BlockContext,
+    module_id: u64,
+    entry: Entry,
+    argument: &[u8],
+) -> CommandResult<Option<String>> {
+    if EMPTY_ARGUMENTS.contains(&argument) {
+        return Ok(None);
+    }
+    context.charge_module_load(module_id)?;
+    let (_, module) = context.modules.load_module(context.tree, module_id)?;
+    let (is_exported, cause) = match entry {
+        Entry::Init => (module.has_init(), "the module has no init method"),
+        _ => (module.has_post_upgrade(), "the service exists, and the module has no post_upgrade method"),
+    };
+    Ok((!is_exported).then(|| format!("nothing receives the argument: {cause}")))
+}
+
+/// Two modules are versions of one service if they have the same service type and a common field or method.
+fn find_other_service(context: &mut BlockContext, change: &ModuleChange) -> CommandResult<Option<String>> {
+    let ModuleChange { old_schema: old, new_schema: new, .. } = change;
+    let old_prefixes = BTreeSet::from_iter(old.formats.iter().map(|format| &format.prefix));
+    let cause = if old.service_type != new.service_type {
+        let (old_type, new_type) = (describe_service_type(old), describe_service_type(new));
+        format!("its service type is {new_type}, and that of the deployed module is {old_type}")
+    } else if new.formats.iter().any(|format| old_prefixes.contains(&format.prefix)) {
+        return Ok(None);
+    } else {
+        let old_methods = list_methods(context, change.service.module_id)?;
+        if old_methods.is_empty() || !old_methods.is_disjoint(&list_methods(context, change.module_id)?) {
             return Ok(None);
         }
-        self.charge_module_load(module_id)?;
-        let (_, module) = self.modules.load_module(self.tree, module_id)?;
-        let (is_exported, cause) = match entry {
-            Entry::Init => (module.has_init(), "the module has no init method"),
-            _ => (module.has_post_upgrade(), "the service exists, and the module has no post_upgrade method"),
-        };
-        Ok((!is_exported).then(|| format!("nothing receives the argument: {cause}")))
-    }
+        "it has no method and no storage field of the deployed module".into()
+    };
+    Ok(Some(format!("the module belongs to another service: {cause}")))
+}
 
-    /// Two modules are versions of one service if they have the same service type and a common field or method.
-    fn find_other_service(&mut self, change: &ModuleChange) -> CommandResult<Option<String>> {
-        let ModuleChange { old_schema: old, new_schema: new, .. } = change;
-        let old_prefixes = BTreeSet::from_iter(old.formats.iter().map(|format| &format.prefix));
-        let cause = if old.service_type != new.service_type {
-            let (old_type, new_type) = (describe_service_type(old), describe_service_type(new));
-            format!("its service type is {new_type}, and that of the deployed module is {old_type}")
-        } else if new.formats.iter().any(|format| old_prefixes.contains(&format.prefix)) {
-            return Ok(None);
-        } else {
-            let old_methods = self.list_methods(change.service.module_id)?;
-            if old_methods.is_empty() || !old_methods.is_disjoint(&self.list_methods(change.module_id)?) {
-                return Ok(None);
-            }
-            "it has no method and no storage field of the deployed module".into()
-        };
-        Ok(Some(format!("the module belongs to another service: {cause}")))
-    }
+/// Returns the methods of a module, without the reserved ones.
+pub(super) fn list_methods(context: &mut BlockContext, module_id: u64) -> CommandResult<BTreeSet<MethodName>> {
+    let wasm = read_required(context.tree, &Table::ModuleCode.build_key(&[module_id]))?;
+    context.charge_fuel(wasm.len() as u64 * DATA_BYTE_FUEL);
+    Ok(ssc_runtime::iter_method_names(&wasm).filter(|method| !method.as_str().starts_with("__")).collect())
+}
 
-    /// Returns the methods of a module, without the reserved ones.
-    pub(super) fn list_methods(&mut self, module_id: u64) -> CommandResult<BTreeSet<MethodName>> {
-        let wasm = read_required(self.tree, &Table::ModuleCode.build_key(&[module_id]))?;
-        self.charge_fuel(wasm.len() as u64 * DATA_BYTE_FUEL);
-        Ok(ssc_runtime::iter_method_names(&wasm).filter(|method| !method.as_str().starts_with("__")).collect())
-    }
+pub(super) fn find_method(context: &mut BlockContext, module_id: u64, method: &str) -> CommandResult<Option<Method>> {
+    context.charge_module_load(module_id)?;
+    Ok(context.modules.load_module(context.tree, module_id)?.1.find_method(method))
+}
 
-    pub(super) fn find_method(&mut self, module_id: u64, method: &str) -> CommandResult<Option<Method>> {
-        self.charge_module_load(module_id)?;
-        Ok(self.modules.load_module(self.tree, module_id)?.1.find_method(method))
-    }
+/// Returns the next entries before `end` and advances `cursor`, or returns `None` if there are none.
+pub(super) fn read_value_page(
+    context: &mut BlockContext,
+    cursor: &mut Option<Key>,
+    end: &[u8],
+) -> CommandResult<Option<Vec<(Key, Bytes)>>> {
+    let Some(start) = cursor.take() else { return Ok(None) };
+    let (mut page, mut page_bytes) = (Vec::new(), 0);
+    scan_records(context.tree, &start, end, |key, value| {
+        if page.len() == PAGE_ENTRY_COUNT || page_bytes >= PAGE_BYTES {
+            *cursor = Some(Key::from_slice(key));
+            return Ok(false);
+        }
+        page_bytes += value.len() as u64;
+        page.push((Key::from_slice(key), Bytes::copy_from_slice(value)));
+        Ok(true)
+    })?;
+    context.charge_fuel((1 + page.len() as u64) * STATE_ENTRY_FUEL + page_bytes * DATA_BYTE_FUEL);
+    Ok((!page.is_empty()).then_some(page))
+}
 
-    /// Returns the next entries before `end` and advances `cursor`, or returns `None` if there are none.
-    pub(super) fn read_value_page(
-        &mut self,
-        cursor: &mut Option<Key>,
-        end: &[u8],
-    ) -> CommandResult<Option<Vec<(Key, Bytes)>>> {
-        let Some(start) = cursor.take() else { return Ok(None) };
-        let (mut page, mut page_bytes) = (Vec::new(), 0);
-        scan_records(self.tree, &start, end, |key, value| {
-            if page.len() == PAGE_ENTRY_COUNT || page_bytes >= PAGE_BYTES {
-                *cursor = Some(Key::from_slice(key));
-                return Ok(false);
-            }
-            page_bytes += value.len() as u64;
-            page.push((Key::from_slice(key), Bytes::copy_from_slice(value)));
-            Ok(true)
-        })?;
-        self.charge_fuel((1 + page.len() as u64) * STATE_ENTRY_FUEL + page_bytes * DATA_BYTE_FUEL);
-        Ok((!page.is_empty()).then_some(page))
-    }
-
-    /// Runs `method` as a query on empty storage, so it ends at its first effect. Its log lines are discarded.
-    pub(super) fn run_without_effects(
-        &mut self,
-        name: &ServiceName,
-        module_id: u64,
-        method: Method,
-        argument: &[u8],
-        fuel_limit: u64,
-    ) -> CommandResult<End> {
-        let service = Service { module_id, ..Service::default() };
-        let (caller, mut slots) = (Caller::Service(name.clone()), Slots::default());
-        let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
-        let (entry, line_count) = (Entry::Method(Method { kind: MethodKind::Query, ..method }), self.output.logs.len());
-        let result = self.run_guest(module_id, entry, fuel_limit, &mut transaction)?;
-        self.output.logs.truncate(line_count);
-        self.charge_fuel(result.fuel_used);
-        Ok(result.end)
-    }
+/// Runs `method` as a query on empty storage, so it ends at its first effect. Its log lines are discarded.
+pub(super) fn run_without_effects(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+    method: Method,
+    argument: &[u8],
+    fuel_limit: u64,
+) -> CommandResult<End> {
+    let service = Service { module_id, ..Service::default() };
+    let (caller, mut slots) = (Caller::Service(name.clone()), Slots::default());
+    let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
+    let (entry, line_count) = (Entry::Method(Method { kind: MethodKind::Query, ..method }), context.output.logs.len());
+    let result = context.run_guest(module_id, entry, fuel_limit, &mut transaction)?;
+    context.output.logs.truncate(line_count);
+    context.charge_fuel(result.fuel_used);
+    Ok(result.end)
 }

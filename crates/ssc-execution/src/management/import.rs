@@ -9,14 +9,19 @@ use ssc_types::{
     StateEntry, StateError, StateRead, StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
-use super::retention::{Retained, Retention};
+use super::access::read_metadata;
+use super::module_store::{acquire_module, release_module, require_module};
+use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
+use super::schema::{find_schema, load_schema};
 use super::{
-    CommandError, CommandResult, Metadata, SUCCESS, build_command_error, build_reply, fail_storage_full,
-    measure_records,
+    CommandError, CommandResult, Metadata, SUCCESS, allocate_service, build_command_error, build_reply, delete_service,
+    fail_storage_full, index_controllers, measure_records, require_free_name, require_no_work, write_metadata,
 };
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
+use crate::idempotency::{KeyStore, import_known_account, open_key_store};
 use crate::keys::{Table, build_storage_prefix, join_key, read_record};
+use crate::reclaim::start_reclaiming;
 use crate::requests::measure_outcome;
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
@@ -54,269 +59,267 @@ fn reject_page(cause: impl std::fmt::Display) -> CommandError {
     build_command_error(RejectionReason::InvalidRequest, format!("invalid page of an import: {cause}"))
 }
 
-impl BlockContext<'_> {
-    pub(super) fn start_import(&mut self, name: &ServiceName, plan: ImportPlan) -> CommandResult {
-        if !plan.may_replace {
-            if let Some(service) = self.state.services.find_service(self.tree, name)?
-                && self.read_metadata(&service)?.import_checksum == Some(plan.checksum)
-            {
-                return Ok(build_reply(&ImportProgress::Finished));
-            }
-            self.require_free_name(name)?;
-        }
-        let earlier_import = self.find_import(name)?;
-        // The checksum does not bind the module or the formats, which another key may have chosen.
-        if let Some(import) = &earlier_import
-            && import.plan == (ImportPlan { may_replace: import.plan.may_replace, ..plan.clone() })
+pub(super) fn start_import(context: &mut BlockContext, name: &ServiceName, plan: ImportPlan) -> CommandResult {
+    if !plan.may_replace {
+        if let Some(service) = context.state.services.find_service(context.tree, name)?
+            && read_metadata(context.tree, service.id)?.import_checksum == Some(plan.checksum)
         {
-            return Ok(build_reply(&ImportProgress::Staged(import.page_count)));
+            return Ok(build_reply(&ImportProgress::Finished));
         }
-        super::schema::check_formats(&plan.formats)
-            .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
-        let module_id = self.require_module(&plan.module)?;
-        self.load_schema(name, module_id)?;
-        let record_bytes = measure_records(&plan.formats);
-        self.check_capacity(record_bytes, false).map_err(fail_storage_full)?;
-        if let Some(import) = earlier_import {
-            self.discard_import(name, import)?;
-        }
-        self.add_group_bytes(record_bytes);
-        self.acquire_module(module_id)?;
-        let service = self.allocate_service(module_id);
-        self.schedule_reclaim(self.state.clock.served_time, &Retained::Import(name.clone(), service.id));
-        let (checksum, changed_time) = (plan.initial_checksum, self.state.clock.served_time);
-        let import =
-            Import { plan, service, page_count: 0, checksum, last_key: None, timers: Vec::new(), changed_time };
-        self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
-        Ok(build_reply(&ImportProgress::Staged(0)))
+        require_free_name(context, name)?;
     }
-
-    pub(super) fn import_page(
-        &mut self,
-        name: &ServiceName,
-        checksum: &Digest,
-        index: u64,
-        page: &[u8],
-    ) -> CommandResult {
-        let mut import = self.require_import(name, checksum)?;
-        if index < import.page_count {
-            return Ok(SUCCESS);
-        }
-        if index > import.page_count {
-            return Err(reject_page(format_args!("its index is {index}; expected {}", import.page_count)));
-        }
-        self.charge_fuel(2 * page.len() as u64 * DATA_BYTE_FUEL);
-        if !postcard::take_from_bytes(page).is_ok_and(|(count, _): (usize, _)| count <= MAX_PAGE_ENTRY_COUNT) {
-            return Err(reject_page(format_args!("expected at most {MAX_PAGE_ENTRY_COUNT} entries")));
-        }
-        let entries: Vec<StateEntry> = codec::decode(page).map_err(reject_page)?;
-        self.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
-        let (mut writes, mut growth_bytes) = (Vec::new(), 0);
-        let storage_prefix = build_storage_prefix(import.service.id);
-        // The entries that are stored once the whole page is known to fit.
-        let (mut deferred_entries, mut key_bytes) = (Vec::new(), 0);
-        let old_service = import.service;
-        let mut timer_names = std::collections::BTreeSet::new();
-        for (entry_index, entry) in entries.into_iter().enumerate() {
-            let timer_name = if let StateEntry::NamedTimer { name, .. } = &entry { name.clone() } else { Bytes::new() };
-            match entry {
-                StateEntry::Head(ref head) => {
-                    if (index, entry_index) != (0, 0)
-                        || head.next_event_index.max(head.one_way_failure_count) > MAX_COUNTER
-                    {
-                        return Err(reject_page(format_args!(
-                            "a head is not first, or has a counter over {MAX_COUNTER}"
-                        )));
-                    }
-                    import.service.one_way_failure_count = head.one_way_failure_count;
-                    self.import_event_head(&mut import.service, head);
-                    deferred_entries.push(entry);
-                }
-                StateEntry::Event { index, ref event } => {
-                    let events = &mut import.service.events;
-                    if index >= events.next_index || event.value.len() > MAX_EVENT_BYTES {
-                        return Err(reject_page(format_args!("event {index} is too large or follows the newest one")));
-                    }
-                    if events.next_index - index <= self.limits.max_retained_event_count {
-                        events.usage.add_to_current_pass(event.value.len());
-                        deferred_entries.push(entry);
-                    }
-                }
-                StateEntry::IdempotencyKey { ref outcome, .. } => {
-                    if measure_outcome(outcome) > MAX_PAYLOAD_BYTES as u64 {
-                        return Err(reject_page("the outcome of an idempotency key is too large"));
-                    }
-                    key_bytes += Self::measure_key(outcome);
-                    deferred_entries.push(entry);
-                }
-                StateEntry::KnownAccount(_) => deferred_entries.push(entry),
-                StateEntry::Timer { due_time, method, argument }
-                | StateEntry::NamedTimer { due_time, method, argument, .. } => {
-                    let max_count = self.limits.max_service_timer_count;
-                    if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
-                        return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
-                    }
-                    let due_time = due_time.min(self.time.add_ms(self.limits.max_timer_delay_ms));
-                    let due_time = self.state.clock.convert_to_timer_time(due_time);
-                    let key = TimerKey { due_time, sequence: self.state.counters.allocate_sequence() };
-                    import.timers.push(key);
-                    let timer = MethodTimer { method, argument, name: timer_name };
-                    growth_bytes += timer.measure_size();
-                    writes.push((key.build_method_key(import.service.id), timer.encode()));
-                    if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {
-                        if timer.name.len() > MAX_TIMER_NAME_BYTES
-                            || !timer_names.insert(timer.name)
-                            || self.tree.get(&name_key)?.is_some()
-                        {
-                            return Err(reject_page("the name of a timer is too long or not unique"));
-                        }
-                        writes.push((name_key, value));
-                    }
-                }
-                StateEntry::Value { key, value } => {
-                    if key.len() > MAX_KEY_BYTES
-                        || value.len() > MAX_VALUE_BYTES
-                        || import.last_key.as_ref() >= Some(&key)
-                    {
-                        return Err(reject_page("an entry is too large or out of order"));
-                    }
-                    let tree_key = join_key(&storage_prefix, &key);
-                    growth_bytes += compute_entry_bytes(&tree_key, &value);
-                    import.last_key = Some(key);
-                    writes.push((tree_key, value));
-                }
-            }
-        }
-        // An exported service may have used the headroom of suspended invocations.
-        let event_bytes = import.service.events.usage.compute_growth_bytes(&old_service.events.usage);
-        self.check_growth(&old_service, growth_bytes as i64 + event_bytes, true).map_err(fail_storage_full)?;
-        self.check_disk_growth((growth_bytes + key_bytes) as i64 + event_bytes).map_err(fail_storage_full)?;
-        if key_bytes > 0 {
-            self.charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;
-        }
-        self.add_group_bytes(event_bytes);
-        deferred_entries.into_iter().try_for_each(|entry| self.store_deferred_entry(&import.service, entry))?;
-        writes.into_iter().for_each(|(key, value)| self.tree.put_new(&key, value));
-        self.state.counters.storage_bytes += growth_bytes;
-        import.service.storage_bytes += growth_bytes;
-        import.checksum = extend_export_checksum(&import.checksum, page);
-        (import.page_count, import.changed_time) = (index + 1, self.state.clock.served_time);
-        self.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
-        Ok(SUCCESS)
+    let earlier_import = find_import(context, name)?;
+    // The checksum does not bind the module or the formats, which another key may have chosen.
+    if let Some(import) = &earlier_import
+        && import.plan == (ImportPlan { may_replace: import.plan.may_replace, ..plan.clone() })
+    {
+        return Ok(build_reply(&ImportProgress::Staged(import.page_count)));
     }
+    super::schema::check_formats(&plan.formats)
+        .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
+    let module_id = require_module(context, &plan.module)?;
+    load_schema(context, name, module_id)?;
+    let record_bytes = measure_records(&plan.formats);
+    context.check_capacity(record_bytes, false).map_err(fail_storage_full)?;
+    if let Some(import) = earlier_import {
+        discard_import(context, name, import)?;
+    }
+    context.add_group_bytes(record_bytes);
+    acquire_module(context, module_id)?;
+    let service = allocate_service(context, module_id);
+    schedule_reclaim(context, context.state.clock.served_time, &Retained::Import(name.clone(), service.id));
+    let (checksum, changed_time) = (plan.initial_checksum, context.state.clock.served_time);
+    let import = Import { plan, service, page_count: 0, checksum, last_key: None, timers: Vec::new(), changed_time };
+    context.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
+    Ok(build_reply(&ImportProgress::Staged(0)))
+}
 
-    fn store_deferred_entry(&mut self, service: &Service, entry: StateEntry) -> Result<(), StateError> {
+pub(super) fn import_page(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    checksum: &Digest,
+    index: u64,
+    page: &[u8],
+) -> CommandResult {
+    let mut import = require_import(context, name, checksum)?;
+    if index < import.page_count {
+        return Ok(SUCCESS);
+    }
+    if index > import.page_count {
+        return Err(reject_page(format_args!("its index is {index}; expected {}", import.page_count)));
+    }
+    context.charge_fuel(2 * page.len() as u64 * DATA_BYTE_FUEL);
+    if !postcard::take_from_bytes(page).is_ok_and(|(count, _): (usize, _)| count <= MAX_PAGE_ENTRY_COUNT) {
+        return Err(reject_page(format_args!("expected at most {MAX_PAGE_ENTRY_COUNT} entries")));
+    }
+    let entries: Vec<StateEntry> = codec::decode(page).map_err(reject_page)?;
+    context.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
+    let (mut writes, mut growth_bytes) = (Vec::new(), 0);
+    let storage_prefix = build_storage_prefix(import.service.id);
+    // The entries that are stored once the whole page is known to fit.
+    let (mut deferred_entries, mut key_bytes) = (Vec::new(), 0);
+    let old_service = import.service;
+    let mut timer_names = std::collections::BTreeSet::new();
+    for (entry_index, entry) in entries.into_iter().enumerate() {
+        let timer_name = if let StateEntry::NamedTimer { name, .. } = &entry { name.clone() } else { Bytes::new() };
         match entry {
-            StateEntry::Head(head) => self.write_provenance(service.id, &head.provenance),
-            StateEntry::Event { index, event } => self.import_event(service, index, &event),
-            StateEntry::IdempotencyKey { key_digest, binding, outcome } => {
-                self.import_key(service.id, &key_digest, binding, outcome);
+            StateEntry::Head(ref head) => {
+                if (index, entry_index) != (0, 0) || head.next_event_index.max(head.one_way_failure_count) > MAX_COUNTER
+                {
+                    return Err(reject_page(format_args!("a head is not first, or has a counter over {MAX_COUNTER}")));
+                }
+                import.service.one_way_failure_count = head.one_way_failure_count;
+                context.import_event_head(&mut import.service, head);
+                deferred_entries.push(entry);
             }
-            StateEntry::KnownAccount(account) => self.import_known_account(service.id, &account)?,
-            _ => unreachable!("{entry:?} is not deferred"),
-        }
-        Ok(())
-    }
-
-    pub(super) fn finish_import(
-        &mut self,
-        name: &ServiceName,
-        checksum: &Digest,
-        replacement: Replacement,
-        is_paused: bool,
-    ) -> CommandResult {
-        let import = self.require_import(name, checksum)?;
-        if import.checksum != *checksum {
-            let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
-            return Err(build_command_error(RejectionReason::InvalidRequest, message));
-        }
-        let mut controllers = Vec::new();
-        if replacement != Replacement::Forbidden
-            && let Some(replaced) = self.state.services.find_service(self.tree, name)?
-        {
-            if replacement == Replacement::Checked {
-                self.require_same_service(name, &replaced, &import)?;
-                self.require_no_work(name)?;
+            StateEntry::Event { index, ref event } => {
+                let events = &mut import.service.events;
+                if index >= events.next_index || event.value.len() > MAX_EVENT_BYTES {
+                    return Err(reject_page(format_args!("event {index} is too large or follows the newest one")));
+                }
+                if events.next_index - index <= context.limits.max_retained_event_count {
+                    events.usage.add_to_current_pass(event.value.len());
+                    deferred_entries.push(entry);
+                }
             }
-            controllers = self.read_metadata(&replaced)?.controllers;
-            self.delete_service(name)?;
-        }
-        self.require_free_name(name)?;
-        self.close_import(name, &import);
-        let service = Service { timer_count: import.timers.len() as u64, ..import.service };
-        self.state.services.set_service(name, Some(service));
-        self.state.scheduler.set_paused(name, is_paused);
-        // Replicas may still hold the leases of an earlier service of this name.
-        self.output.events.revoke_leases(name, &service);
-        let (formats, deployed_time, import_checksum) = (import.plan.formats, self.time, Some(*checksum));
-        self.index_controllers(name, &controllers, true);
-        self.write_metadata(
-            &service,
-            &Metadata { controllers, previous_module_id: None, deployed_time, formats, import_checksum },
-            0,
-        );
-        Ok(SUCCESS)
-    }
-
-    /// Rejects `import` unless it has created `replaced`, or is the export of a service with its name and type.
-    fn require_same_service(&self, name: &ServiceName, replaced: &Service, import: &Import) -> CommandResult<()> {
-        if self.read_metadata(replaced)?.import_checksum == Some(import.checksum) {
-            return Ok(());
-        }
-        let old_type = self.find_schema(replaced.module_id)?.unwrap_or_default().service_type;
-        let new_type = self.find_schema(import.service.module_id)?.unwrap_or_default().service_type;
-        let cause = match self.find_provenance(import.service.id)? {
-            None => "does not name its service".to_owned(),
-            Some(provenance) if provenance.source != *name => format!("is that of the service {}", provenance.source),
-            Some(_) if old_type != new_type => format!("has the service type {new_type:?} instead of {old_type:?}"),
-            Some(_) => return Ok(()),
-        };
-        let message = format!("the export {cause}; check the file, or replace {name} with --force");
-        Err(build_command_error(RejectionReason::Conflict, message))
-    }
-
-    pub(super) fn cancel_import(&mut self, name: &ServiceName) -> CommandResult {
-        if let Some(import) = self.find_import(name)? {
-            self.discard_import(name, import)?;
-        }
-        Ok(SUCCESS)
-    }
-
-    /// Discards the import with the service ID `id` if it has had no page for long enough.
-    pub(super) fn reclaim_import(&mut self, name: &ServiceName, id: u64) -> Result<Retention, StateError> {
-        match self.find_import(name)?.filter(|import| import.service.id == id) {
-            Some(import) if !self.is_reclaim_due(import.changed_time) => Ok(Retention::Since(import.changed_time)),
-            Some(import) => self.discard_import(name, import).map(|()| Retention::Ended),
-            None => Ok(Retention::Ended),
+            StateEntry::IdempotencyKey { ref outcome, .. } => {
+                if measure_outcome(outcome) > MAX_PAYLOAD_BYTES as u64 {
+                    return Err(reject_page("the outcome of an idempotency key is too large"));
+                }
+                key_bytes += KeyStore::measure_key(outcome);
+                deferred_entries.push(entry);
+            }
+            StateEntry::KnownAccount(_) => deferred_entries.push(entry),
+            StateEntry::Timer { due_time, method, argument }
+            | StateEntry::NamedTimer { due_time, method, argument, .. } => {
+                let max_count = context.limits.max_service_timer_count;
+                if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
+                    return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
+                }
+                let due_time = due_time.min(context.time.add_ms(context.limits.max_timer_delay_ms));
+                let due_time = context.state.clock.convert_to_timer_time(due_time);
+                let key = TimerKey { due_time, sequence: context.state.counters.allocate_sequence() };
+                import.timers.push(key);
+                let timer = MethodTimer { method, argument, name: timer_name };
+                growth_bytes += timer.measure_size();
+                writes.push((key.build_method_key(import.service.id), timer.encode()));
+                if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {
+                    if timer.name.len() > MAX_TIMER_NAME_BYTES
+                        || !timer_names.insert(timer.name)
+                        || context.tree.get(&name_key)?.is_some()
+                    {
+                        return Err(reject_page("the name of a timer is too long or not unique"));
+                    }
+                    writes.push((name_key, value));
+                }
+            }
+            StateEntry::Value { key, value } => {
+                if key.len() > MAX_KEY_BYTES || value.len() > MAX_VALUE_BYTES || import.last_key.as_ref() >= Some(&key)
+                {
+                    return Err(reject_page("an entry is too large or out of order"));
+                }
+                let tree_key = join_key(&storage_prefix, &key);
+                growth_bytes += compute_entry_bytes(&tree_key, &value);
+                import.last_key = Some(key);
+                writes.push((tree_key, value));
+            }
         }
     }
-
-    /// Treats the staged state as a deleted service, whose timers do nothing but free their space.
-    fn discard_import(&mut self, name: &ServiceName, import: Import) -> Result<(), StateError> {
-        self.close_import(name, &import);
-        self.start_reclaiming(&import.service);
-        self.release_module(import.service.module_id)
+    // An exported service may have used the headroom of suspended invocations.
+    let event_bytes = import.service.events.usage.compute_growth_bytes(&old_service.events.usage);
+    context.check_growth(&old_service, growth_bytes as i64 + event_bytes, true).map_err(fail_storage_full)?;
+    context.check_disk_growth((growth_bytes + key_bytes) as i64 + event_bytes).map_err(fail_storage_full)?;
+    if key_bytes > 0 {
+        open_key_store(context).charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;
     }
+    context.add_group_bytes(event_bytes);
+    deferred_entries.into_iter().try_for_each(|entry| store_deferred_entry(context, &import.service, entry))?;
+    writes.into_iter().for_each(|(key, value)| context.tree.put_new(&key, value));
+    context.state.counters.storage_bytes += growth_bytes;
+    import.service.storage_bytes += growth_bytes;
+    import.checksum = extend_export_checksum(&import.checksum, page);
+    (import.page_count, import.changed_time) = (index + 1, context.state.clock.served_time);
+    context.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
+    Ok(SUCCESS)
+}
 
-    fn close_import(&mut self, name: &ServiceName, import: &Import) {
-        self.tree.delete(&Table::Import.build_name_key(name));
-        self.add_group_bytes(-measure_records(&import.plan.formats));
-        self.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
-        for key in &import.timers {
-            self.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));
+fn store_deferred_entry(context: &mut BlockContext, service: &Service, entry: StateEntry) -> Result<(), StateError> {
+    match entry {
+        StateEntry::Head(head) => open_key_store(context).write_provenance(service.id, &head.provenance),
+        StateEntry::Event { index, event } => context.import_event(service, index, &event),
+        StateEntry::IdempotencyKey { key_digest, binding, outcome } => {
+            open_key_store(context).import_key(service.id, &key_digest, binding, outcome);
         }
+        StateEntry::KnownAccount(account) => import_known_account(context, service.id, &account)?,
+        _ => unreachable!("{entry:?} is not deferred"),
     }
+    Ok(())
+}
 
-    fn find_import(&self, name: &ServiceName) -> Result<Option<Import>, StateError> {
-        read_record(self.tree, &Table::Import.build_name_key(name))
+pub(super) fn finish_import(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    checksum: &Digest,
+    replacement: Replacement,
+    is_paused: bool,
+) -> CommandResult {
+    let import = require_import(context, name, checksum)?;
+    if import.checksum != *checksum {
+        let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
+        return Err(build_command_error(RejectionReason::InvalidRequest, message));
     }
+    let mut controllers = Vec::new();
+    if replacement != Replacement::Forbidden
+        && let Some(replaced) = context.state.services.find_service(context.tree, name)?
+    {
+        if replacement == Replacement::Checked {
+            require_same_service(context, name, &replaced, &import)?;
+            require_no_work(context, name)?;
+        }
+        controllers = read_metadata(context.tree, replaced.id)?.controllers;
+        delete_service(context, name)?;
+    }
+    require_free_name(context, name)?;
+    close_import(context, name, &import);
+    let service = Service { timer_count: import.timers.len() as u64, ..import.service };
+    context.state.services.set_service(name, Some(service));
+    context.state.scheduler.set_paused(name, is_paused);
+    // Replicas may still hold the leases of an earlier service of this name.
+    context.output.events.revoke_leases(name, &service);
+    let (formats, deployed_time, import_checksum) = (import.plan.formats, context.time, Some(*checksum));
+    index_controllers(context, name, &controllers, true);
+    write_metadata(
+        context,
+        &service,
+        &Metadata { controllers, previous_module_id: None, deployed_time, formats, import_checksum },
+        0,
+    );
+    Ok(SUCCESS)
+}
 
-    fn require_import(&self, name: &ServiceName, checksum: &Digest) -> CommandResult<Import> {
-        self.find_import(name)?.filter(|import| import.plan.checksum == *checksum).ok_or_else(|| {
-            build_command_error(
-                RejectionReason::Conflict,
-                format!("the import into {name} was finished, cancelled or replaced"),
-            )
-        })
+/// Rejects `import` unless it has created `replaced`, or is the export of a service with its name and type.
+fn require_same_service(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    replaced: &Service,
+    import: &Import,
+) -> CommandResult<()> {
+    if read_metadata(context.tree, replaced.id)?.import_checksum == Some(import.checksum) {
+        return Ok(());
     }
+    let old_type = find_schema(context, replaced.module_id)?.unwrap_or_default().service_type;
+    let new_type = find_schema(context, import.service.module_id)?.unwrap_or_default().service_type;
+    let cause = match open_key_store(context).find_provenance(import.service.id)? {
+        None => "does not name its service".to_owned(),
+        Some(provenance) if provenance.source != *name => format!("is that of the service {}", provenance.source),
+        Some(_) if old_type != new_type => format!("has the service type {new_type:?} instead of {old_type:?}"),
+        Some(_) => return Ok(()),
+    };
+    let message = format!("the export {cause}; check the file, or replace {name} with --force");
+    Err(build_command_error(RejectionReason::Conflict, message))
+}
+
+pub(super) fn cancel_import(context: &mut BlockContext, name: &ServiceName) -> CommandResult {
+    if let Some(import) = find_import(context, name)? {
+        discard_import(context, name, import)?;
+    }
+    Ok(SUCCESS)
+}
+
+/// Discards the import with the service ID `id` if it has had no page for long enough.
+pub(super) fn reclaim_import(context: &mut BlockContext, name: &ServiceName, id: u64) -> Result<Retention, StateError> {
+    match find_import(context, name)?.filter(|import| import.service.id == id) {
+        Some(import) if !is_reclaim_due(context, import.changed_time) => Ok(Retention::Since(import.changed_time)),
+        Some(import) => discard_import(context, name, import).map(|()| Retention::Ended),
+        None => Ok(Retention::Ended),
+    }
+}
+
+/// Treats the staged state as a deleted service, whose timers do nothing but free their space.
+fn discard_import(context: &mut BlockContext, name: &ServiceName, import: Import) -> Result<(), StateError> {
+    close_import(context, name, &import);
+    start_reclaiming(context, &import.service);
+    release_module(context, import.service.module_id)
+}
+
+fn close_import(context: &mut BlockContext, name: &ServiceName, import: &Import) {
+    context.tree.delete(&Table::Import.build_name_key(name));
+    context.add_group_bytes(-measure_records(&import.plan.formats));
+    context.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
+    for key in &import.timers {
+        context.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));
+    }
+}
+
+fn find_import(context: &BlockContext, name: &ServiceName) -> Result<Option<Import>, StateError> {
+    read_record(context.tree, &Table::Import.build_name_key(name))
+}
+
+fn require_import(context: &BlockContext, name: &ServiceName, checksum: &Digest) -> CommandResult<Import> {
+    find_import(context, name)?.filter(|import| import.plan.checksum == *checksum).ok_or_else(|| {
+        build_command_error(
+            RejectionReason::Conflict,
+            format!("the import into {name} was finished, cancelled or replaced"),
+        )
+    })
 }

@@ -13,11 +13,12 @@ use ssc_types::{
     codec,
 };
 
-use super::retention::{Retained, Retention};
+use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::{CommandResult, SUCCESS, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, MODULE_BYTE_FUEL};
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, read_required};
+use crate::reclaim::read_page;
 use crate::requests::build_rejection;
 use crate::task::InvocationKey;
 use crate::transaction::build_failure;
@@ -42,141 +43,151 @@ impl ModuleRecord {
     }
 }
 
-impl BlockContext<'_> {
-    /// Stores `wasm` unless the group has it, and keeps it for at least `reclaim_delay_ms`.
-    pub fn upload_module(&mut self, wasm: &[u8]) -> Result<CallOutcome, StateError> {
-        let digest = Digest::hash_parts(Domain::Module, &[wasm]);
-        let (id_key, bytes) = (Table::ModuleId.build_digest_key(&digest), wasm.len() as u64);
-        self.charge_fuel(bytes * DATA_BYTE_FUEL);
-        if let Some(id) = read_record(self.tree, &id_key)? {
-            return self.change_module(id, |_| {}).map(|()| SUCCESS);
-        }
-        self.charge_fuel(bytes * MODULE_BYTE_FUEL);
-        if let Err(error) = validate_module(wasm) {
-            return Ok(build_rejection(RejectionReason::InvalidModule, error.to_string()));
-        }
-        if let Err(message) = self.check_capacity(bytes as i64, false) {
-            return Ok(build_failure(FailureReason::StorageFull, false, message));
-        }
-        let counters = &mut self.state.counters;
-        counters.storage_bytes += bytes;
-        counters.last_module_id += 1;
-        let id = counters.last_module_id;
-        self.tree.put_new(&id_key, codec::encode(&id));
-        self.tree.put_new(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
-        let wasm = Bytes::copy_from_slice(wasm);
-        self.modules.preload_module(digest, wasm.clone());
-        self.tree.put_new(&Table::ModuleCode.build_key(&[id]), wasm);
-        self.write_changed_module(id, ModuleRecord { bytes, ..ModuleRecord::default() });
-        Ok(SUCCESS)
+/// Stores `wasm` unless the group has it, and keeps it for at least `reclaim_delay_ms`.
+pub fn upload_module(context: &mut BlockContext, wasm: &[u8]) -> Result<CallOutcome, StateError> {
+    let digest = Digest::hash_parts(Domain::Module, &[wasm]);
+    let (id_key, bytes) = (Table::ModuleId.build_digest_key(&digest), wasm.len() as u64);
+    context.charge_fuel(bytes * DATA_BYTE_FUEL);
+    if let Some(id) = read_record(context.tree, &id_key)? {
+        return change_module(context, id, |_| {}).map(|()| SUCCESS);
     }
-
-    /// Adds or removes the pin of `namespace`.
-    pub fn pin_module(
-        &mut self,
-        sender: &PublicKey,
-        module: &Digest,
-        namespace: &str,
-        is_pinned: bool,
-    ) -> Result<CallOutcome, StateError> {
-        if !self.registry.is_namespace_owner(namespace, sender) {
-            let message = format!("key {sender} does not own the namespace {namespace}");
-            return Ok(build_rejection(RejectionReason::NotAuthorized, message));
-        }
-        let Some(id) = read_record(self.tree, &Table::ModuleId.build_digest_key(module))? else {
-            return Ok(build_rejection(RejectionReason::NoSuchModule, self.describe_missing_module(module)));
-        };
-        self.change_module(id, |record| {
-            _ = if is_pinned { record.pins.insert(namespace.into()) } else { record.pins.remove(namespace) }
-        })?;
-        Ok(SUCCESS)
+    context.charge_fuel(bytes * MODULE_BYTE_FUEL);
+    if let Err(error) = validate_module(wasm) {
+        return Ok(build_rejection(RejectionReason::InvalidModule, error.to_string()));
     }
-
-    fn describe_missing_module(&self, module: &Digest) -> String {
-        format!("group {} has no module {module}; upload it first", self.group)
+    if let Err(message) = context.check_capacity(bytes as i64, false) {
+        return Ok(build_failure(FailureReason::StorageFull, false, message));
     }
+    let counters = &mut context.state.counters;
+    counters.storage_bytes += bytes;
+    counters.last_module_id += 1;
+    let id = counters.last_module_id;
+    context.tree.put_new(&id_key, codec::encode(&id));
+    context.tree.put_new(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
+    let wasm = Bytes::copy_from_slice(wasm);
+    context.modules.preload_module(digest, wasm.clone());
+    context.tree.put_new(&Table::ModuleCode.build_key(&[id]), wasm);
+    write_changed_module(context, id, ModuleRecord { bytes, ..ModuleRecord::default() });
+    Ok(SUCCESS)
+}
 
-    pub(super) fn require_module(&self, module: &Digest) -> CommandResult<u64> {
-        let id = read_record(self.tree, &Table::ModuleId.build_digest_key(module))?;
-        id.ok_or_else(|| build_command_error(RejectionReason::NoSuchModule, self.describe_missing_module(module)))
+/// Adds or removes the pin of `namespace`.
+pub fn pin_module(
+    context: &mut BlockContext,
+    sender: &PublicKey,
+    module: &Digest,
+    namespace: &str,
+    is_pinned: bool,
+) -> Result<CallOutcome, StateError> {
+    if !context.registry.is_namespace_owner(namespace, sender) {
+        let message = format!("key {sender} does not own the namespace {namespace}");
+        return Ok(build_rejection(RejectionReason::NotAuthorized, message));
     }
+    let Some(id) = read_record(context.tree, &Table::ModuleId.build_digest_key(module))? else {
+        return Ok(build_rejection(RejectionReason::NoSuchModule, describe_missing_module(context, module)));
+    };
+    change_module(context, id, |record| {
+        _ = if is_pinned { record.pins.insert(namespace.into()) } else { record.pins.remove(namespace) }
+    })?;
+    Ok(SUCCESS)
+}
 
-    pub fn read_module_digest(&self, id: u64) -> Result<Digest, StateError> {
-        let key = Table::ModuleDigest.build_key(&[id]);
-        decode_record(&key, &read_required(self.tree, &key)?)
+fn describe_missing_module(context: &BlockContext, module: &Digest) -> String {
+    format!("group {} has no module {module}; upload it first", context.group)
+}
+
+pub(super) fn require_module(context: &BlockContext, module: &Digest) -> CommandResult<u64> {
+    let id = read_record(context.tree, &Table::ModuleId.build_digest_key(module))?;
+    id.ok_or_else(|| build_command_error(RejectionReason::NoSuchModule, describe_missing_module(context, module)))
+}
+
+pub fn read_module_digest(context: &BlockContext, id: u64) -> Result<Digest, StateError> {
+    let key = Table::ModuleDigest.build_key(&[id]);
+    decode_record(&key, &read_required(context.tree, &key)?)
+}
+
+pub(super) fn read_module_record(context: &BlockContext, id: u64) -> Result<ModuleRecord, StateError> {
+    let key = Table::Module.build_key(&[id]);
+    decode_record(&key, &read_required(context.tree, &key)?)
+}
+
+pub(super) fn acquire_module(context: &mut BlockContext, id: u64) -> Result<(), StateError> {
+    change_module(context, id, |record| record.reference_count += 1)
+}
+
+pub fn release_module(context: &mut BlockContext, id: u64) -> Result<(), StateError> {
+    change_module(context, id, |record| record.reference_count -= 1)
+}
+
+pub(super) fn change_module(
+    context: &mut BlockContext,
+    id: u64,
+    change: impl FnOnce(&mut ModuleRecord),
+) -> Result<(), StateError> {
+    let mut record = read_module_record(context, id)?;
+    change(&mut record);
+    write_changed_module(context, id, record);
+    Ok(())
+}
+
+fn write_changed_module(context: &mut BlockContext, id: u64, mut record: ModuleRecord) {
+    (record.changed_time, record.cursor) = (context.state.clock.served_time, None);
+    if record.is_unused() && !std::mem::replace(&mut record.is_scheduled, true) {
+        schedule_reclaim(context, context.state.clock.served_time, &Retained::Module(id));
     }
+    context.tree.put(&Table::Module.build_key(&[id]), codec::encode(&record));
+}
 
-    pub(super) fn read_module_record(&self, id: u64) -> Result<ModuleRecord, StateError> {
-        let key = Table::Module.build_key(&[id]);
-        decode_record(&key, &read_required(self.tree, &key)?)
-    }
-
-    pub(super) fn acquire_module(&mut self, id: u64) -> Result<(), StateError> {
-        self.change_module(id, |record| record.reference_count += 1)
-    }
-
-    pub fn release_module(&mut self, id: u64) -> Result<(), StateError> {
-        self.change_module(id, |record| record.reference_count -= 1)
-    }
-
-    pub(super) fn change_module(&mut self, id: u64, change: impl FnOnce(&mut ModuleRecord)) -> Result<(), StateError> {
-        let mut record = self.read_module_record(id)?;
-        change(&mut record);
-        self.write_changed_module(id, record);
-        Ok(())
-    }
-
-    fn write_changed_module(&mut self, id: u64, mut record: ModuleRecord) {
-        (record.changed_time, record.cursor) = (self.state.clock.served_time, None);
-        if record.is_unused() && !std::mem::replace(&mut record.is_scheduled, true) {
-            self.schedule_reclaim(self.state.clock.served_time, &Retained::Module(id));
-        }
-        self.tree.put(&Table::Module.build_key(&[id]), codec::encode(&record));
-    }
-
-    /// Deletes module `id` if it has been unused for long enough and no invocation is suspended on it.
-    pub(super) fn reclaim_module(&mut self, id: u64, budget_bytes: &mut u64) -> Result<Retention, StateError> {
-        let mut record = self.read_module_record(id)?;
-        let retention = if !record.is_unused() {
-            record.is_scheduled = false;
-            Retention::Ended
-        } else if !self.is_reclaim_due(record.changed_time) {
-            Retention::Since(record.changed_time)
+/// Deletes module `id` if it has been unused for long enough and no invocation is suspended on it.
+pub(super) fn reclaim_module(
+    context: &mut BlockContext,
+    id: u64,
+    budget_bytes: &mut u64,
+) -> Result<Retention, StateError> {
+    let mut record = read_module_record(context, id)?;
+    let retention = if !record.is_unused() {
+        record.is_scheduled = false;
+        Retention::Ended
+    } else if !is_reclaim_due(context, record.changed_time) {
+        Retention::Since(record.changed_time)
+    } else {
+        let start = record.cursor.take().unwrap_or_else(|| Table::Invocation.build_key(&[]));
+        let page = read_page(context, &start, &Table::Invocation.get_end_key(), budget_bytes)?;
+        if is_any_suspended_on(context, &page.entries, id)? {
+            Retention::Since(context.state.clock.served_time)
+        } else if page.next_key.is_some() {
+            record.cursor = page.next_key;
+            Retention::Unfinished
         } else {
-            let start = record.cursor.take().unwrap_or_else(|| Table::Invocation.build_key(&[]));
-            let page = self.read_page(&start, &Table::Invocation.get_end_key(), budget_bytes)?;
-            if self.is_any_suspended_on(&page.entries, id)? {
-                Retention::Since(self.state.clock.served_time)
-            } else if page.next_key.is_some() {
-                record.cursor = page.next_key;
-                Retention::Unfinished
-            } else {
-                return self.delete_module(id, &record).map(|()| Retention::Ended);
-            }
-        };
-        self.tree.put(&Table::Module.build_key(&[id]), codec::encode(&record));
-        Ok(retention)
-    }
-
-    fn is_any_suspended_on(&mut self, invocations: &[(Key, u64)], module_id: u64) -> Result<bool, StateError> {
-        for (key, _) in invocations {
-            let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
-            let invocation = self.state.invocations.find_invocation(self.tree, key)?;
-            let suspension = invocation.and_then(|invocation| invocation.suspension.as_ref());
-            if suspension.is_some_and(|suspension| suspension.frame.module_id == module_id) {
-                return Ok(true);
-            }
+            return delete_module(context, id, &record).map(|()| Retention::Ended);
         }
-        Ok(false)
-    }
+    };
+    context.tree.put(&Table::Module.build_key(&[id]), codec::encode(&record));
+    Ok(retention)
+}
 
-    fn delete_module(&mut self, id: u64, record: &ModuleRecord) -> Result<(), StateError> {
-        let digest = self.read_module_digest(id)?;
-        self.tree.delete(&Table::ModuleId.build_digest_key(&digest));
-        for table in [Table::Module, Table::ModuleDigest, Table::ModuleCode, Table::ModuleSchema] {
-            self.tree.delete(&table.build_key(&[id]));
+fn is_any_suspended_on(
+    context: &mut BlockContext,
+    invocations: &[(Key, u64)],
+    module_id: u64,
+) -> Result<bool, StateError> {
+    for (key, _) in invocations {
+        let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
+        let invocation = context.state.invocations.find_invocation(context.tree, key)?;
+        let suspension = invocation.and_then(|invocation| invocation.suspension.as_ref());
+        if suspension.is_some_and(|suspension| suspension.frame.module_id == module_id) {
+            return Ok(true);
         }
-        self.state.counters.storage_bytes -= record.bytes;
-        Ok(())
     }
+    Ok(false)
+}
+
+fn delete_module(context: &mut BlockContext, id: u64, record: &ModuleRecord) -> Result<(), StateError> {
+    let digest = read_module_digest(context, id)?;
+    context.tree.delete(&Table::ModuleId.build_digest_key(&digest));
+    for table in [Table::Module, Table::ModuleDigest, Table::ModuleCode, Table::ModuleSchema] {
+        context.tree.delete(&table.build_key(&[id]));
+    }
+    context.state.counters.storage_bytes -= record.bytes;
+    Ok(())
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, CallOutcome, Digest, Domain, ServiceName, StateError, StateRead, StateWrite};
 
-use super::Metadata;
-use super::module_store::ModuleRecord;
+use super::access::read_metadata;
+use super::module_store::{ModuleRecord, acquire_module, change_module, read_module_record, upload_module};
+use super::{Metadata, index_controllers, write_metadata};
 use crate::context::BlockContext;
 use crate::keys::{Table, decode_record, read_key_number, read_record, scan_records};
 use crate::services::Service;
@@ -34,66 +35,68 @@ impl MovedRecords {
     }
 }
 
-impl BlockContext<'_> {
-    pub fn list_pinned_modules(&self) -> Result<Vec<u64>, StateError> {
-        let mut ids = Vec::new();
-        scan_records(self.tree, &Table::Module.build_key(&[]), &Table::Module.get_end_key(), |key, value| {
-            let record: ModuleRecord = decode_record(key, value)?;
-            ids.extend((!record.pins.is_empty()).then(|| read_key_number(key, 0)));
-            Ok(true)
-        })?;
-        Ok(ids)
-    }
+pub fn list_pinned_modules(context: &BlockContext) -> Result<Vec<u64>, StateError> {
+    let mut ids = Vec::new();
+    scan_records(context.tree, &Table::Module.build_key(&[]), &Table::Module.get_end_key(), |key, value| {
+        let record: ModuleRecord = decode_record(key, value)?;
+        ids.extend((!record.pins.is_empty()).then(|| read_key_number(key, 0)));
+        Ok(true)
+    })?;
+    Ok(ids)
+}
 
-    /// Returns the module `id`, unless it has been deleted.
-    pub fn read_moved_module(&self, id: u64) -> Result<Option<MovedModule>, StateError> {
-        let Some(wasm) = self.tree.get(&Table::ModuleCode.build_key(&[id]))? else { return Ok(None) };
-        let schema = self.tree.get(&Table::ModuleSchema.build_key(&[id]))?;
-        Ok(Some(MovedModule { wasm, schema, pins: self.read_module_record(id)?.pins }))
-    }
+/// Returns the module `id`, unless it has been deleted.
+pub fn read_moved_module(context: &BlockContext, id: u64) -> Result<Option<MovedModule>, StateError> {
+    let Some(wasm) = context.tree.get(&Table::ModuleCode.build_key(&[id]))? else { return Ok(None) };
+    let schema = context.tree.get(&Table::ModuleSchema.build_key(&[id]))?;
+    Ok(Some(MovedModule { wasm, schema, pins: read_module_record(context, id)?.pins }))
+}
 
-    /// Stores `module` and acquires a reference to it. Returns its ID, or why it does not fit.
-    pub fn store_moved_module(&mut self, module: MovedModule) -> Result<Result<u64, String>, StateError> {
-        let MovedModule { wasm, schema, pins } = module;
-        match self.upload_module(&wasm)? {
-            CallOutcome::Replied(_) => {}
-            CallOutcome::Rejected(rejection) => return Ok(Err(rejection.message)),
-            CallOutcome::Failed(failure) => return Ok(Err(failure.message)),
-        }
-        let id_key = Table::ModuleId.build_digest_key(&Digest::hash_parts(Domain::Module, &[&wasm]));
-        let id = read_record(self.tree, &id_key)?.expect("the upload has succeeded");
-        self.change_module(id, |record| record.pins.extend(pins))?;
-        self.acquire_module(id)?;
-        let schema_key = Table::ModuleSchema.build_key(&[id]);
-        if let (Some(schema), None) = (schema, self.tree.get(&schema_key)?) {
-            self.tree.put_new(&schema_key, schema);
-        }
-        Ok(Ok(id))
+/// Stores `module` and acquires a reference to it. Returns its ID, or why it does not fit.
+pub fn store_moved_module(context: &mut BlockContext, module: MovedModule) -> Result<Result<u64, String>, StateError> {
+    let MovedModule { wasm, schema, pins } = module;
+    match upload_module(context, &wasm)? {
+        CallOutcome::Replied(_) => {}
+        CallOutcome::Rejected(rejection) => return Ok(Err(rejection.message)),
+        CallOutcome::Failed(failure) => return Ok(Err(failure.message)),
     }
+    let id_key = Table::ModuleId.build_digest_key(&Digest::hash_parts(Domain::Module, &[&wasm]));
+    let id = read_record(context.tree, &id_key)?.expect("the upload has succeeded");
+    change_module(context, id, |record| record.pins.extend(pins))?;
+    acquire_module(context, id)?;
+    let schema_key = Table::ModuleSchema.build_key(&[id]);
+    if let (Some(schema), None) = (schema, context.tree.get(&schema_key)?) {
+        context.tree.put_new(&schema_key, schema);
+    }
+    Ok(Ok(id))
+}
 
-    pub fn read_moved_records(&self, name: &ServiceName, service: &Service) -> Result<MovedRecords, StateError> {
-        Ok(MovedRecords {
-            metadata: self.read_metadata(service)?,
-            error_counts: self.tree.get(&Table::ErrorCounts.build_key(&[service.id]))?,
-            is_paused: self.state.scheduler.is_paused(name),
-        })
-    }
+pub fn read_moved_records(
+    context: &BlockContext,
+    name: &ServiceName,
+    service: &Service,
+) -> Result<MovedRecords, StateError> {
+    Ok(MovedRecords {
+        metadata: read_metadata(context.tree, service.id)?,
+        error_counts: context.tree.get(&Table::ErrorCounts.build_key(&[service.id]))?,
+        is_paused: context.state.scheduler.is_paused(name),
+    })
+}
 
-    /// `module_ids` has the ID in this group for each module ID in `records`.
-    pub fn install_moved_records(
-        &mut self,
-        name: &ServiceName,
-        service: &Service,
-        mut records: MovedRecords,
-        module_ids: &BTreeMap<u64, u64>,
-    ) -> Result<(), StateError> {
-        records.metadata.previous_module_id = records.metadata.previous_module_id.map(|id| module_ids[&id]);
-        records.iter_module_ids(service).try_for_each(|id| self.acquire_module(id))?;
-        self.index_controllers(name, &records.metadata.controllers, true);
-        self.write_metadata(service, &records.metadata, 0);
-        if let Some(counts) = records.error_counts {
-            self.tree.put(&Table::ErrorCounts.build_key(&[service.id]), counts);
-        }
-        if records.is_paused { self.state.scheduler.pause_service(name, self.tree) } else { Ok(()) }
+/// `module_ids` has the ID in this group for each module ID in `records`.
+pub fn install_moved_records(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+    mut records: MovedRecords,
+    module_ids: &BTreeMap<u64, u64>,
+) -> Result<(), StateError> {
+    records.metadata.previous_module_id = records.metadata.previous_module_id.map(|id| module_ids[&id]);
+    records.iter_module_ids(service).try_for_each(|id| acquire_module(context, id))?;
+    index_controllers(context, name, &records.metadata.controllers, true);
+    write_metadata(context, service, &records.metadata, 0);
+    if let Some(counts) = records.error_counts {
+        context.tree.put(&Table::ErrorCounts.build_key(&[service.id]), counts);
     }
+    if records.is_paused { context.state.scheduler.pause_service(name, context.tree) } else { Ok(()) }
 }

@@ -5,6 +5,8 @@
 use serde::{Deserialize, Serialize};
 use ssc_types::{ServiceName, StateError, StateWrite, Timestamp, codec};
 
+use super::import::reclaim_import;
+use super::module_store::reclaim_module;
 use crate::context::BlockContext;
 use crate::keys::{Table, decode_record, read_key_number, scan_records};
 use crate::reclaim::STAGE_BUDGET_BYTES;
@@ -28,50 +30,48 @@ pub enum Retention {
     Unfinished,
 }
 
-impl BlockContext<'_> {
-    pub(super) fn is_reclaim_due(&self, changed_time: Timestamp) -> bool {
-        self.state.clock.served_time.get_ms_since(changed_time) >= self.limits.reclaim_delay_ms
-    }
+pub(super) fn is_reclaim_due(context: &BlockContext, changed_time: Timestamp) -> bool {
+    context.state.clock.served_time.get_ms_since(changed_time) >= context.limits.reclaim_delay_ms
+}
 
-    pub(super) fn schedule_reclaim(&mut self, changed_time: Timestamp, retained: &Retained) {
-        let counters = &mut self.state.counters;
-        let key = Table::Retention.build_key(&[changed_time.0, counters.allocate_sequence()]);
-        self.tree.put_new(&key, codec::encode(retained));
-        counters.first_retention_time = Some(counters.first_retention_time.unwrap_or(changed_time).min(changed_time));
-    }
+pub(super) fn schedule_reclaim(context: &mut BlockContext, changed_time: Timestamp, retained: &Retained) {
+    let counters = &mut context.state.counters;
+    let key = Table::Retention.build_key(&[changed_time.0, counters.allocate_sequence()]);
+    context.tree.put_new(&key, codec::encode(retained));
+    counters.first_retention_time = Some(counters.first_retention_time.unwrap_or(changed_time).min(changed_time));
+}
 
-    /// Examines the first entries that are due. It must precede the tasks of the block, whose suspensions are not stored.
-    pub fn reclaim_unused(&mut self) -> Result<(), StateError> {
-        let Some(first_time) = self.state.counters.first_retention_time.filter(|time| self.is_reclaim_due(*time))
-        else {
-            return Ok(());
+/// Examines the first entries that are due. It must precede the tasks of the block, whose suspensions are not stored.
+pub fn reclaim_unused(context: &mut BlockContext) -> Result<(), StateError> {
+    let Some(first_time) = context.state.counters.first_retention_time.filter(|time| is_reclaim_due(context, *time))
+    else {
+        return Ok(());
+    };
+    let mut entries = Vec::new();
+    let (start, end) = (Table::Retention.build_key(&[first_time.0]), Table::Retention.get_end_key());
+    scan_records(context.tree, &start, &end, |key, value| {
+        entries.push((key.to_vec(), decode_record(key, value)?));
+        Ok(entries.len() <= MAX_EXAMINED_COUNT)
+    })?;
+    context.state.counters.first_retention_time = None;
+    let mut budget_bytes = STAGE_BUDGET_BYTES;
+    for (index, (key, retained)) in entries.into_iter().enumerate() {
+        let time = Timestamp(read_key_number(&key, 0));
+        let retention = match &retained {
+            _ if index == MAX_EXAMINED_COUNT || !is_reclaim_due(context, time) => Retention::Unfinished,
+            Retained::Module(id) => reclaim_module(context, *id, &mut budget_bytes)?,
+            Retained::Import(name, id) => reclaim_import(context, name, *id)?,
         };
-        let mut entries = Vec::new();
-        let (start, end) = (Table::Retention.build_key(&[first_time.0]), Table::Retention.get_end_key());
-        scan_records(self.tree, &start, &end, |key, value| {
-            entries.push((key.to_vec(), decode_record(key, value)?));
-            Ok(entries.len() <= MAX_EXAMINED_COUNT)
-        })?;
-        self.state.counters.first_retention_time = None;
-        let mut budget_bytes = STAGE_BUDGET_BYTES;
-        for (index, (key, retained)) in entries.into_iter().enumerate() {
-            let time = Timestamp(read_key_number(&key, 0));
-            let retention = match &retained {
-                _ if index == MAX_EXAMINED_COUNT || !self.is_reclaim_due(time) => Retention::Unfinished,
-                Retained::Module(id) => self.reclaim_module(*id, &mut budget_bytes)?,
-                Retained::Import(name, id) => self.reclaim_import(name, *id)?,
-            };
-            match retention {
-                Retention::Ended => {}
-                Retention::Since(time) => self.schedule_reclaim(time, &retained),
-                Retention::Unfinished => {
-                    let first_time = &mut self.state.counters.first_retention_time;
-                    *first_time = Some(first_time.unwrap_or(time).min(time));
-                    break;
-                }
+        match retention {
+            Retention::Ended => {}
+            Retention::Since(time) => schedule_reclaim(context, time, &retained),
+            Retention::Unfinished => {
+                let first_time = &mut context.state.counters.first_retention_time;
+                *first_time = Some(first_time.unwrap_or(time).min(time));
+                break;
             }
-            self.tree.delete(&key);
         }
-        Ok(())
+        context.tree.delete(&key);
     }
+    Ok(())
 }

@@ -5,7 +5,7 @@
 //! few enough and no suspended invocation can write another one.
 
 mod compatibility;
-mod field_check;
+pub(super) mod field_check;
 mod values;
 
 use std::collections::BTreeSet;
@@ -117,120 +117,120 @@ fn parse_schema(outcome: CallOutcome) -> Result<ModuleSchema, String> {
     check_formats(&formats).map(|()| ModuleSchema { service_type, formats })
 }
 
-impl BlockContext<'_> {
-    pub(super) fn find_schema(&self, module_id: u64) -> Result<Option<ModuleSchema>, StateError> {
-        read_record(self.tree, &Table::ModuleSchema.build_key(&[module_id]))
-    }
+pub(super) fn find_schema(context: &BlockContext, module_id: u64) -> Result<Option<ModuleSchema>, StateError> {
+    read_record(context.tree, &Table::ModuleSchema.build_key(&[module_id]))
+}
 
-    /// Returns the schema of a module. Its first deployment in the group runs the query.
-    pub(super) fn load_schema(&mut self, name: &ServiceName, module_id: u64) -> CommandResult<ModuleSchema> {
-        if let Some(schema) = self.find_schema(module_id)? {
-            return Ok(schema);
-        }
-        let load_fuel = self.make_module_resident(module_id)?;
-        let method = SCHEMA_METHOD.parse().expect("it is a method name");
-        let call = MethodCall { service: name.clone(), method, argument: Bytes::from_static(&[0x80]) };
-        // No service has the ID 0, so the query sees no storage.
-        let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
-        let result = run_resident_query(self, &call, &caller, service, SCHEMA_QUERY_FUEL)?;
-        self.charge_fuel(load_fuel + result.fuel);
-        let schema = parse_schema(result.outcome).map_err(|cause| {
-            build_command_error(
-                RejectionReason::InvalidModule,
-                format!("the query {SCHEMA_METHOD} of the module failed: {cause}"),
-            )
-        })?;
-        self.tree.put_new(&Table::ModuleSchema.build_key(&[module_id]), codec::encode(&schema));
-        Ok(schema)
+/// Returns the schema of a module. Its first deployment in the group runs the query.
+pub(super) fn load_schema(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+) -> CommandResult<ModuleSchema> {
+    if let Some(schema) = find_schema(context, module_id)? {
+        return Ok(schema);
     }
+    let load_fuel = context.make_module_resident(module_id)?;
+    let method = SCHEMA_METHOD.parse().expect("it is a method name");
+    let call = MethodCall { service: name.clone(), method, argument: Bytes::from_static(&[0x80]) };
+    // No service has the ID 0, so the query sees no storage.
+    let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
+    let result = run_resident_query(context, &call, &caller, service, SCHEMA_QUERY_FUEL)?;
+    context.charge_fuel(load_fuel + result.fuel);
+    let schema = parse_schema(result.outcome).map_err(|cause| {
+        build_command_error(
+            RejectionReason::InvalidModule,
+            format!("the query {SCHEMA_METHOD} of the module failed: {cause}"),
+        )
+    })?;
+    context.tree.put_new(&Table::ModuleSchema.build_key(&[module_id]), codec::encode(&schema));
+    Ok(schema)
+}
 
-    /// Adds the `new_formats` of a module to the `history` of `service`, unless it could not read the data.
-    pub(super) fn add_formats(
-        &mut self,
-        name: &ServiceName,
-        service: &Service,
-        history: &mut Vec<FieldFormat>,
-        new_formats: Vec<FieldFormat>,
-        unchecked_fields: &[String],
-    ) -> CommandResult<()> {
-        let is_named = |format: &FieldFormat, field: &str| get_field_name(&format.prefix) == field;
-        if unchecked_fields.len() > MAX_UNCHECKED_FIELD_COUNT {
-            let message = format!("an upgrade may have at most {MAX_UNCHECKED_FIELD_COUNT} unchecked fields");
+/// Adds the `new_formats` of a module to the `history` of `service`, unless it could not read the data.
+pub(super) fn add_formats(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+    history: &mut Vec<FieldFormat>,
+    new_formats: Vec<FieldFormat>,
+    unchecked_fields: &[String],
+) -> CommandResult<()> {
+    let is_named = |format: &FieldFormat, field: &str| get_field_name(&format.prefix) == field;
+    if unchecked_fields.len() > MAX_UNCHECKED_FIELD_COUNT {
+        let message = format!("an upgrade may have at most {MAX_UNCHECKED_FIELD_COUNT} unchecked fields");
+        return Err(build_command_error(RejectionReason::InvalidRequest, message));
+    }
+    for field in unchecked_fields {
+        if !history.iter().chain(&new_formats).any(|format| is_named(format, field)) {
+            let field = field.as_bytes()[..field.len().min(MAX_NAME_BYTES)].escape_ascii();
+            let message = format!("service {name} has no storage field `{field}`");
             return Err(build_command_error(RejectionReason::InvalidRequest, message));
         }
-        for field in unchecked_fields {
-            if !history.iter().chain(&new_formats).any(|format| is_named(format, field)) {
-                let field = field.as_bytes()[..field.len().min(MAX_NAME_BYTES)].escape_ascii();
-                let message = format!("service {name} has no storage field `{field}`");
-                return Err(build_command_error(RejectionReason::InvalidRequest, message));
-            }
-        }
-        history.retain(|format| !unchecked_fields.iter().any(|field| is_named(format, field)));
-        let mut budget = Budget(CHECK_FUEL);
-        let result = new_formats.into_iter().try_for_each(|new| self.add_format(service, history, new, &mut budget));
-        self.charge_fuel(CHECK_FUEL - budget.0);
-        result?;
-        check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
     }
+    history.retain(|format| !unchecked_fields.iter().any(|field| is_named(format, field)));
+    let mut budget = Budget(CHECK_FUEL);
+    let result = new_formats.into_iter().try_for_each(|new| add_format(context, service, history, new, &mut budget));
+    context.charge_fuel(CHECK_FUEL - budget.0);
+    result?;
+    check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
+}
 
-    fn add_format(
-        &self,
-        service: &Service,
-        history: &mut Vec<FieldFormat>,
-        new: FieldFormat,
-        budget: &mut Budget,
-    ) -> CommandResult<()> {
-        budget.take_steps(history.len());
-        let older = history.iter().filter(|format| format.prefix == new.prefix && format.schema != new.schema);
-        let writers = Vec::from_iter(older.filter_map(decode_format));
-        if !writers.is_empty()
-            && let Some(reader) = decode_format(&new)
-            && let Some(mismatch) =
-                writers.iter().find_map(|writer| compatibility::find_mismatch(&reader, writer, budget))
-        {
-            let has_same_keys = writers.iter().all(|writer| writer.key_layout == reader.key_layout);
-            match self.examine_values(service, &new.prefix, &reader, has_same_keys, budget)? {
-                // Only the older formats describe the fields that the new one skips.
-                Ok(has_unknown_field) => history.retain(|format| has_unknown_field || format.prefix != new.prefix),
-                Err(evidence) => {
-                    let field = get_field_name(&new.prefix);
-                    let message =
-                        format!("the module cannot read the storage field `{field}`: {mismatch}, and {evidence}");
-                    return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
-                }
+fn add_format(
+    context: &BlockContext,
+    service: &Service,
+    history: &mut Vec<FieldFormat>,
+    new: FieldFormat,
+    budget: &mut Budget,
+) -> CommandResult<()> {
+    budget.take_steps(history.len());
+    let older = history.iter().filter(|format| format.prefix == new.prefix && format.schema != new.schema);
+    let writers = Vec::from_iter(older.filter_map(decode_format));
+    if !writers.is_empty()
+        && let Some(reader) = decode_format(&new)
+        && let Some(mismatch) = writers.iter().find_map(|writer| compatibility::find_mismatch(&reader, writer, budget))
+    {
+        let has_same_keys = writers.iter().all(|writer| writer.key_layout == reader.key_layout);
+        match examine_values(context, service, &new.prefix, &reader, has_same_keys, budget)? {
+            // Only the older formats describe the fields that the new one skips.
+            Ok(has_unknown_field) => history.retain(|format| has_unknown_field || format.prefix != new.prefix),
+            Err(evidence) => {
+                let field = get_field_name(&new.prefix);
+                let message = format!("the module cannot read the storage field `{field}`: {mismatch}, and {evidence}");
+                return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
             }
         }
-        if !history.contains(&new) {
-            history.push(new);
-        }
-        Ok(())
     }
+    if !history.contains(&new) {
+        history.push(new);
+    }
+    Ok(())
+}
 
-    /// Returns whether a value under `prefix` has a field that `reader` skips, or why `reader` may fail on a value.
-    fn examine_values(
-        &self,
-        service: &Service,
-        prefix: &str,
-        reader: &FieldSchema,
-        has_same_keys: bool,
-        budget: &mut Budget,
-    ) -> Result<Result<bool, &'static str>, StateError> {
-        let (start, end) = build_field_range(service, prefix);
-        let mut result = Ok(false);
-        scan_records(self.tree, &start, &end, |key, value| {
-            budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
-            if !has_same_keys {
-                result = Err("the field is not empty");
-            } else if reader.key_layout != LOG_KEY_LAYOUT || key.len() > start.len() {
-                result = match values::check_value(&reader.nodes, value, budget) {
-                    Some(has_unknown_field) => result.map(|had_unknown_field| had_unknown_field | has_unknown_field),
-                    None if budget.0 == 0 => Err("the field is too large to examine each value"),
-                    None => Err("a stored value does not decode"),
-                };
-            }
-            Ok(result.is_ok())
-        })?;
-        let may_write_later = result.is_ok() && self.state.invocations.get_suspended_bytes(service.id) > 0;
-        Ok(if may_write_later { Err("a suspended invocation may still write such a value") } else { result })
-    }
+/// Returns whether a value under `prefix` has a field that `reader` skips, or why `reader` may fail on a value.
+fn examine_values(
+    context: &BlockContext,
+    service: &Service,
+    prefix: &str,
+    reader: &FieldSchema,
+    has_same_keys: bool,
+    budget: &mut Budget,
+) -> Result<Result<bool, &'static str>, StateError> {
+    let (start, end) = build_field_range(service, prefix);
+    let mut result = Ok(false);
+    scan_records(context.tree, &start, &end, |key, value| {
+        budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
+        if !has_same_keys {
+            result = Err("the field is not empty");
+        } else if reader.key_layout != LOG_KEY_LAYOUT || key.len() > start.len() {
+            result = match values::check_value(&reader.nodes, value, budget) {
+                Some(has_unknown_field) => result.map(|had_unknown_field| had_unknown_field | has_unknown_field),
+                None if budget.0 == 0 => Err("the field is too large to examine each value"),
+                None => Err("a stored value does not decode"),
+            };
+        }
+        Ok(result.is_ok())
+    })?;
+    let may_write_later = result.is_ok() && context.state.invocations.get_suspended_bytes(service.id) > 0;
+    Ok(if may_write_later { Err("a suspended invocation may still write such a value") } else { result })
 }

@@ -12,31 +12,29 @@ use crate::services::Service;
 /// The number of services in a [`SlotUsagePage`].
 const PAGE_SERVICE_COUNT: u64 = 1024;
 
-impl BlockContext<'_> {
-    pub(super) fn measure_slots(
-        &mut self,
-        sender: &PublicKey,
-        start: Option<&ServiceName>,
-    ) -> CommandResult<SlotUsagePage> {
-        if !self.registry.operators.keys.contains(sender) {
-            return Err(build_command_error(RejectionReason::NotAuthorized, format!("key {sender} is no operator")));
-        }
-        let start_key = join_key(&Table::Service.build_key(&[]), start.map_or("", ServiceName::as_str).as_bytes());
-        let (mut page, mut service_count) = (SlotUsagePage::default(), 0);
-        scan_records(self.tree, &start_key, &Table::Service.get_end_key(), |key, value| {
-            let name = parse_service_key(key)?;
-            if service_count == PAGE_SERVICE_COUNT {
-                page.next = Some(name);
-                return Ok(false);
-            }
-            let (service, usage) =
-                (decode_record::<Service>(key, value)?, page.slots.entry(name.compute_slot()).or_default());
-            usage.service_count += 1;
-            usage.bytes += service.storage_bytes + service.events.usage.get_bytes();
-            service_count += 1;
-            Ok(true)
-        })?;
-        self.output.statistics.query_fuel_used += service_count * STATE_ENTRY_FUEL;
-        Ok(page)
+pub(super) fn measure_slots(
+    context: &mut BlockContext,
+    sender: &PublicKey,
+    start: Option<&ServiceName>,
+) -> CommandResult<SlotUsagePage> {
+    if !context.registry.operators.keys.contains(sender) {
+        return Err(build_command_error(RejectionReason::NotAuthorized, format!("key {sender} is no operator")));
     }
+    let start_key = join_key(&Table::Service.build_key(&[]), start.map_or("", ServiceName::as_str).as_bytes());
+    let (mut page, mut service_count) = (SlotUsagePage::default(), 0);
+    scan_records(context.tree, &start_key, &Table::Service.get_end_key(), |key, value| {
+        let name = parse_service_key(key)?;
+        if service_count == PAGE_SERVICE_COUNT {
+            page.next = Some(name);
+            return Ok(false);
+        }
+        let (service, usage) =
+            (decode_record::<Service>(key, value)?, page.slots.entry(name.compute_slot()).or_default());
+        usage.service_count += 1;
+        usage.bytes += service.storage_bytes + service.events.usage.get_bytes();
+        service_count += 1;
+        Ok(true)
+    })?;
+    context.output.statistics.query_fuel_used += service_count * STATE_ENTRY_FUEL;
+    Ok(page)
 }

@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, StateError, StateRead, Timestamp};
 
 use super::messages::SourceMessage;
-use super::source::{Member, OutgoingMove, Stage, parse_service_key};
+use super::source::{
+    Member, OutgoingMove, Stage, parse_service_key, send_to_destination, store_move, take_moves, write_members,
+};
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
 use crate::keys::{
     Key, Table, build_storage_end, build_storage_prefix, join_key, parse_storage_owner, read_key_number,
 };
+use crate::management::read_moved_module;
 use crate::storage::compute_entry_bytes;
 
 /// No page is sent while this much of all moves to its destination has no receipt. Calls share that stream.
@@ -52,7 +55,7 @@ impl CopiedTable {
     fn build_end(self, service_id: u64) -> Key {
         match self {
             Self::Storage => build_storage_end(service_id),
-            Self::Idempotency => BlockContext::build_exported_key_range(service_id).1,
+            Self::Idempotency => crate::idempotency::KeyStore::build_exported_key_range(service_id).1,
             Self::Event | Self::Log => self.build_prefix(service_id + 1),
         }
     }
@@ -77,140 +80,143 @@ pub struct CopiedEntry {
     pub lifetime_ms: Option<u64>,
 }
 
-impl BlockContext<'_> {
-    /// Sends the next module or page if the window and the rate allow it. Returns whether the copy is complete.
-    pub(super) fn copy_page(&mut self, outgoing: &mut OutgoingMove) -> Result<bool, StateError> {
-        let is_complete = |outgoing: &OutgoingMove| {
-            outgoing.batch.unsent_modules.is_empty() && outgoing.batch.copied_count == outgoing.batch.members.len()
+/// Sends the next module or page if the window and the rate allow it. Returns whether the copy is complete.
+pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Result<bool, StateError> {
+    let is_complete = |outgoing: &OutgoingMove| {
+        outgoing.batch.unsent_modules.is_empty() && outgoing.batch.copied_count == outgoing.batch.members.len()
+    };
+    let (time, rate) = (context.state.clock.timer_time, outgoing.max_bytes_per_second);
+    let moves = context.state.moves.outgoing.values().chain([&*outgoing]);
+    let sharing_moves = moves.filter(|other| other.status.destination == outgoing.status.destination);
+    let unconfirmed_bytes: u64 = sharing_moves.map(|other| other.batch.get_unconfirmed_bytes()).sum();
+    if is_complete(outgoing) || unconfirmed_bytes >= WINDOW_BYTES {
+        return Ok(is_complete(outgoing));
+    }
+    let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
+    let rate_time = outgoing.batch.rate_time.max(Timestamp(time.0.saturating_sub(MAX_BURST_MS)));
+    if time >= rate_time.add_ms(interval_ms) {
+        let used_bytes = match outgoing.batch.unsent_modules.pop_first() {
+            Some(module_id) => send_module(context, outgoing, module_id)?,
+            None => send_page(context, outgoing, MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000))?,
         };
-        let (time, rate) = (self.state.clock.timer_time, outgoing.max_bytes_per_second);
-        let moves = self.state.moves.outgoing.values().chain([&*outgoing]);
-        let sharing_moves = moves.filter(|other| other.status.destination == outgoing.status.destination);
-        let unconfirmed_bytes: u64 = sharing_moves.map(|other| other.batch.get_unconfirmed_bytes()).sum();
-        if is_complete(outgoing) || unconfirmed_bytes >= WINDOW_BYTES {
-            return Ok(is_complete(outgoing));
-        }
-        let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
-        let rate_time = outgoing.batch.rate_time.max(Timestamp(time.0.saturating_sub(MAX_BURST_MS)));
-        if time >= rate_time.add_ms(interval_ms) {
-            let used_bytes = match outgoing.batch.unsent_modules.pop_first() {
-                Some(module_id) => self.send_module(outgoing, module_id)?,
-                None => self.send_page(outgoing, MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000))?,
-            };
-            self.charge_fuel(2 * used_bytes * DATA_BYTE_FUEL);
-            outgoing.batch.rate_time = rate_time.add_ms((used_bytes * 1000).div_ceil(rate));
-        }
-        if !is_complete(outgoing) {
-            outgoing.next_work_time = outgoing.batch.rate_time.add_ms(interval_ms);
-        }
-        Ok(is_complete(outgoing))
+        context.charge_fuel(2 * used_bytes * DATA_BYTE_FUEL);
+        outgoing.batch.rate_time = rate_time.add_ms((used_bytes * 1000).div_ceil(rate));
     }
-
-    fn send_module(&mut self, outgoing: &mut OutgoingMove, module_id: u64) -> Result<u64, StateError> {
-        let Some(module) = self.read_moved_module(module_id)? else { return Ok(0) };
-        let start_bytes = outgoing.batch.sent_bytes;
-        self.send_to_destination(outgoing, SourceMessage::Module(module_id, module));
-        outgoing.batch.sent_modules.insert(module_id);
-        outgoing.batch.required_bytes = None;
-        Ok(outgoing.batch.sent_bytes - start_bytes)
+    if !is_complete(outgoing) {
+        outgoing.next_work_time = outgoing.batch.rate_time.add_ms(interval_ms);
     }
+    Ok(is_complete(outgoing))
+}
 
-    /// Sends the entries from the cursor on until they count `max_bytes`, and returns what they count.
-    fn send_page(&mut self, outgoing: &mut OutgoingMove, max_bytes: u64) -> Result<u64, StateError> {
-        let (batch, mut entries, mut used_bytes) = (&mut outgoing.batch, Vec::new(), 0);
-        'members: while let Some(&Member { id, .. }) = batch.members.get(batch.copied_count) {
-            let cursor = std::mem::take(&mut batch.cursor);
-            for table in CopiedTable::ALL {
-                let start = table.build_prefix(id).max(cursor.clone());
-                self.tree.scan_with_expiries(&start, &table.build_end(id), |key, value, expiry| {
-                    if used_bytes >= max_bytes {
-                        batch.cursor = Key::from_slice(key);
-                        return ControlFlow::Break(());
-                    }
-                    outgoing.status.copied_bytes += compute_entry_bytes(key, value);
-                    used_bytes += compute_entry_bytes(key, value) + ENTRY_OVERHEAD_BYTES;
-                    entries.push(self.build_copied_entry(key, Some(Bytes::copy_from_slice(value)), expiry));
-                    ControlFlow::Continue(())
-                })?;
-                if !batch.cursor.is_empty() {
-                    break 'members;
+fn send_module(context: &mut BlockContext, outgoing: &mut OutgoingMove, module_id: u64) -> Result<u64, StateError> {
+    let Some(module) = read_moved_module(context, module_id)? else { return Ok(0) };
+    let start_bytes = outgoing.batch.sent_bytes;
+    send_to_destination(context, outgoing, SourceMessage::Module(module_id, module));
+    outgoing.batch.sent_modules.insert(module_id);
+    outgoing.batch.required_bytes = None;
+    Ok(outgoing.batch.sent_bytes - start_bytes)
+}
+
+/// Sends the entries from the cursor on until they count `max_bytes`, and returns what they count.
+fn send_page(context: &mut BlockContext, outgoing: &mut OutgoingMove, max_bytes: u64) -> Result<u64, StateError> {
+    let (batch, mut entries, mut used_bytes) = (&mut outgoing.batch, Vec::new(), 0);
+    'members: while let Some(&Member { id, .. }) = batch.members.get(batch.copied_count) {
+        let cursor = std::mem::take(&mut batch.cursor);
+        for table in CopiedTable::ALL {
+            let start = table.build_prefix(id).max(cursor.clone());
+            context.tree.scan_with_expiries(&start, &table.build_end(id), |key, value, expiry| {
+                if used_bytes >= max_bytes {
+                    batch.cursor = Key::from_slice(key);
+                    return ControlFlow::Break(());
                 }
+                outgoing.status.copied_bytes += compute_entry_bytes(key, value);
+                used_bytes += compute_entry_bytes(key, value) + ENTRY_OVERHEAD_BYTES;
+                entries.push(build_copied_entry(context, key, Some(Bytes::copy_from_slice(value)), expiry));
+                ControlFlow::Continue(())
+            })?;
+            if !batch.cursor.is_empty() {
+                break 'members;
             }
-            batch.copied_count += 1;
         }
-        self.send_to_destination(outgoing, SourceMessage::Entries(entries));
-        Ok(used_bytes)
+        batch.copied_count += 1;
     }
+    send_to_destination(context, outgoing, SourceMessage::Entries(entries));
+    Ok(used_bytes)
+}
 
-    fn build_copied_entry(&self, key: &[u8], value: Option<Bytes>, expiry: Option<Timestamp>) -> CopiedEntry {
-        let (table, service_id) = CopiedTable::parse_key(key).expect("the key is in a copied table");
-        CopiedEntry {
-            service_id,
-            table,
-            suffix: Bytes::copy_from_slice(&key[table.build_prefix(service_id).len()..]),
-            // Only the key of a running update has no expiry. It moves with its invocation.
-            value: value.filter(|_| table != CopiedTable::Idempotency || expiry.is_some()),
-            lifetime_ms: expiry.map(|expiry| expiry.get_ms_since(self.state.clock.served_time)),
-        }
+fn build_copied_entry(
+    context: &BlockContext,
+    key: &[u8],
+    value: Option<Bytes>,
+    expiry: Option<Timestamp>,
+) -> CopiedEntry {
+    let (table, service_id) = CopiedTable::parse_key(key).expect("the key is in a copied table");
+    CopiedEntry {
+        service_id,
+        table,
+        suffix: Bytes::copy_from_slice(&key[table.build_prefix(service_id).len()..]),
+        // Only the key of a running update has no expiry. It moves with its invocation.
+        value: value.filter(|_| table != CopiedTable::Idempotency || expiry.is_some()),
+        lifetime_ms: expiry.map(|expiry| expiry.get_ms_since(context.state.clock.served_time)),
     }
+}
 
-    fn read_copied_entry(&self, key: &[u8]) -> Result<CopiedEntry, StateError> {
-        if key[0] == Table::Storage as u8 {
-            return Ok(self.build_copied_entry(key, self.tree.get(key)?, None));
-        }
-        let mut entry = (None, None);
-        self.tree.scan_with_expiries(key, &join_key(key, &[0]), |_, value, expiry| {
-            entry = (Some(Bytes::copy_from_slice(value)), expiry);
-            ControlFlow::Break(())
-        })?;
-        Ok(self.build_copied_entry(key, entry.0, entry.1))
+fn read_copied_entry(context: &BlockContext, key: &[u8]) -> Result<CopiedEntry, StateError> {
+    if key[0] == Table::Storage as u8 {
+        return Ok(build_copied_entry(context, key, context.tree.get(key)?, None));
     }
+    let mut entry = (None, None);
+    context.tree.scan_with_expiries(key, &join_key(key, &[0]), |_, value, expiry| {
+        entry = (Some(Bytes::copy_from_slice(value)), expiry);
+        ControlFlow::Break(())
+    })?;
+    Ok(build_copied_entry(context, key, entry.0, entry.1))
+}
 
-    /// Sends the copied entries that this block has changed, and adds the services that it has created to their batches.
-    /// It must follow all writes to the state of services, and changes no counter.
-    pub fn mirror_writes(&mut self) -> Result<(), StateError> {
-        let mut moves = self.take_moves(|outgoing| outgoing.batch.stage != Stage::HandedOff);
-        if moves.is_empty() {
-            return Ok(());
-        }
-        let mut member_indices = HashMap::default();
-        for (move_index, outgoing) in moves.iter().enumerate() {
-            let members = outgoing.batch.members.iter().enumerate();
-            member_indices.extend(members.map(|(member_index, member)| (member.id, (move_index, member_index))));
-        }
-        let (mut service_keys, mut changed_keys) = (BTreeSet::new(), vec![BTreeSet::new(); moves.len()]);
-        self.tree.visit_written_keys(|key| {
-            if key[0] == Table::Service as u8 {
-                service_keys.insert(Key::from_slice(key));
-            } else if let Some((table, id)) = CopiedTable::parse_key(key)
-                && let Some(&(move_index, member_index)) = member_indices.get(&id)
-                && let batch = &moves[move_index].batch
-                && (member_index, key) < (batch.copied_count, &batch.cursor[..])
-                && key < &table.build_end(id)[..]
-            {
-                changed_keys[move_index].insert(Key::from_slice(key));
-            }
-        });
-        for key in service_keys {
-            let name = parse_service_key(&key)?;
-            let hash = name.compute_hash();
-            if let Some(outgoing) = moves.iter_mut().find(|outgoing| outgoing.batch.names.contains_hash(hash))
-                && let Some(service) = self.state.services.find_service(self.tree, &name)?
-                && !member_indices.contains_key(&service.id)
-            {
-                outgoing.batch.members.push(Member { id: service.id, name });
-            }
-        }
-        for (mut outgoing, keys) in moves.into_iter().zip(changed_keys) {
-            if outgoing.batch.members.last().is_some_and(|member| !member_indices.contains_key(&member.id)) {
-                self.write_members(&outgoing);
-            }
-            if !keys.is_empty() {
-                let entries = keys.iter().map(|key| self.read_copied_entry(key)).collect::<Result<_, _>>()?;
-                self.send_to_destination(&mut outgoing, SourceMessage::Entries(entries));
-            }
-            self.store_move(outgoing);
-        }
-        Ok(())
+/// Sends the copied entries that this block has changed, and adds the services that it has created to their batches.
+/// It must follow all writes to the state of services, and changes no counter.
+pub fn mirror_writes(context: &mut BlockContext) -> Result<(), StateError> {
+    let mut moves = take_moves(context, |outgoing| outgoing.batch.stage != Stage::HandedOff);
+    if moves.is_empty() {
+        return Ok(());
     }
+    let mut member_indices = HashMap::default();
+    for (move_index, outgoing) in moves.iter().enumerate() {
+        let members = outgoing.batch.members.iter().enumerate();
+        member_indices.extend(members.map(|(member_index, member)| (member.id, (move_index, member_index))));
+    }
+    let (mut service_keys, mut changed_keys) = (BTreeSet::new(), vec![BTreeSet::new(); moves.len()]);
+    context.tree.visit_written_keys(|key| {
+        if key[0] == Table::Service as u8 {
+            service_keys.insert(Key::from_slice(key));
+        } else if let Some((table, id)) = CopiedTable::parse_key(key)
+            && let Some(&(move_index, member_index)) = member_indices.get(&id)
+            && let batch = &moves[move_index].batch
+            && (member_index, key) < (batch.copied_count, &batch.cursor[..])
+            && key < &table.build_end(id)[..]
+        {
+            changed_keys[move_index].insert(Key::from_slice(key));
+        }
+    });
+    for key in service_keys {
+        let name = parse_service_key(&key)?;
+        let hash = name.compute_hash();
+        if let Some(outgoing) = moves.iter_mut().find(|outgoing| outgoing.batch.names.contains_hash(hash))
+            && let Some(service) = context.state.services.find_service(context.tree, &name)?
+            && !member_indices.contains_key(&service.id)
+        {
+            outgoing.batch.members.push(Member { id: service.id, name });
+        }
+    }
+    for (mut outgoing, keys) in moves.into_iter().zip(changed_keys) {
+        if outgoing.batch.members.last().is_some_and(|member| !member_indices.contains_key(&member.id)) {
+            write_members(context, &outgoing);
+        }
+        if !keys.is_empty() {
+            let entries = keys.iter().map(|key| read_copied_entry(context, key)).collect::<Result<_, _>>()?;
+            send_to_destination(context, &mut outgoing, SourceMessage::Entries(entries));
+        }
+        store_move(context, outgoing);
+    }
+    Ok(())
 }

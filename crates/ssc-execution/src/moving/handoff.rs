@@ -9,15 +9,16 @@ use ssc_types::{
 };
 
 use super::messages::SourceMessage;
-use super::relays::{RelayTarget, build_moved_caller_key};
-use super::source::{OutgoingMove, Stage, StepResult};
+use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
+use super::routes::{dispatch_call, set_routes};
+use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_destination};
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
-use crate::idempotency::{MovedKeyTotals, RunningKey};
+use crate::idempotency::{MovedKeyTotals, RunningKey, open_key_store};
 use crate::invocation::{Invocation, SlotState};
 use crate::invocation_table::{build_blob_key, read_invocation};
 use crate::keys::{Table, read_key_number, scan_records};
-use crate::management::MovedRecords;
+use crate::management::{MovedRecords, read_moved_records, remove_service};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
@@ -58,182 +59,187 @@ impl MovedService {
     }
 }
 
-impl BlockContext<'_> {
-    /// Hands the batch off, unless the destination still needs a module for it.
-    pub(super) fn hand_off_batch(&mut self, outgoing: &mut OutgoingMove) -> StepResult {
-        let (destination, names) = (outgoing.status.destination, outgoing.batch.names.clone());
-        let scheduler = &self.state.scheduler;
-        let queues = scheduler.iter_services().filter(|name| names.contains_hash(name.compute_hash()));
-        let queues = BTreeSet::from_iter(queues.cloned());
-        let mut bytes = queues.iter().map(|name| scheduler.get_call_bytes(name)).sum();
-        let mut services = Vec::new();
-        for (name, service) in self.list_live_members(&outgoing.batch)? {
-            if self.has_unassigned_keys(&name, service.id)? {
-                return Ok(Err(
-                    "a service has idempotency keys from before the migration; wait until they expire".into()
-                ));
+/// Hands the batch off, unless the destination still needs a module for it.
+pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
+    let (destination, names) = (outgoing.status.destination, outgoing.batch.names.clone());
+    let scheduler = &context.state.scheduler;
+    let queues = scheduler.iter_services().filter(|name| names.contains_hash(name.compute_hash()));
+    let queues = BTreeSet::from_iter(queues.cloned());
+    let mut bytes = queues.iter().map(|name| scheduler.get_call_bytes(name)).sum();
+    let mut services = Vec::new();
+    for (name, service) in list_live_members(context, &outgoing.batch)? {
+        if open_key_store(context).has_unassigned_keys(&name, service.id)? {
+            return Ok(Err("a service has idempotency keys from before the migration; wait until they expire".into()));
+        }
+        services.push(read_moved_service(context, name, service, &mut bytes)?);
+    }
+    if bytes > MAX_HANDOFF_BYTES {
+        return Ok(Err(format!(
+            "timers, suspended invocations and queued calls exceed {MAX_HANDOFF_BYTES} bytes; let some finish"
+        )));
+    }
+    let module_ids = BTreeSet::from_iter(services.iter().flat_map(MovedService::iter_module_ids));
+    outgoing.batch.unsent_modules = &module_ids - &outgoing.batch.sent_modules;
+    if !outgoing.batch.unsent_modules.is_empty() {
+        outgoing.next_work_time = context.state.clock.timer_time;
+        return Ok(Ok(()));
+    }
+
+    services.iter_mut().try_for_each(|moved| detach_service(context, moved, destination))?;
+    outgoing.names.take_intersection(&names);
+    outgoing.status.service_count += services.len() as u64;
+    (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
+    let counters = &mut context.state.counters;
+    let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
+    send_to_destination(context, outgoing, SourceMessage::Handoff { services, last_service_id, last_sequence });
+    set_routes(context, &names, destination);
+    queues.into_iter().try_for_each(|name| forward_queue(context, name))?;
+    for (peer, _) in context.registry.iter_groups() {
+        context.state.moves.redirects.entry(peer).or_default().extend(names.get_ranges());
+    }
+    Ok(Ok(()))
+}
+
+/// Adds the size of what it reads to `bytes`. The result is incomplete if that exceeds [`MAX_HANDOFF_BYTES`].
+fn read_moved_service(
+    context: &mut BlockContext,
+    name: ServiceName,
+    service: Service,
+    bytes: &mut u64,
+) -> Result<MovedService, StateError> {
+    let mut timers = Vec::new();
+    for (key, value) in read_counted_entries(context, Table::MethodTimer, service.id, bytes)? {
+        let due_time = ssc_types::Timestamp(read_key_number(&key, 1));
+        timers.push((TimerKey { due_time, sequence: read_key_number(&key, 2) }, value));
+    }
+    let mut invocations = Vec::new();
+    for (key, base) in read_counted_entries(context, Table::Invocation, service.id, bytes)? {
+        let id = read_key_number(&key, 1);
+        let invocation =
+            read_invocation(context.tree, InvocationKey { service_id: service.id, invocation_id: id }, &base)?;
+        *bytes += u64::from(invocation.slots.live_count) * ITEM_OVERHEAD_BYTES;
+        let blobs = read_counted_entries(context, Table::Blob, id, bytes)?;
+        let blobs = blobs.into_iter().map(|(key, blob)| (read_key_number(&key, 1) as Handle, blob)).collect();
+        invocations.push(MovedInvocation { id, invocation, blobs, idempotency_key: None, requests: Vec::new() });
+    }
+    let (records, key_totals) =
+        (read_moved_records(context, &name, &service)?, open_key_store(context).read_key_totals(service.id)?);
+    Ok(MovedService { name, service, records, key_totals, timers, invocations })
+}
+
+fn read_counted_entries(
+    context: &BlockContext,
+    table: Table,
+    id: u64,
+    bytes: &mut u64,
+) -> Result<Vec<(crate::keys::Key, Bytes)>, StateError> {
+    let mut entries = Vec::new();
+    scan_records(context.tree, &table.build_key(&[id]), &table.build_key(&[id + 1]), |key, value| {
+        *bytes += value.len() as u64 + ITEM_OVERHEAD_BYTES;
+        entries.extend((*bytes <= MAX_HANDOFF_BYTES).then(|| (key.into(), Bytes::copy_from_slice(value))));
+        Ok(*bytes <= MAX_HANDOFF_BYTES)
+    })?;
+    Ok(entries)
+}
+
+/// Removes the service from this group, leaves relays for it, and makes `moved` independent of this group's clock.
+fn detach_service(
+    context: &mut BlockContext,
+    moved: &mut MovedService,
+    destination: GroupId,
+) -> Result<(), StateError> {
+    let service_id = moved.service.id;
+    context.charge_fuel(DEPLOYMENT_FUEL + moved.timers.len() as u64 * STATE_ENTRY_FUEL);
+    for (key, value) in &mut moved.timers {
+        let method_key = key.build_method_key(service_id);
+        let timer = MethodTimer::decode(&method_key, value)?;
+        let name_key = timer.build_name_record(service_id, *key).map(|(key, _)| key);
+        let due_key = context.tree.get(&key.build_key())?.map(|_| key.build_key());
+        [method_key].into_iter().chain(name_key).chain(due_key).for_each(|key| context.tree.delete(&key));
+        context.state.counters.storage_bytes -= timer.measure_size();
+        context.state.counters.timer_count -= 1;
+        key.due_time = context.state.clock.convert_to_block_time(key.due_time);
+    }
+    for invocation in &mut moved.invocations {
+        context.charge_fuel(SUSPENSION_FUEL);
+        detach_slots(context, InvocationKey { service_id, invocation_id: invocation.id }, invocation, destination)?;
+        detach_origin(context, invocation, destination)?;
+    }
+    remove_service(context, &moved.name, &moved.service)
+}
+
+fn detach_slots(
+    context: &mut BlockContext,
+    key: InvocationKey,
+    moved: &mut MovedInvocation,
+    destination: GroupId,
+) -> Result<(), StateError> {
+    context.state.invocations.remove_invocation(context.tree, key)?;
+    let slots = &mut moved.invocation.slots;
+    context.settle_slots(key, &mut slots.clone(), slots.last_handle, true);
+    moved.blobs.iter().for_each(|(handle, _)| context.tree.delete(&build_blob_key(key, *handle)));
+    let (clock, generation) = (context.state.clock, context.state.streams.get_generation(destination));
+    for slot in &mut slots.entries {
+        match &mut slot.state {
+            SlotState::Call { callee, bytes } => {
+                context.state.credits.release_credit(*callee, key.service_id, *bytes);
+                let (invocation, handle) = (build_moved_caller_key(key.invocation_id), slot.handle);
+                let origin = CallOrigin { group: destination, invocation, handle, is_one_way: false, generation };
+                write_relay(context, callee.group, key, handle, &RelayTarget::Origin(Origin::Call(origin)));
             }
-            services.push(self.read_moved_service(name, service, &mut bytes)?);
+            SlotState::Sleep(timer) => timer.due_time = clock.convert_to_block_time(timer.due_time),
+            SlotState::CreditWait(wait) => wait.deadline = clock.convert_to_block_time(wait.deadline),
+            _ => {}
         }
-        if bytes > MAX_HANDOFF_BYTES {
-            return Ok(Err(format!(
-                "timers, suspended invocations and queued calls exceed {MAX_HANDOFF_BYTES} bytes; let some finish"
-            )));
-        }
-        let module_ids = BTreeSet::from_iter(services.iter().flat_map(MovedService::iter_module_ids));
-        outgoing.batch.unsent_modules = &module_ids - &outgoing.batch.sent_modules;
-        if !outgoing.batch.unsent_modules.is_empty() {
-            outgoing.next_work_time = self.state.clock.timer_time;
-            return Ok(Ok(()));
-        }
-
-        services.iter_mut().try_for_each(|moved| self.detach_service(moved, destination))?;
-        outgoing.names.take_intersection(&names);
-        outgoing.status.service_count += services.len() as u64;
-        (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
-        let counters = &mut self.state.counters;
-        let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
-        self.send_to_destination(outgoing, SourceMessage::Handoff { services, last_service_id, last_sequence });
-        self.set_routes(&names, destination);
-        queues.into_iter().try_for_each(|name| self.forward_queue(name))?;
-        for (peer, _) in self.registry.iter_groups() {
-            self.state.moves.redirects.entry(peer).or_default().extend(names.get_ranges());
-        }
-        Ok(Ok(()))
     }
+    Ok(())
+}
 
-    /// Adds the size of what it reads to `bytes`. The result is incomplete if that exceeds [`MAX_HANDOFF_BYTES`].
-    fn read_moved_service(
-        &self,
-        name: ServiceName,
-        service: Service,
-        bytes: &mut u64,
-    ) -> Result<MovedService, StateError> {
-        let mut timers = Vec::new();
-        for (key, value) in self.read_counted_entries(Table::MethodTimer, service.id, bytes)? {
-            let due_time = ssc_types::Timestamp(read_key_number(&key, 1));
-            timers.push((TimerKey { due_time, sequence: read_key_number(&key, 2) }, value));
+/// Makes the outcome of a suspended invocation return to this group.
+fn detach_origin(
+    context: &mut BlockContext,
+    moved: &mut MovedInvocation,
+    destination: GroupId,
+) -> Result<(), StateError> {
+    let Some(suspension) = &mut moved.invocation.suspension else { return Ok(()) };
+    match suspension.frame.origin {
+        Origin::Timer => {}
+        origin @ Origin::Call(CallOrigin { is_one_way, .. }) => {
+            let relay = create_relay(context, destination, &RelayTarget::Origin(origin), 0);
+            suspension.frame.origin = Origin::Call(CallOrigin { is_one_way, ..relay });
         }
-        let mut invocations = Vec::new();
-        for (key, base) in self.read_counted_entries(Table::Invocation, service.id, bytes)? {
-            let id = read_key_number(&key, 1);
-            let invocation =
-                read_invocation(self.tree, InvocationKey { service_id: service.id, invocation_id: id }, &base)?;
-            *bytes += u64::from(invocation.slots.live_count) * ITEM_OVERHEAD_BYTES;
-            let blobs = self.read_counted_entries(Table::Blob, id, bytes)?;
-            let blobs = blobs.into_iter().map(|(key, blob)| (read_key_number(&key, 1) as Handle, blob)).collect();
-            invocations.push(MovedInvocation { id, invocation, blobs, idempotency_key: None, requests: Vec::new() });
-        }
-        let (records, key_totals) = (self.read_moved_records(&name, &service)?, self.read_key_totals(service.id)?);
-        Ok(MovedService { name, service, records, key_totals, timers, invocations })
-    }
-
-    fn read_counted_entries(
-        &self,
-        table: Table,
-        id: u64,
-        bytes: &mut u64,
-    ) -> Result<Vec<(crate::keys::Key, Bytes)>, StateError> {
-        let mut entries = Vec::new();
-        scan_records(self.tree, &table.build_key(&[id]), &table.build_key(&[id + 1]), |key, value| {
-            *bytes += value.len() as u64 + ITEM_OVERHEAD_BYTES;
-            entries.extend((*bytes <= MAX_HANDOFF_BYTES).then(|| (key.into(), Bytes::copy_from_slice(value))));
-            Ok(*bytes <= MAX_HANDOFF_BYTES)
-        })?;
-        Ok(entries)
-    }
-
-    /// Removes the service from this group, leaves relays for it, and makes `moved` independent of this group's clock.
-    fn detach_service(&mut self, moved: &mut MovedService, destination: GroupId) -> Result<(), StateError> {
-        let service_id = moved.service.id;
-        self.charge_fuel(DEPLOYMENT_FUEL + moved.timers.len() as u64 * STATE_ENTRY_FUEL);
-        for (key, value) in &mut moved.timers {
-            let method_key = key.build_method_key(service_id);
-            let timer = MethodTimer::decode(&method_key, value)?;
-            let name_key = timer.build_name_record(service_id, *key).map(|(key, _)| key);
-            let due_key = self.tree.get(&key.build_key())?.map(|_| key.build_key());
-            [method_key].into_iter().chain(name_key).chain(due_key).for_each(|key| self.tree.delete(&key));
-            self.state.counters.storage_bytes -= timer.measure_size();
-            self.state.counters.timer_count -= 1;
-            key.due_time = self.state.clock.convert_to_block_time(key.due_time);
-        }
-        for invocation in &mut moved.invocations {
-            self.charge_fuel(SUSPENSION_FUEL);
-            self.detach_slots(InvocationKey { service_id, invocation_id: invocation.id }, invocation, destination)?;
-            self.detach_origin(invocation, destination)?;
-        }
-        self.remove_service(&moved.name, &moved.service)
-    }
-
-    fn detach_slots(
-        &mut self,
-        key: InvocationKey,
-        moved: &mut MovedInvocation,
-        destination: GroupId,
-    ) -> Result<(), StateError> {
-        self.state.invocations.remove_invocation(self.tree, key)?;
-        let slots = &mut moved.invocation.slots;
-        self.settle_slots(key, &mut slots.clone(), slots.last_handle, true);
-        moved.blobs.iter().for_each(|(handle, _)| self.tree.delete(&build_blob_key(key, *handle)));
-        let (clock, generation) = (self.state.clock, self.state.streams.get_generation(destination));
-        for slot in &mut slots.entries {
-            match &mut slot.state {
-                SlotState::Call { callee, bytes } => {
-                    self.state.credits.release_credit(*callee, key.service_id, *bytes);
-                    let (invocation, handle) = (build_moved_caller_key(key.invocation_id), slot.handle);
-                    let origin = CallOrigin { group: destination, invocation, handle, is_one_way: false, generation };
-                    self.write_relay(callee.group, key, handle, &RelayTarget::Origin(Origin::Call(origin)));
-                }
-                SlotState::Sleep(timer) => timer.due_time = clock.convert_to_block_time(timer.due_time),
-                SlotState::CreditWait(wait) => wait.deadline = clock.convert_to_block_time(wait.deadline),
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes the outcome of a suspended invocation return to this group.
-    fn detach_origin(&mut self, moved: &mut MovedInvocation, destination: GroupId) -> Result<(), StateError> {
-        let Some(suspension) = &mut moved.invocation.suspension else { return Ok(()) };
-        match suspension.frame.origin {
-            Origin::Timer => {}
-            origin @ Origin::Call(CallOrigin { is_one_way, .. }) => {
-                let relay = self.create_relay(destination, &RelayTarget::Origin(origin), 0);
-                suspension.frame.origin = Origin::Call(CallOrigin { is_one_way, ..relay });
-            }
-            Origin::Request(origin) => {
-                moved.idempotency_key =
-                    origin.holds_idempotency_key.then(|| self.take_running_key(&origin)).transpose()?;
-                let retries = moved.idempotency_key.iter().flat_map(RunningKey::iter_retries);
-                for request in [RequestOrigin { holds_idempotency_key: false, ..origin }].into_iter().chain(retries) {
-                    let target = self.take_foreign_request(&request.id).map_or(Origin::Request(request), Origin::Call);
-                    moved.requests.push((request.id, self.create_relay(destination, &RelayTarget::Origin(target), 0)));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Empties the queue of a name that has been handed off.
-    fn forward_queue(&mut self, name: ServiceName) -> Result<(), StateError> {
-        let route = self.state.moves.routes.find_route(name.compute_hash());
-        for task in self.state.scheduler.take_tasks(&name, self.tree)? {
-            match task {
-                Task::Call(call) => self.dispatch_call(name.clone(), call, None)?,
-                // Only a migrated request holds its key before it starts.
-                Task::Request(request) if request.origin.holds_idempotency_key => {
-                    let message = format!("service {name} has moved to group {}", route.group);
-                    let outcome = build_rejection(RejectionReason::Conflict, message);
-                    self.send_outcome(Origin::Request(request.origin), outcome)?;
-                }
-                Task::Request(request) => self.complete_moved_request(&request.origin, route),
-                // The timer of a deleted service of this name still has to free its space.
-                Task::Timer(id, key) if self.tree.get(&key.build_method_key(id))?.is_some() => {
-                    self.state.scheduler.push_task(&name, task);
-                }
-                Task::Timer(..) | Task::Resume(_) => {}
+        Origin::Request(origin) => {
+            moved.idempotency_key =
+                origin.holds_idempotency_key.then(|| open_key_store(context).take_running_key(&origin)).transpose()?;
+            let retries = moved.idempotency_key.iter().flat_map(RunningKey::iter_retries);
+            for request in [RequestOrigin { holds_idempotency_key: false, ..origin }].into_iter().chain(retries) {
+                let target = take_foreign_request(context, &request.id).map_or(Origin::Request(request), Origin::Call);
+                moved.requests.push((request.id, create_relay(context, destination, &RelayTarget::Origin(target), 0)));
             }
         }
-        Ok(())
     }
+    Ok(())
+}
+
+/// Empties the queue of a name that has been handed off.
+fn forward_queue(context: &mut BlockContext, name: ServiceName) -> Result<(), StateError> {
+    let route = context.state.moves.routes.find_route(name.compute_hash());
+    for task in context.state.scheduler.take_tasks(&name, context.tree)? {
+        match task {
+            Task::Call(call) => dispatch_call(context, name.clone(), call, None)?,
+            // Only a migrated request holds its key before it starts.
+            Task::Request(request) if request.origin.holds_idempotency_key => {
+                let message = format!("service {name} has moved to group {}", route.group);
+                let outcome = build_rejection(RejectionReason::Conflict, message);
+                context.send_outcome(Origin::Request(request.origin), outcome)?;
+            }
+            Task::Request(request) => context.complete_moved_request(&request.origin, route),
+            // The timer of a deleted service of this name still has to free its space.
+            Task::Timer(id, key) if context.tree.get(&key.build_method_key(id))?.is_some() => {
+                context.state.scheduler.push_task(&name, task);
+            }
+            Task::Timer(..) | Task::Resume(_) => {}
+        }
+    }
+    Ok(())
 }

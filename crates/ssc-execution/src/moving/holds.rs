@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 
 use super::build_prefix_end;
-use super::messages::MoveMessage;
-use super::routes::{MAX_HOP_COUNT, RoutedCall};
+use super::messages::{MoveMessage, send_move_message};
+use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_call, set_routes};
+use super::trust::may_speak_for;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::keys::{Key, Table, decode_record, scan_records};
@@ -84,137 +85,135 @@ impl Hold {
     }
 }
 
-impl BlockContext<'_> {
-    /// Holds the calls to `callees`, and sends a fence to `peer`.
-    pub(super) fn start_hold(&mut self, kind: HoldKind, peer: GroupId, callees: HashRanges) {
-        if !callees.is_empty() {
-            let hold = Hold { kind, peer, callees, fences: Vec::new(), fence_time: Timestamp(0), fence_interval_ms: 0 };
-            let id = self.state.counters.allocate_sequence();
-            self.send_fence(id, hold);
-        }
+/// Holds the calls to `callees`, and sends a fence to `peer`.
+pub(super) fn start_hold(context: &mut BlockContext, kind: HoldKind, peer: GroupId, callees: HashRanges) {
+    if !callees.is_empty() {
+        let hold = Hold { kind, peer, callees, fences: Vec::new(), fence_time: Timestamp(0), fence_interval_ms: 0 };
+        let id = context.state.counters.allocate_sequence();
+        send_fence(context, id, hold);
     }
+}
 
-    fn send_fence(&mut self, hold_id: u64, mut hold: Hold) {
-        hold.fence_time = self.state.clock.timer_time;
-        hold.fence_interval_ms = (2 * hold.fence_interval_ms).clamp(FENCE_INTERVAL_MS, MAX_FENCE_INTERVAL_MS);
-        // The stream to an unavailable group still has the previous fence.
-        if hold.fence_interval_ms == FENCE_INTERVAL_MS || !self.state.counters.unavailable_groups.contains(&hold.peer) {
-            let (callers, callees) = (hold.get_callers(), hold.callees.clone());
-            let fence = Fence { owner: self.group, hold_id, callers, callees, hop_count: 0 };
-            self.send_move_message(hold.peer, &MoveMessage::Fence(fence));
-        }
-        self.store_hold(hold_id, hold);
+fn send_fence(context: &mut BlockContext, hold_id: u64, mut hold: Hold) {
+    hold.fence_time = context.state.clock.timer_time;
+    hold.fence_interval_ms = (2 * hold.fence_interval_ms).clamp(FENCE_INTERVAL_MS, MAX_FENCE_INTERVAL_MS);
+    // The stream to an unavailable group still has the previous fence.
+    if hold.fence_interval_ms == FENCE_INTERVAL_MS || !context.state.counters.unavailable_groups.contains(&hold.peer) {
+        let (callers, callees) = (hold.get_callers(), hold.callees.clone());
+        let fence = Fence { owner: context.group, hold_id, callers, callees, hop_count: 0 };
+        send_move_message(context, hold.peer, &MoveMessage::Fence(fence));
     }
+    store_hold(context, hold_id, hold);
+}
 
-    pub(super) fn repeat_fences(&mut self) {
-        let time = self.state.clock.timer_time;
-        let holds = Vec::from_iter(self.state.moves.holds.extract_if(.., |_, hold| hold.get_next_fence_time() <= time));
-        holds.into_iter().for_each(|(id, hold)| self.send_fence(id, hold));
-    }
+pub(super) fn repeat_fences(context: &mut BlockContext) {
+    let time = context.state.clock.timer_time;
+    let holds = Vec::from_iter(context.state.moves.holds.extract_if(.., |_, hold| hold.get_next_fence_time() <= time));
+    holds.into_iter().for_each(|(id, hold)| send_fence(context, id, hold));
+}
 
-    fn store_hold(&mut self, id: u64, hold: Hold) {
-        let key = Table::Hold.build_key(&[id]);
-        if hold.callees.is_empty() {
-            return self.tree.delete(&key);
-        }
-        self.tree.put_record(&key, &hold, false);
-        self.state.moves.holds.insert(id, hold);
+fn store_hold(context: &mut BlockContext, id: u64, hold: Hold) {
+    let key = Table::Hold.build_key(&[id]);
+    if hold.callees.is_empty() {
+        return context.tree.delete(&key);
     }
+    context.tree.put_record(&key, &hold, false);
+    context.state.moves.holds.insert(id, hold);
+}
 
-    /// Starts to replace the routes of those `names` that lead to `peer`, which does not host them.
-    pub(super) fn refresh_routes(&mut self, peer: GroupId, names: &HashRanges) {
-        let mut callees = self.state.moves.routes.select_hashes(names, peer);
-        for hold in self.state.moves.holds.values().filter(|hold| hold.kind == HoldKind::Refresh) {
-            callees.take_intersection(&hold.callees);
-        }
-        self.start_hold(HoldKind::Refresh, peer, callees);
+/// Starts to replace the routes of those `names` that lead to `peer`, which does not host them.
+pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &HashRanges) {
+    let mut callees = context.state.moves.routes.select_hashes(names, peer);
+    for hold in context.state.moves.holds.values().filter(|hold| hold.kind == HoldKind::Refresh) {
+        callees.take_intersection(&hold.callees);
     }
+    start_hold(context, HoldKind::Refresh, peer, callees);
+}
 
-    /// Returns the group for which a change of the path from or to one of `names` waits.
-    pub(super) fn find_unfinished_hold(&self, names: &HashRanges) -> Option<GroupId> {
-        let is_affected = |hold: &&Hold| match &hold.kind {
-            HoldKind::Callers(callers) => callers.has_overlap(names),
-            _ => hold.callees.has_overlap(names),
-        };
-        self.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
-    }
+/// Returns the group for which a change of the path from or to one of `names` waits.
+pub(super) fn find_unfinished_hold(context: &BlockContext, names: &HashRanges) -> Option<GroupId> {
+    let is_affected = |hold: &&Hold| match &hold.kind {
+        HoldKind::Callers(callers) => callers.has_overlap(names),
+        _ => hold.callees.has_overlap(names),
+    };
+    context.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
+}
 
-    /// Stores the call if a hold applies to it, and otherwise returns it.
-    #[inline]
-    pub(super) fn hold_call(&mut self, callee_hash: u64, routed: RoutedCall) -> Option<RoutedCall> {
-        if !self.state.moves.holds.values().any(|hold| hold.holds_call(callee_hash, &routed)) {
-            return Some(routed);
-        }
-        self.charge_fuel(STATE_ENTRY_FUEL);
-        let key = Table::HeldCall.build_key(&[callee_hash, self.state.counters.allocate_sequence()]);
-        self.tree.put_record(&key, &routed, true);
-        None
+/// Stores the call if a hold applies to it, and otherwise returns it.
+#[inline]
+pub(super) fn hold_call(context: &mut BlockContext, callee_hash: u64, routed: RoutedCall) -> Option<RoutedCall> {
+    if !context.state.moves.holds.values().any(|hold| hold.holds_call(callee_hash, &routed)) {
+        return Some(routed);
     }
+    context.charge_fuel(STATE_ENTRY_FUEL);
+    let key = Table::HeldCall.build_key(&[callee_hash, context.state.counters.allocate_sequence()]);
+    context.tree.put_record(&key, &routed, true);
+    None
+}
 
-    pub(super) fn handle_fence(&mut self, source: GroupId, fence: Fence) -> Result<(), StateError> {
-        let is_trusted = source == fence.owner
-            || [&fence.callers, &fence.callees].iter().any(|names| self.may_speak_for(source, names.get_ranges()));
-        if is_trusted { self.dispatch_fence(source, fence) } else { Ok(()) }
-    }
+pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, fence: Fence) -> Result<(), StateError> {
+    let is_trusted = source == fence.owner
+        || [&fence.callers, &fence.callees].iter().any(|names| may_speak_for(context, source, names.get_ranges()));
+    if is_trusted { dispatch_fence(context, source, fence) } else { Ok(()) }
+}
 
-    fn dispatch_fence(&mut self, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
-        for (id, hold) in self.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
-            let callees = fence.callees.take_intersection(&hold.callees);
-            let part = fence.with_callees(callees);
-            if !part.callees.is_empty() && !hold.fences.contains(&part) {
-                hold.fences.push(part);
-                self.tree.put_record(&Table::Hold.build_key(&[*id]), hold, false);
-            }
+fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
+    for (id, hold) in context.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
+        let callees = fence.callees.take_intersection(&hold.callees);
+        let part = fence.with_callees(callees);
+        if !part.callees.is_empty() && !hold.fences.contains(&part) {
+            hold.fences.push(part);
+            context.tree.put_record(&Table::Hold.build_key(&[*id]), hold, false);
         }
-        fence.hop_count = fence.hop_count.saturating_add(1);
-        for (group, callees) in self.state.moves.routes.split_by_group(&fence.callees) {
-            let part = fence.with_callees(callees);
-            if group != self.group && fence.hop_count < MAX_HOP_COUNT {
-                self.send_move_message(group, &MoveMessage::Fence(part));
-                continue;
-            }
-            self.state.scheduler.seal_call_lanes(|name| part.callees.contains_hash(name.compute_hash()));
-            if fence.owner == self.group {
-                self.handle_fence_answer(self.group, part)?;
-            } else if self.registry.get_group(fence.owner).is_some() {
-                self.send_move_message(fence.owner, &MoveMessage::FenceAnswer(part));
-            }
-        }
-        Ok(())
     }
+    fence.hop_count = fence.hop_count.saturating_add(1);
+    for (group, callees) in context.state.moves.routes.split_by_group(&fence.callees) {
+        let part = fence.with_callees(callees);
+        if group != context.group && fence.hop_count < MAX_HOP_COUNT {
+            send_move_message(context, group, &MoveMessage::Fence(part));
+            continue;
+        }
+        context.state.scheduler.seal_call_lanes(|name| part.callees.contains_hash(name.compute_hash()));
+        if fence.owner == context.group {
+            handle_fence_answer(context, context.group, part)?;
+        } else if context.registry.get_group(fence.owner).is_some() {
+            send_move_message(context, fence.owner, &MoveMessage::FenceAnswer(part));
+        }
+    }
+    Ok(())
+}
 
-    pub(super) fn handle_fence_answer(&mut self, host: GroupId, fence: Fence) -> Result<(), StateError> {
-        let is_expected = fence.owner == self.group
-            && self.state.moves.holds.get(&fence.hold_id).is_some_and(|hold| hold.get_callers() == fence.callers)
-            && (host == self.group || self.may_speak_for(host, fence.callees.get_ranges()));
-        if !is_expected {
-            return Ok(());
-        }
-        let mut hold = self.state.moves.holds.remove(&fence.hold_id).expect("the hold exists");
-        let callees = hold.callees.take_intersection(&fence.callees);
-        if hold.kind == HoldKind::Refresh && host != self.group {
-            self.set_routes(&callees, host);
-        }
-        let fences = std::mem::take(&mut hold.fences);
-        self.store_hold(fence.hold_id, hold);
-        self.release_calls(&callees)?;
-        fences.into_iter().try_for_each(|fence| self.dispatch_fence(self.group, fence))
+pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fence: Fence) -> Result<(), StateError> {
+    let is_expected = fence.owner == context.group
+        && context.state.moves.holds.get(&fence.hold_id).is_some_and(|hold| hold.get_callers() == fence.callers)
+        && (host == context.group || may_speak_for(context, host, fence.callees.get_ranges()));
+    if !is_expected {
+        return Ok(());
     }
+    let mut hold = context.state.moves.holds.remove(&fence.hold_id).expect("the hold exists");
+    let callees = hold.callees.take_intersection(&fence.callees);
+    if hold.kind == HoldKind::Refresh && host != context.group {
+        set_routes(context, &callees, host);
+    }
+    let fences = std::mem::take(&mut hold.fences);
+    store_hold(context, fence.hold_id, hold);
+    release_calls(context, &callees)?;
+    fences.into_iter().try_for_each(|fence| dispatch_fence(context, context.group, fence))
+}
 
-    /// Dispatches the held calls to `callees` in their order. Those to which another hold applies are stored again.
-    fn release_calls(&mut self, callees: &HashRanges) -> Result<(), StateError> {
-        let mut calls = Vec::<(Key, RoutedCall)>::new();
-        for range in callees.get_ranges() {
-            let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
-            scan_records(self.tree, &Table::HeldCall.build_key(&[range.first]), &end, |key, value| {
-                calls.push((Key::from_slice(key), decode_record(key, value)?));
-                Ok(true)
-            })?;
-        }
-        for (key, RoutedCall { callee, call, expected_group }) in calls {
-            self.tree.delete(&key);
-            self.dispatch_call(callee, call, expected_group)?;
-        }
-        Ok(())
+/// Dispatches the held calls to `callees` in their order. Those to which another hold applies are stored again.
+fn release_calls(context: &mut BlockContext, callees: &HashRanges) -> Result<(), StateError> {
+    let mut calls = Vec::<(Key, RoutedCall)>::new();
+    for range in callees.get_ranges() {
+        let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
+        scan_records(context.tree, &Table::HeldCall.build_key(&[range.first]), &end, |key, value| {
+            calls.push((Key::from_slice(key), decode_record(key, value)?));
+            Ok(true)
+        })?;
     }
+    for (key, RoutedCall { callee, call, expected_group }) in calls {
+        context.tree.delete(&key);
+        dispatch_call(context, callee, call, expected_group)?;
+    }
+    Ok(())
 }

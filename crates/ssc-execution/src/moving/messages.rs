@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, codec};
 
 use super::copy::CopiedEntry;
-use super::destination::{Offer, Receipt};
+use super::destination::{Offer, Receipt, handle_source_message};
 use super::handoff::MovedService;
-use super::holds::Fence;
+use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
 use super::read_records;
-use super::trust::Announcement;
+use super::source::handle_destination_message;
+use super::trust::{Announcement, handle_announcement};
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
 use crate::keys::Table;
@@ -59,52 +60,50 @@ pub enum DestinationMessage {
     Installed,
 }
 
-impl BlockContext<'_> {
-    /// Sends `message` to `peer`, another group, and returns its size.
-    pub(super) fn send_move_message(&mut self, peer: GroupId, message: &MoveMessage) -> u64 {
-        let encoding = codec::encode(message);
-        self.state.outbox.close_messages(&mut self.state.streams, peer);
-        let last_index = (encoding.len() - 1) / MAX_PAYLOAD_BYTES;
-        for (index, fragment) in encoding.chunks(MAX_PAYLOAD_BYTES).enumerate() {
-            let flags = u8::from(index > 0) * HAS_EARLIER_FRAGMENT + u8::from(index < last_index) * HAS_LATER_FRAGMENT;
-            self.state.streams.push_message(peer, [&[MOVE_MESSAGE_TAG, flags], fragment].concat(), false);
-        }
-        encoding.len() as u64
+/// Sends `message` to `peer`, another group, and returns its size.
+pub(super) fn send_move_message(context: &mut BlockContext, peer: GroupId, message: &MoveMessage) -> u64 {
+    let encoding = codec::encode(message);
+    context.state.outbox.close_messages(&mut context.state.streams, peer);
+    let last_index = (encoding.len() - 1) / MAX_PAYLOAD_BYTES;
+    for (index, fragment) in encoding.chunks(MAX_PAYLOAD_BYTES).enumerate() {
+        let flags = u8::from(index > 0) * HAS_EARLIER_FRAGMENT + u8::from(index < last_index) * HAS_LATER_FRAGMENT;
+        context.state.streams.push_message(peer, [&[MOVE_MESSAGE_TAG, flags], fragment].concat(), false);
     }
+    encoding.len() as u64
+}
 
-    /// Handles a stream message that starts with [`MOVE_MESSAGE_TAG`]. A malformed one changes nothing.
-    #[cold]
-    pub fn induct_move_message(&mut self, peer: GroupId, message: &[u8]) -> Result<(), StateError> {
-        let [_, flags, fragment @ ..] = message else { return Ok(()) };
-        self.charge_fuel(fragment.len() as u64 * DATA_BYTE_FUEL);
-        if flags & HAS_LATER_FRAGMENT != 0 {
-            let key = Table::Fragment.build_key(&[peer.0.into(), self.state.counters.allocate_sequence()]);
-            self.tree.put_new(&key, codec::encode(&Bytes::copy_from_slice(fragment)));
-            return Ok(());
-        }
-        let mut encoding = if flags & HAS_EARLIER_FRAGMENT != 0 { self.take_fragments(peer)? } else { Vec::new() };
-        encoding.extend_from_slice(fragment);
-        match codec::decode(&encoding) {
-            Ok(MoveMessage::Announcement(announcement)) => self.handle_announcement(peer, announcement),
-            Ok(MoveMessage::Redirect(names)) => self.refresh_routes(peer, &names),
-            Ok(MoveMessage::Fence(fence)) => self.handle_fence(peer, fence)?,
-            Ok(MoveMessage::FenceAnswer(fence)) => self.handle_fence_answer(peer, fence)?,
-            Ok(MoveMessage::Source(id, message)) => {
-                self.handle_source_message(peer, id, message, encoding.len() as u64)?
-            }
-            Ok(MoveMessage::Destination(id, message)) => self.handle_destination_message(peer, id, message),
-            Err(_) => {}
-        }
-        Ok(())
+/// Handles a stream message that starts with [`MOVE_MESSAGE_TAG`]. A malformed one changes nothing.
+#[cold]
+pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &[u8]) -> Result<(), StateError> {
+    let [_, flags, fragment @ ..] = message else { return Ok(()) };
+    context.charge_fuel(fragment.len() as u64 * DATA_BYTE_FUEL);
+    if flags & HAS_LATER_FRAGMENT != 0 {
+        let key = Table::Fragment.build_key(&[peer.0.into(), context.state.counters.allocate_sequence()]);
+        context.tree.put_new(&key, codec::encode(&Bytes::copy_from_slice(fragment)));
+        return Ok(());
     }
+    let mut encoding = if flags & HAS_EARLIER_FRAGMENT != 0 { take_fragments(context, peer)? } else { Vec::new() };
+    encoding.extend_from_slice(fragment);
+    match codec::decode(&encoding) {
+        Ok(MoveMessage::Announcement(announcement)) => handle_announcement(context, peer, announcement),
+        Ok(MoveMessage::Redirect(names)) => refresh_routes(context, peer, &names),
+        Ok(MoveMessage::Fence(fence)) => handle_fence(context, peer, fence)?,
+        Ok(MoveMessage::FenceAnswer(fence)) => handle_fence_answer(context, peer, fence)?,
+        Ok(MoveMessage::Source(id, message)) => {
+            handle_source_message(context, peer, id, message, encoding.len() as u64)?
+        }
+        Ok(MoveMessage::Destination(id, message)) => handle_destination_message(context, peer, id, message),
+        Err(_) => {}
+    }
+    Ok(())
+}
 
-    /// Deletes the fragments of the incomplete message from `peer`, and returns their concatenation.
-    pub(super) fn take_fragments(&mut self, peer: GroupId) -> Result<Vec<u8>, StateError> {
-        let mut encoding = Vec::new();
-        for (key, fragment) in read_records::<Bytes>(self.tree, Table::Fragment, &[peer.0.into()])? {
-            self.tree.delete(&key);
-            encoding.extend_from_slice(&fragment);
-        }
-        Ok(encoding)
+/// Deletes the fragments of the incomplete message from `peer`, and returns their concatenation.
+pub(super) fn take_fragments(context: &mut BlockContext, peer: GroupId) -> Result<Vec<u8>, StateError> {
+    let mut encoding = Vec::new();
+    for (key, fragment) in read_records::<Bytes>(context.tree, Table::Fragment, &[peer.0.into()])? {
+        context.tree.delete(&key);
+        encoding.extend_from_slice(&fragment);
     }
+    Ok(encoding)
 }

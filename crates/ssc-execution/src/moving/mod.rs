@@ -25,12 +25,20 @@ use serde::de::DeserializeOwned;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
 
-use self::destination::IncomingBatch;
+pub use self::copy::mirror_writes;
+use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
 use self::holds::Hold;
-pub use self::messages::MOVE_MESSAGE_TAG;
-use self::source::OutgoingMove;
-pub use self::source::parse_service_key;
-use self::trust::Trust;
+use self::messages::take_fragments;
+pub use self::messages::{MOVE_MESSAGE_TAG, induct_move_message};
+pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
+use self::relays::end_relays;
+pub use self::relays::{relay_response, take_foreign_request};
+use self::routes::send_redirects;
+pub use self::routes::{dispatch_call, find_foreign_route};
+use self::source::{OutgoingMove, fail_moves_to};
+pub use self::source::{advance_moves, parse_service_key};
+pub use self::trust::may_send_call;
+use self::trust::{Trust, reset_trust};
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 use crate::task::CallOrigin;
@@ -122,19 +130,17 @@ impl Moves {
     }
 }
 
-impl BlockContext<'_> {
-    /// Answers the groups whose calls this block has forwarded, and the sources of moves.
-    pub fn answer_move_peers(&mut self) {
-        self.send_redirects();
-        self.answer_sources();
-    }
+/// Answers the groups whose calls this block has forwarded, and the sources of moves.
+pub fn answer_move_peers(context: &mut BlockContext) {
+    send_redirects(context);
+    answer_sources(context);
+}
 
-    /// Ends all that relied on the streams with `peer`, which a repair has just discarded.
-    pub fn repair_moves(&mut self, peer: GroupId) -> Result<(), StateError> {
-        self.take_fragments(peer)?;
-        self.reset_trust(peer);
-        self.fail_moves_to(peer);
-        self.discard_batches_from(peer)?;
-        self.end_relays(peer)
-    }
+/// Ends all that relied on the streams with `peer`, which a repair has just discarded.
+pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
+    take_fragments(context, peer)?;
+    reset_trust(context, peer);
+    fail_moves_to(context, peer);
+    discard_batches_from(context, peer)?;
+    end_relays(context, peer)
 }

@@ -8,7 +8,7 @@ use ssc_types::{
     Rejection, RejectionReason, Route, StateError, StateRead, StateWrite,
 };
 
-use super::source::OutgoingMove;
+use super::source::{OutgoingMove, abort_move, start_batch, store_move, take_moves};
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
 use crate::keys::{Key, Table, read_record};
@@ -32,129 +32,131 @@ fn require(condition: bool, reason: RejectionReason, build_message: impl FnOnce(
     if condition { Ok(()) } else { Err(Rejection { reason, message: build_message() }) }
 }
 
-impl BlockContext<'_> {
-    /// Returns the outcome of [`Action::PermitMove`] or [`Action::StartMove`].
-    pub fn run_move_action(&mut self, sender: &PublicKey, action: &Action) -> CallOutcome {
-        self.charge_fuel(DEPLOYMENT_FUEL);
-        let result = match action {
-            Action::PermitMove(scope) => self.authorize_move(sender, scope).map(|range| {
-                self.write_permit(range);
-                SUCCESS
-            }),
-            Action::StartMove(order) => self.start_move(sender, order).map(|status| build_reply(&status)),
-            _ => unreachable!("{action:?} is no action of a move"),
-        };
-        result.unwrap_or_else(CallOutcome::Rejected)
-    }
+/// Returns the outcome of [`Action::PermitMove`] or [`Action::StartMove`].
+pub fn run_move_action(context: &mut BlockContext, sender: &PublicKey, action: &Action) -> CallOutcome {
+    context.charge_fuel(DEPLOYMENT_FUEL);
+    let result = match action {
+        Action::PermitMove(scope) => authorize_move(context, sender, scope).map(|range| {
+            write_permit(context, range);
+            SUCCESS
+        }),
+        Action::StartMove(order) => start_move(context, sender, order).map(|status| build_reply(&status)),
+        _ => unreachable!("{action:?} is no action of a move"),
+    };
+    result.unwrap_or_else(CallOutcome::Rejected)
+}
 
-    fn authorize_move(&self, sender: &PublicKey, scope: &MoveScope) -> Result<HashRange, Rejection> {
-        let is_operator = self.registry.operators.keys.contains(sender);
-        match scope {
-            MoveScope::Service(name) => {
-                let namespace = name.get_namespace();
-                let is_authorized = is_operator || self.registry.is_namespace_owner(namespace, sender);
-                require(is_authorized, RejectionReason::NotAuthorized, || {
-                    format!("key {sender} does not own the namespace {namespace} and is no operator")
-                })?;
-            }
-            MoveScope::Slots { first, last } => {
-                require(is_operator, RejectionReason::NotAuthorized, || format!("key {sender} is no operator"))?;
-                require(first <= last, RejectionReason::InvalidRequest, || {
-                    format!("the first slot {first} is above the last slot {last}")
-                })?;
-            }
+fn authorize_move(context: &BlockContext, sender: &PublicKey, scope: &MoveScope) -> Result<HashRange, Rejection> {
+    let is_operator = context.registry.operators.keys.contains(sender);
+    match scope {
+        MoveScope::Service(name) => {
+            let namespace = name.get_namespace();
+            let is_authorized = is_operator || context.registry.is_namespace_owner(namespace, sender);
+            require(is_authorized, RejectionReason::NotAuthorized, || {
+                format!("key {sender} does not own the namespace {namespace} and is no operator")
+            })?;
         }
-        Ok(scope.compute_range())
-    }
-
-    pub(super) fn write_permit(&mut self, range: HashRange) {
-        let expiry = self.state.clock.served_time.add_ms(RETENTION_MS);
-        self.tree.put_expiring(&build_permit_key(range), Bytes::new(), expiry);
-    }
-
-    pub(super) fn has_permit(&self, range: HashRange) -> Result<bool, StateError> {
-        Ok(self.tree.get(&build_permit_key(range))?.is_some())
-    }
-
-    fn start_move(&mut self, sender: &PublicKey, order: &MoveOrder) -> Result<MoveStatus, Rejection> {
-        let range = self.authorize_move(sender, &order.scope)?;
-        let MoveOrder { destination, max_bytes_per_second, .. } = *order;
-        require(self.registry.get_group(destination).is_some(), RejectionReason::InvalidRequest, || {
-            format!("the cluster has no group {destination}; expected 0 to {}", self.registry.groups.len() - 1)
-        })?;
-        let rates = MIN_BYTES_PER_SECOND..=MAX_BYTES_PER_SECOND;
-        require(rates.contains(&max_bytes_per_second), RejectionReason::InvalidRequest, || {
-            format!("max_bytes_per_second is {max_bytes_per_second}; expected {} to {}", rates.start(), rates.end())
-        })?;
-        let is_same = |other: &OutgoingMove| (other.range, other.status.destination) == (range, destination);
-        let mut outgoing = match self.take_moves(is_same).pop() {
-            Some(outgoing) => outgoing,
-            None if destination == self.group => {
-                let is_within =
-                    |other: &OutgoingMove| range.first <= other.range.first && other.range.last <= range.last;
-                for outgoing in self.take_moves(is_within) {
-                    self.abort_move(outgoing, format!("key {sender} cancelled it"));
-                }
-                self.create_move(range, HashRanges::default(), destination)
-            }
-            None => {
-                let names = self.state.moves.routes.select_hashes(&range.into(), self.group);
-                self.check_new_move(&names)?;
-                self.create_move(range, names, destination)
-            }
-        };
-        outgoing.max_bytes_per_second = max_bytes_per_second;
-        let status = outgoing.status.clone();
-        self.store_move(outgoing);
-        Ok(status)
-    }
-
-    fn check_new_move(&self, names: &HashRanges) -> Result<(), Rejection> {
-        let moves = &self.state.moves;
-        if let Some(other) = moves.outgoing.values().find(|other| other.names.has_overlap(names)) {
-            let MoveStatus { id, source, destination, .. } = other.status;
-            let message = format!(
-                "move {id} to group {destination} is unfinished; wait for it, or cancel it by a move to group {source}"
-            );
-            return Err(Rejection { reason: RejectionReason::Conflict, message });
-        }
-        require(moves.outgoing.len() < MAX_MOVE_COUNT, RejectionReason::Conflict, || {
-            format!("group {} has {MAX_MOVE_COUNT} unfinished moves; wait for one", self.group)
-        })?;
-        let adds_routes = names.get_ranges().iter().any(|range| moves.routes.find_route(range.first).range != *range);
-        require(moves.routes.get_starts().len() < MAX_ROUTE_COUNT || !adds_routes, RejectionReason::Conflict, || {
-            format!("the cluster has {MAX_ROUTE_COUNT} routes; move single services back to the groups of their slots")
-        })
-    }
-
-    fn create_move(&mut self, range: HashRange, names: HashRanges, destination: ssc_types::GroupId) -> OutgoingMove {
-        let status = MoveStatus {
-            id: self.state.counters.allocate_sequence(),
-            source: self.group,
-            destination,
-            phase: MovePhase::Scanning,
-            service_count: 0,
-            total_bytes: 0,
-            copied_bytes: 0,
-        };
-        let (batch, next_work_time) = Default::default();
-        let mut outgoing = OutgoingMove { status, range, names, max_bytes_per_second: 0, batch, next_work_time };
-        self.start_batch(&mut outgoing);
-        outgoing
-    }
-
-    pub fn find_move_status(&self, id: u64) -> Result<Option<MoveStatus>, StateError> {
-        match self.state.moves.outgoing.get(&id) {
-            Some(outgoing) => Ok(Some(outgoing.status.clone())),
-            None => read_record(self.tree, &Table::EndedMove.build_key(&[id])),
+        MoveScope::Slots { first, last } => {
+            require(is_operator, RejectionReason::NotAuthorized, || format!("key {sender} is no operator"))?;
+            require(first <= last, RejectionReason::InvalidRequest, || {
+                format!("the first slot {first} is above the last slot {last}")
+            })?;
         }
     }
+    Ok(scope.compute_range())
+}
 
-    pub fn list_moves(&self) -> Vec<&MoveStatus> {
-        self.state.moves.outgoing.values().map(|outgoing| &outgoing.status).collect()
-    }
+pub(super) fn write_permit(context: &mut BlockContext, range: HashRange) {
+    let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
+    context.tree.put_expiring(&build_permit_key(range), Bytes::new(), expiry);
+}
 
-    pub fn list_routes(&self, first_hash: u64) -> Vec<Route> {
-        self.state.moves.routes.iter_routes(first_hash).take(ROUTE_PAGE_LENGTH).collect()
+pub(super) fn has_permit(context: &BlockContext, range: HashRange) -> Result<bool, StateError> {
+    Ok(context.tree.get(&build_permit_key(range))?.is_some())
+}
+
+fn start_move(context: &mut BlockContext, sender: &PublicKey, order: &MoveOrder) -> Result<MoveStatus, Rejection> {
+    let range = authorize_move(context, sender, &order.scope)?;
+    let MoveOrder { destination, max_bytes_per_second, .. } = *order;
+    require(context.registry.get_group(destination).is_some(), RejectionReason::InvalidRequest, || {
+        format!("the cluster has no group {destination}; expected 0 to {}", context.registry.groups.len() - 1)
+    })?;
+    let rates = MIN_BYTES_PER_SECOND..=MAX_BYTES_PER_SECOND;
+    require(rates.contains(&max_bytes_per_second), RejectionReason::InvalidRequest, || {
+        format!("max_bytes_per_second is {max_bytes_per_second}; expected {} to {}", rates.start(), rates.end())
+    })?;
+    let is_same = |other: &OutgoingMove| (other.range, other.status.destination) == (range, destination);
+    let mut outgoing = match take_moves(context, is_same).pop() {
+        Some(outgoing) => outgoing,
+        None if destination == context.group => {
+            let is_within = |other: &OutgoingMove| range.first <= other.range.first && other.range.last <= range.last;
+            for outgoing in take_moves(context, is_within) {
+                abort_move(context, outgoing, format!("key {sender} cancelled it"));
+            }
+            create_move(context, range, HashRanges::default(), destination)
+        }
+        None => {
+            let names = context.state.moves.routes.select_hashes(&range.into(), context.group);
+            check_new_move(context, &names)?;
+            create_move(context, range, names, destination)
+        }
+    };
+    outgoing.max_bytes_per_second = max_bytes_per_second;
+    let status = outgoing.status.clone();
+    store_move(context, outgoing);
+    Ok(status)
+}
+
+fn check_new_move(context: &BlockContext, names: &HashRanges) -> Result<(), Rejection> {
+    let moves = &context.state.moves;
+    if let Some(other) = moves.outgoing.values().find(|other| other.names.has_overlap(names)) {
+        let MoveStatus { id, source, destination, .. } = other.status;
+        let message = format!(
+            "move {id} to group {destination} is unfinished; wait for it, or cancel it by a move to group {source}"
+        );
+        return Err(Rejection { reason: RejectionReason::Conflict, message });
     }
+    require(moves.outgoing.len() < MAX_MOVE_COUNT, RejectionReason::Conflict, || {
+        format!("group {} has {MAX_MOVE_COUNT} unfinished moves; wait for one", context.group)
+    })?;
+    let adds_routes = names.get_ranges().iter().any(|range| moves.routes.find_route(range.first).range != *range);
+    require(moves.routes.get_starts().len() < MAX_ROUTE_COUNT || !adds_routes, RejectionReason::Conflict, || {
+        format!("the cluster has {MAX_ROUTE_COUNT} routes; move single services back to the groups of their slots")
+    })
+}
+
+fn create_move(
+    context: &mut BlockContext,
+    range: HashRange,
+    names: HashRanges,
+    destination: ssc_types::GroupId,
+) -> OutgoingMove {
+    let status = MoveStatus {
+        id: context.state.counters.allocate_sequence(),
+        source: context.group,
+        destination,
+        phase: MovePhase::Scanning,
+        service_count: 0,
+        total_bytes: 0,
+        copied_bytes: 0,
+    };
+    let (batch, next_work_time) = Default::default();
+    let mut outgoing = OutgoingMove { status, range, names, max_bytes_per_second: 0, batch, next_work_time };
+    start_batch(context, &mut outgoing);
+    outgoing
+}
+
+pub fn find_move_status(context: &BlockContext, id: u64) -> Result<Option<MoveStatus>, StateError> {
+    match context.state.moves.outgoing.get(&id) {
+        Some(outgoing) => Ok(Some(outgoing.status.clone())),
+        None => read_record(context.tree, &Table::EndedMove.build_key(&[id])),
+    }
+}
+
+pub fn list_moves<'a>(context: &'a BlockContext) -> Vec<&'a MoveStatus> {
+    context.state.moves.outgoing.values().map(|outgoing| &outgoing.status).collect()
+}
+
+pub fn list_routes(context: &BlockContext, first_hash: u64) -> Vec<Route> {
+    context.state.moves.routes.iter_routes(first_hash).take(ROUTE_PAGE_LENGTH).collect()
 }

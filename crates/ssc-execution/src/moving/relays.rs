@@ -46,64 +46,73 @@ fn build_foreign_request_key(id: &RequestId) -> Key {
     join_key(&Table::ForeignRequest.build_key(&[]), &id.0)
 }
 
-impl BlockContext<'_> {
-    /// Returns a new address to which `peer` can send the one outcome for `target`.
-    pub(super) fn create_relay(&mut self, peer: GroupId, target: &RelayTarget, hop_count: u32) -> CallOrigin {
-        let invocation =
-            InvocationKey { service_id: RELAY_SERVICE_ID, invocation_id: self.state.counters.allocate_sequence() };
-        self.write_relay(peer, invocation, hop_count, target);
-        let generation = self.state.streams.get_generation(peer);
-        CallOrigin { group: self.group, invocation, handle: hop_count, is_one_way: false, generation }
-    }
+/// Returns a new address to which `peer` can send the one outcome for `target`.
+pub(super) fn create_relay(
+    context: &mut BlockContext,
+    peer: GroupId,
+    target: &RelayTarget,
+    hop_count: u32,
+) -> CallOrigin {
+    let invocation =
+        InvocationKey { service_id: RELAY_SERVICE_ID, invocation_id: context.state.counters.allocate_sequence() };
+    write_relay(context, peer, invocation, hop_count, target);
+    let generation = context.state.streams.get_generation(peer);
+    CallOrigin { group: context.group, invocation, handle: hop_count, is_one_way: false, generation }
+}
 
-    pub(super) fn write_relay(&mut self, peer: GroupId, key: InvocationKey, handle: Handle, target: &RelayTarget) {
-        self.charge_fuel(STATE_ENTRY_FUEL);
-        self.tree.put_record(&build_relay_key(peer, key, handle), target, true);
-    }
+pub(super) fn write_relay(
+    context: &mut BlockContext,
+    peer: GroupId,
+    key: InvocationKey,
+    handle: Handle,
+    target: &RelayTarget,
+) {
+    context.charge_fuel(STATE_ENTRY_FUEL);
+    context.tree.put_record(&build_relay_key(peer, key, handle), target, true);
+}
 
-    /// Passes on a response that matches no invocation, if a relay awaits it.
-    #[cold]
-    pub fn relay_response(
-        &mut self,
-        peer: GroupId,
-        key: InvocationKey,
-        handle: Handle,
-        outcome: CallOutcome,
-    ) -> Result<(), StateError> {
-        self.complete_relay(&build_relay_key(peer, key, handle), outcome)
-    }
+/// Passes on a response that matches no invocation, if a relay awaits it.
+#[cold]
+pub fn relay_response(
+    context: &mut BlockContext,
+    peer: GroupId,
+    key: InvocationKey,
+    handle: Handle,
+    outcome: CallOutcome,
+) -> Result<(), StateError> {
+    complete_relay(context, &build_relay_key(peer, key, handle), outcome)
+}
 
-    fn complete_relay(&mut self, relay_key: &[u8], outcome: CallOutcome) -> Result<(), StateError> {
-        let Some(target) = read_record(self.tree, relay_key)? else { return Ok(()) };
-        self.tree.delete(relay_key);
-        match target {
-            RelayTarget::Origin(Origin::Request(origin)) => self.complete_request(&origin, outcome),
-            RelayTarget::Origin(origin) => self.send_outcome(origin, outcome)?,
-            RelayTarget::Slot { source, invocation, handle } => {
-                self.deliver_response(source, invocation, handle, outcome)?;
-            }
+fn complete_relay(context: &mut BlockContext, relay_key: &[u8], outcome: CallOutcome) -> Result<(), StateError> {
+    let Some(target) = read_record(context.tree, relay_key)? else { return Ok(()) };
+    context.tree.delete(relay_key);
+    match target {
+        RelayTarget::Origin(Origin::Request(origin)) => context.complete_request(&origin, outcome),
+        RelayTarget::Origin(origin) => context.send_outcome(origin, outcome)?,
+        RelayTarget::Slot { source, invocation, handle } => {
+            context.deliver_response(source, invocation, handle, outcome)?;
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    pub(super) fn end_relays(&mut self, peer: GroupId) -> Result<(), StateError> {
-        for (key, _) in read_records::<RelayTarget>(self.tree, Table::Relay, &[peer.0.into()])? {
-            let message = format!("the stream to group {peer} was repaired after a move; it may or may not have run");
-            self.complete_relay(&key, build_failure(FailureReason::OutcomeUnknown, true, message))?;
-        }
-        Ok(())
+pub(super) fn end_relays(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
+    for (key, _) in read_records::<RelayTarget>(context.tree, Table::Relay, &[peer.0.into()])? {
+        let message = format!("the stream to group {peer} was repaired after a move; it may or may not have run");
+        complete_relay(context, &key, build_failure(FailureReason::OutcomeUnknown, true, message))?;
     }
+    Ok(())
+}
 
-    pub(super) fn insert_foreign_request(&mut self, id: RequestId, relay: CallOrigin) {
-        self.tree.put_record(&build_foreign_request_key(&id), &(id, relay), false);
-        self.state.moves.foreign_requests.insert(id, relay);
-    }
+pub(super) fn insert_foreign_request(context: &mut BlockContext, id: RequestId, relay: CallOrigin) {
+    context.tree.put_record(&build_foreign_request_key(&id), &(id, relay), false);
+    context.state.moves.foreign_requests.insert(id, relay);
+}
 
-    /// Returns where the outcome of the request `id` goes, if another group has accepted it.
-    #[inline]
-    pub fn take_foreign_request(&mut self, id: &RequestId) -> Option<CallOrigin> {
-        let relay = self.state.moves.foreign_requests.remove(id)?;
-        self.tree.delete(&build_foreign_request_key(id));
-        Some(relay)
-    }
+/// Returns where the outcome of the request `id` goes, if another group has accepted it.
+#[inline]
+pub fn take_foreign_request(context: &mut BlockContext, id: &RequestId) -> Option<CallOrigin> {
+    let relay = context.state.moves.foreign_requests.remove(id)?;
+    context.tree.delete(&build_foreign_request_key(id));
+    Some(relay)
 }

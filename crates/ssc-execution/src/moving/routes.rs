@@ -5,8 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Action, GroupId, HashRanges, RejectionReason, Route, ServiceName, StateError, StateWrite};
 
-use super::messages::MoveMessage;
-use super::relays::{RelayTarget, count_hops};
+use super::holds::hold_call;
+use super::messages::{MoveMessage, send_move_message};
+use super::relays::{RelayTarget, count_hops, create_relay};
 use crate::context::BlockContext;
 use crate::keys::Table;
 use crate::requests::build_rejection;
@@ -24,74 +25,72 @@ pub struct RoutedCall {
     pub expected_group: Option<GroupId>,
 }
 
-impl BlockContext<'_> {
-    /// Returns the route of the service of `action`, unless this group hosts that name.
-    #[inline]
-    pub fn find_foreign_route(&self, action: &Action) -> Option<Route> {
-        let routes = &self.state.moves.routes;
-        let service = action.get_service().filter(|service| routes.route_service(service) != self.group)?;
-        Some(routes.find_route(service.compute_hash()))
-    }
+/// Returns the route of the service of `action`, unless this group hosts that name.
+#[inline]
+pub fn find_foreign_route(context: &BlockContext, action: &Action) -> Option<Route> {
+    let routes = &context.state.moves.routes;
+    let service = action.get_service().filter(|service| routes.route_service(service) != context.group)?;
+    Some(routes.find_route(service.compute_hash()))
+}
 
-    /// Holds, queues or sends a call. A call of this group has the `expected_group` of its slot.
-    #[inline(never)]
-    pub fn dispatch_call(
-        &mut self,
-        callee: ServiceName,
-        call: QueuedCall,
-        expected_group: Option<GroupId>,
-    ) -> Result<(), StateError> {
-        let hash = callee.compute_hash();
-        let Some(RoutedCall { callee, mut call, .. }) =
-            self.hold_call(hash, RoutedCall { callee, call, expected_group })
-        else {
-            return Ok(());
-        };
-        let (group, origin) = (self.state.moves.routes.route_hash(hash), call.origin);
-        if group != expected_group.unwrap_or(self.group) {
-            if count_hops(origin) >= MAX_HOP_COUNT {
-                let message = format!("no group hosts {callee}; a group was rolled back across its move");
-                return self
-                    .send_outcome(Origin::Call(origin), build_rejection(RejectionReason::NoSuchService, message));
-            }
-            let target = if let Some(source) = expected_group {
-                RelayTarget::Slot { source, invocation: origin.invocation, handle: origin.handle }
-            } else {
-                let range = self.state.moves.routes.find_route(hash).range;
-                self.state.moves.redirects.entry(origin.group).or_default().insert(range);
-                RelayTarget::Origin(Origin::Call(origin))
-            };
-            call.origin = self.create_relay(group, &target, count_hops(origin) + 1);
-            call.origin.is_one_way = origin.is_one_way;
+/// Holds, queues or sends a call. A call of this group has the `expected_group` of its slot.
+#[inline(never)]
+pub fn dispatch_call(
+    context: &mut BlockContext,
+    callee: ServiceName,
+    call: QueuedCall,
+    expected_group: Option<GroupId>,
+) -> Result<(), StateError> {
+    let hash = callee.compute_hash();
+    let Some(RoutedCall { callee, mut call, .. }) =
+        hold_call(context, hash, RoutedCall { callee, call, expected_group })
+    else {
+        return Ok(());
+    };
+    let (group, origin) = (context.state.moves.routes.route_hash(hash), call.origin);
+    if group != expected_group.unwrap_or(context.group) {
+        if count_hops(origin) >= MAX_HOP_COUNT {
+            let message = format!("no group hosts {callee}; a group was rolled back across its move");
+            return context
+                .send_outcome(Origin::Call(origin), build_rejection(RejectionReason::NoSuchService, message));
         }
-        if group == self.group {
-            self.state.scheduler.push_task(&callee, Task::Call(call));
+        let target = if let Some(source) = expected_group {
+            RelayTarget::Slot { source, invocation: origin.invocation, handle: origin.handle }
         } else {
-            self.state.outbox.push_call(&mut self.state.streams, group, &callee, call);
-        }
-        Ok(())
+            let range = context.state.moves.routes.find_route(hash).range;
+            context.state.moves.redirects.entry(origin.group).or_default().insert(range);
+            RelayTarget::Origin(Origin::Call(origin))
+        };
+        call.origin = create_relay(context, group, &target, count_hops(origin) + 1);
+        call.origin.is_one_way = origin.is_one_way;
     }
+    if group == context.group {
+        context.state.scheduler.push_task(&callee, Task::Call(call));
+    } else {
+        context.state.outbox.push_call(&mut context.state.streams, group, &callee, call);
+    }
+    Ok(())
+}
 
-    pub(super) fn send_redirects(&mut self) {
-        for (peer, ranges) in std::mem::take(&mut self.state.moves.redirects) {
-            if peer != self.group {
-                self.send_move_message(peer, &MoveMessage::Redirect(ranges.into_iter().collect()));
-            }
+pub(super) fn send_redirects(context: &mut BlockContext) {
+    for (peer, ranges) in std::mem::take(&mut context.state.moves.redirects) {
+        if peer != context.group {
+            send_move_message(context, peer, &MoveMessage::Redirect(ranges.into_iter().collect()));
         }
     }
+}
 
-    pub(super) fn set_routes(&mut self, names: &HashRanges, group: GroupId) {
-        let moves = &mut self.state.moves;
-        let previous = moves.routes.clone();
-        let routes = Arc::make_mut(&mut moves.routes);
-        names.get_ranges().iter().for_each(|&range| routes.set_route(Route { group, range }));
-        let was_stored = std::mem::replace(&mut moves.has_changed_routes, true);
-        let (old_starts, new_starts) = (if was_stored { previous.get_starts() } else { &[] }, routes.get_starts());
-        for (hash, _) in old_starts.iter().filter(|start| new_starts.binary_search(start).is_err()) {
-            self.tree.delete(&Table::Route.build_key(&[*hash]));
-        }
-        for (hash, group) in new_starts.iter().filter(|start| old_starts.binary_search(start).is_err()) {
-            self.tree.put_record(&Table::Route.build_key(&[*hash]), group, false);
-        }
+pub(super) fn set_routes(context: &mut BlockContext, names: &HashRanges, group: GroupId) {
+    let moves = &mut context.state.moves;
+    let previous = moves.routes.clone();
+    let routes = Arc::make_mut(&mut moves.routes);
+    names.get_ranges().iter().for_each(|&range| routes.set_route(Route { group, range }));
+    let was_stored = std::mem::replace(&mut moves.has_changed_routes, true);
+    let (old_starts, new_starts) = (if was_stored { previous.get_starts() } else { &[] }, routes.get_starts());
+    for (hash, _) in old_starts.iter().filter(|start| new_starts.binary_search(start).is_err()) {
+        context.tree.delete(&Table::Route.build_key(&[*hash]));
+    }
+    for (hash, group) in new_starts.iter().filter(|start| old_starts.binary_search(start).is_err()) {
+        context.tree.put_record(&Table::Route.build_key(&[*hash]), group, false);
     }
 }

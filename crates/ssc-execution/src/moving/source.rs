@@ -8,11 +8,17 @@ use ssc_types::{
 };
 
 use super::destination::{Offer, Receipt};
-use super::messages::{DestinationMessage, MoveMessage, SourceMessage};
+use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
 use super::orders::RETENTION_MS;
 
+use super::copy::copy_page;
+use super::handoff::hand_off_batch;
+use super::holds::{find_unfinished_hold, repeat_fences};
+use super::trust::{add_successor, exchange_successors};
 use crate::context::BlockContext;
+use crate::idempotency::open_key_store;
 use crate::keys::{Key, Table, build_record_error, decode_record, scan_records};
+use crate::management::{list_pinned_modules, read_moved_records};
 use crate::services::Service;
 
 /// The services with which a batch starts. Those that are created in its range join it.
@@ -94,197 +100,206 @@ pub fn parse_service_key(key: &[u8]) -> Result<ServiceName, StateError> {
     String::from_utf8_lossy(&key[1..]).parse().map_err(|error| build_record_error(key, error))
 }
 
-impl BlockContext<'_> {
-    /// Advances the moves out of this group. It must precede every change to a service in the block, because a handoff
-    /// relies on the state tree and on the writes that earlier blocks have mirrored.
-    pub fn advance_moves(&mut self) -> Result<(), StateError> {
-        self.repeat_fences();
+/// Advances the moves out of this group. It must precede every change to a service in the block, because a handoff
+/// relies on the state tree and on the writes that earlier blocks have mirrored.
+pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
+    repeat_fences(context);
 
-        let mut scan_budget = MAX_SCANNED_SERVICE_COUNT;
-        for id in Vec::from_iter(self.state.moves.outgoing.keys().copied()) {
-            let mut outgoing = self.state.moves.outgoing.remove(&id).expect("no step ends another move");
-            outgoing.next_work_time = self.state.clock.timer_time.add_ms(POLL_INTERVAL_MS);
-            let result = match outgoing.batch.stage {
-                Stage::Scanning => Ok(self.scan_services(&mut outgoing, &mut scan_budget)?),
-                Stage::Announcing => self.offer_batch(&mut outgoing)?,
-                Stage::Copying => self.advance_copy(&mut outgoing)?,
-                Stage::Offered | Stage::HandedOff => Ok(()),
-            };
-            match result {
-                Ok(()) => self.store_move(outgoing),
-                Err(cause) => self.abort_move(outgoing, cause),
+    let mut scan_budget = MAX_SCANNED_SERVICE_COUNT;
+    for id in Vec::from_iter(context.state.moves.outgoing.keys().copied()) {
+        let mut outgoing = context.state.moves.outgoing.remove(&id).expect("no step ends another move");
+        outgoing.next_work_time = context.state.clock.timer_time.add_ms(POLL_INTERVAL_MS);
+        let result = match outgoing.batch.stage {
+            Stage::Scanning => Ok(scan_services(context, &mut outgoing, &mut scan_budget)?),
+            Stage::Announcing => offer_batch(context, &mut outgoing)?,
+            Stage::Copying => advance_copy(context, &mut outgoing)?,
+            Stage::Offered | Stage::HandedOff => Ok(()),
+        };
+        match result {
+            Ok(()) => store_move(context, outgoing),
+            Err(cause) => abort_move(context, outgoing, cause),
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn take_moves(context: &mut BlockContext, is_selected: impl Fn(&OutgoingMove) -> bool) -> Vec<OutgoingMove> {
+    let moves = context.state.moves.outgoing.extract_if(.., |_, outgoing| is_selected(outgoing));
+    moves.map(|(_, outgoing)| outgoing).collect()
+}
+
+/// Stores a move that was created or taken. Of an ended one, only the status remains.
+pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
+    let id = outgoing.status.id;
+    if outgoing.status.has_ended() {
+        context.tree.delete(&Table::OutgoingMove.build_key(&[id]));
+        context.tree.delete(&Table::MoveMembers.build_key(&[id]));
+        let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
+        let status = ssc_types::codec::encode(&outgoing.status);
+        return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
+    }
+    context.tree.put_record(&Table::OutgoingMove.build_key(&[id]), &outgoing, false);
+    context.state.moves.outgoing.insert(id, outgoing);
+}
+
+pub(super) fn write_members(context: &mut BlockContext, outgoing: &OutgoingMove) {
+    context.tree.put_record(&Table::MoveMembers.build_key(&[outgoing.status.id]), &outgoing.batch.members, false);
+}
+
+/// Starts the next batch, or finishes the move if no name remains.
+pub(super) fn start_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) {
+    let (id, cursor) = (context.state.counters.allocate_sequence(), Table::Service.build_key(&[]));
+    outgoing.batch = Batch { id, names: outgoing.names.clone(), cursor, ..Batch::default() };
+    outgoing.status.phase = if outgoing.names.is_empty() { MovePhase::Finished } else { MovePhase::Scanning };
+    write_members(context, outgoing);
+}
+
+/// Finds members in the next service records. Even a single name needs this, because another may share its hash.
+fn scan_services(
+    context: &mut BlockContext,
+    outgoing: &mut OutgoingMove,
+    budget: &mut usize,
+) -> Result<(), StateError> {
+    let batch = &mut outgoing.batch;
+    let known_ids = BTreeSet::from_iter(batch.members.iter().map(|member| member.id));
+    scan_records(context.tree, &std::mem::take(&mut batch.cursor), &Table::Service.get_end_key(), |key, value| {
+        if *budget == 0 {
+            batch.cursor = Key::from_slice(key);
+            return Ok(false);
+        }
+        *budget -= 1;
+        let name = parse_service_key(key)?;
+        if batch.names.contains_hash(name.compute_hash()) {
+            let id = decode_record::<Service>(key, value)?.id;
+            batch.members.extend((!known_ids.contains(&id)).then_some(Member { id, name }));
+        }
+        Ok(true)
+    })?;
+    if batch.members.len() > MAX_BATCH_SERVICE_COUNT {
+        batch.members.sort_by_cached_key(|member| member.name.compute_hash());
+        let last = batch.members[MAX_BATCH_SERVICE_COUNT - 1].name.compute_hash();
+        batch.members.truncate(batch.members.partition_point(|member| member.name.compute_hash() <= last));
+        batch.names = batch.names.compute_intersection(&HashRange { first: 0, last }.into());
+    }
+    if batch.cursor.is_empty() {
+        batch.members.sort_unstable_by_key(|member| member.id);
+        batch.stage = Stage::Announcing;
+    }
+    outgoing.next_work_time = context.state.clock.timer_time;
+    write_members(context, outgoing);
+    Ok(())
+}
+
+/// Returns the members of `batch` that have not been deleted.
+pub(super) fn list_live_members(
+    context: &mut BlockContext,
+    batch: &Batch,
+) -> Result<Vec<(ServiceName, Service)>, StateError> {
+    let mut services = Vec::new();
+    for Member { id, name } in &batch.members {
+        let service = context.state.services.find_same_service(context.tree, name, *id)?;
+        services.extend(service.map(|service| (name.clone(), service)));
+    }
+    Ok(services)
+}
+
+fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
+    add_successor(context, outgoing.status.destination);
+    if let Some(peer) = exchange_successors(context) {
+        outgoing.status.phase = MovePhase::Waiting(peer);
+        return Ok(Ok(()));
+    }
+    let (range, names) = (outgoing.range, outgoing.batch.names.clone());
+    let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0 };
+    for (name, service) in list_live_members(context, &outgoing.batch)? {
+        offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
+        offer.idempotency_bytes += open_key_store(context).measure_service_keys(service.id)?;
+        outgoing.batch.unsent_modules.extend(read_moved_records(context, &name, &service)?.iter_module_ids(&service));
+    }
+    // A service may create a service in these slots from a pinned module, which a new group lacks.
+    if range.first < range.last && outgoing.status.service_count == 0 {
+        outgoing.batch.unsent_modules.extend(list_pinned_modules(context)?);
+    }
+    outgoing.status.total_bytes += offer.storage_bytes + offer.idempotency_bytes;
+    (outgoing.batch.stage, outgoing.status.phase) = (Stage::Offered, MovePhase::Waiting(outgoing.status.destination));
+    send_to_destination(context, outgoing, SourceMessage::Offer(offer));
+    Ok(Ok(()))
+}
+
+pub(super) fn send_to_destination(context: &mut BlockContext, outgoing: &mut OutgoingMove, message: SourceMessage) {
+    let message = MoveMessage::Source(outgoing.batch.id, message);
+    outgoing.batch.sent_bytes += send_move_message(context, outgoing.status.destination, &message);
+}
+
+fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
+    let (destination, time) = (outgoing.status.destination, context.state.clock.timer_time);
+    if outgoing.batch.get_unconfirmed_bytes() > MAX_UNCONFIRMED_BYTES {
+        return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
+    }
+    if context.state.counters.unavailable_groups.contains(&destination) {
+        outgoing.status.phase = MovePhase::Waiting(destination);
+        return Ok(Ok(()));
+    }
+    outgoing.status.phase = MovePhase::Copying;
+    if !copy_page(context, outgoing)? {
+        return Ok(Ok(()));
+    }
+    let batch = &mut outgoing.batch;
+    if batch.confirmed_bytes < *batch.required_bytes.get_or_insert(batch.sent_bytes)
+        || batch.get_unconfirmed_bytes() > MAX_BYTES_BEFORE_HANDOFF
+        || time < batch.min_handoff_time
+    {
+        return Ok(Ok(()));
+    }
+    if let Some(peer) = find_unfinished_hold(context, &batch.names) {
+        outgoing.status.phase = MovePhase::Waiting(peer);
+        return Ok(Ok(()));
+    }
+    hand_off_batch(context, outgoing)
+}
+
+pub(super) fn handle_destination_message(
+    context: &mut BlockContext,
+    peer: GroupId,
+    batch_id: u64,
+    message: DestinationMessage,
+) {
+    let is_match = |other: &OutgoingMove| (other.status.destination, other.batch.id) == (peer, batch_id);
+    let Some(mut outgoing) = take_moves(context, is_match).pop() else { return };
+    let (batch, time) = (&mut outgoing.batch, context.state.clock.timer_time);
+    match (message, batch.stage) {
+        (DestinationMessage::Receipt(Receipt { bytes, has_new_module }), Stage::Offered | Stage::Copying) => {
+            (batch.stage, batch.confirmed_bytes) = (Stage::Copying, bytes);
+            if has_new_module {
+                batch.min_handoff_time = time.add_ms(COMPILATION_DELAY_MS);
             }
         }
-        Ok(())
+        (DestinationMessage::Refusal(cause), _) => {
+            return abort_move(context, outgoing, format!("group {peer} refused it: {cause}"));
+        }
+        (DestinationMessage::Installed, Stage::HandedOff) => start_batch(context, &mut outgoing),
+        _ => {}
     }
+    outgoing.next_work_time = time;
+    store_move(context, outgoing);
+}
 
-    pub(super) fn take_moves(&mut self, is_selected: impl Fn(&OutgoingMove) -> bool) -> Vec<OutgoingMove> {
-        let moves = self.state.moves.outgoing.extract_if(.., |_, outgoing| is_selected(outgoing));
-        moves.map(|(_, outgoing)| outgoing).collect()
+/// Ends a taken move. A batch that was handed off still arrives, and may complete the move.
+pub(super) fn abort_move(context: &mut BlockContext, mut outgoing: OutgoingMove, cause: String) {
+    if matches!(outgoing.batch.stage, Stage::Offered | Stage::Copying) {
+        send_to_destination(context, &mut outgoing, SourceMessage::Abort);
     }
-
-    /// Stores a move that was created or taken. Of an ended one, only the status remains.
-    pub(super) fn store_move(&mut self, outgoing: OutgoingMove) {
-        let id = outgoing.status.id;
-        if outgoing.status.has_ended() {
-            self.tree.delete(&Table::OutgoingMove.build_key(&[id]));
-            self.tree.delete(&Table::MoveMembers.build_key(&[id]));
-            let expiry = self.state.clock.served_time.add_ms(RETENTION_MS);
-            let status = ssc_types::codec::encode(&outgoing.status);
-            return self.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
-        }
-        self.tree.put_record(&Table::OutgoingMove.build_key(&[id]), &outgoing, false);
-        self.state.moves.outgoing.insert(id, outgoing);
+    if !outgoing.names.is_empty() {
+        outgoing.status.phase = MovePhase::Failed(cause);
     }
+    store_move(context, outgoing);
+}
 
-    pub(super) fn write_members(&mut self, outgoing: &OutgoingMove) {
-        self.tree.put_record(&Table::MoveMembers.build_key(&[outgoing.status.id]), &outgoing.batch.members, false);
-    }
-
-    /// Starts the next batch, or finishes the move if no name remains.
-    pub(super) fn start_batch(&mut self, outgoing: &mut OutgoingMove) {
-        let (id, cursor) = (self.state.counters.allocate_sequence(), Table::Service.build_key(&[]));
-        outgoing.batch = Batch { id, names: outgoing.names.clone(), cursor, ..Batch::default() };
-        outgoing.status.phase = if outgoing.names.is_empty() { MovePhase::Finished } else { MovePhase::Scanning };
-        self.write_members(outgoing);
-    }
-
-    /// Finds members in the next service records. Even a single name needs this, because another may share its hash.
-    fn scan_services(&mut self, outgoing: &mut OutgoingMove, budget: &mut usize) -> Result<(), StateError> {
-        let batch = &mut outgoing.batch;
-        let known_ids = BTreeSet::from_iter(batch.members.iter().map(|member| member.id));
-        scan_records(self.tree, &std::mem::take(&mut batch.cursor), &Table::Service.get_end_key(), |key, value| {
-            if *budget == 0 {
-                batch.cursor = Key::from_slice(key);
-                return Ok(false);
-            }
-            *budget -= 1;
-            let name = parse_service_key(key)?;
-            if batch.names.contains_hash(name.compute_hash()) {
-                let id = decode_record::<Service>(key, value)?.id;
-                batch.members.extend((!known_ids.contains(&id)).then_some(Member { id, name }));
-            }
-            Ok(true)
-        })?;
-        if batch.members.len() > MAX_BATCH_SERVICE_COUNT {
-            batch.members.sort_by_cached_key(|member| member.name.compute_hash());
-            let last = batch.members[MAX_BATCH_SERVICE_COUNT - 1].name.compute_hash();
-            batch.members.truncate(batch.members.partition_point(|member| member.name.compute_hash() <= last));
-            batch.names = batch.names.compute_intersection(&HashRange { first: 0, last }.into());
-        }
-        if batch.cursor.is_empty() {
-            batch.members.sort_unstable_by_key(|member| member.id);
-            batch.stage = Stage::Announcing;
-        }
-        outgoing.next_work_time = self.state.clock.timer_time;
-        self.write_members(outgoing);
-        Ok(())
-    }
-
-    /// Returns the members of `batch` that have not been deleted.
-    pub(super) fn list_live_members(&mut self, batch: &Batch) -> Result<Vec<(ServiceName, Service)>, StateError> {
-        let mut services = Vec::new();
-        for Member { id, name } in &batch.members {
-            let service = self.state.services.find_same_service(self.tree, name, *id)?;
-            services.extend(service.map(|service| (name.clone(), service)));
-        }
-        Ok(services)
-    }
-
-    fn offer_batch(&mut self, outgoing: &mut OutgoingMove) -> StepResult {
-        self.add_successor(outgoing.status.destination);
-        if let Some(peer) = self.exchange_successors() {
-            outgoing.status.phase = MovePhase::Waiting(peer);
-            return Ok(Ok(()));
-        }
-        let (range, names) = (outgoing.range, outgoing.batch.names.clone());
-        let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0 };
-        for (name, service) in self.list_live_members(&outgoing.batch)? {
-            offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
-            offer.idempotency_bytes += self.measure_service_keys(service.id)?;
-            outgoing.batch.unsent_modules.extend(self.read_moved_records(&name, &service)?.iter_module_ids(&service));
-        }
-        // A service may create a service in these slots from a pinned module, which a new group lacks.
-        if range.first < range.last && outgoing.status.service_count == 0 {
-            outgoing.batch.unsent_modules.extend(self.list_pinned_modules()?);
-        }
-        outgoing.status.total_bytes += offer.storage_bytes + offer.idempotency_bytes;
-        (outgoing.batch.stage, outgoing.status.phase) =
-            (Stage::Offered, MovePhase::Waiting(outgoing.status.destination));
-        self.send_to_destination(outgoing, SourceMessage::Offer(offer));
-        Ok(Ok(()))
-    }
-
-    pub(super) fn send_to_destination(&mut self, outgoing: &mut OutgoingMove, message: SourceMessage) {
-        let message = MoveMessage::Source(outgoing.batch.id, message);
-        outgoing.batch.sent_bytes += self.send_move_message(outgoing.status.destination, &message);
-    }
-
-    fn advance_copy(&mut self, outgoing: &mut OutgoingMove) -> StepResult {
-        let (destination, time) = (outgoing.status.destination, self.state.clock.timer_time);
-        if outgoing.batch.get_unconfirmed_bytes() > MAX_UNCONFIRMED_BYTES {
-            return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
-        }
-        if self.state.counters.unavailable_groups.contains(&destination) {
-            outgoing.status.phase = MovePhase::Waiting(destination);
-            return Ok(Ok(()));
-        }
-        outgoing.status.phase = MovePhase::Copying;
-        if !self.copy_page(outgoing)? {
-            return Ok(Ok(()));
-        }
-        let batch = &mut outgoing.batch;
-        if batch.confirmed_bytes < *batch.required_bytes.get_or_insert(batch.sent_bytes)
-            || batch.get_unconfirmed_bytes() > MAX_BYTES_BEFORE_HANDOFF
-            || time < batch.min_handoff_time
-        {
-            return Ok(Ok(()));
-        }
-        if let Some(peer) = self.find_unfinished_hold(&batch.names) {
-            outgoing.status.phase = MovePhase::Waiting(peer);
-            return Ok(Ok(()));
-        }
-        self.hand_off_batch(outgoing)
-    }
-
-    pub(super) fn handle_destination_message(&mut self, peer: GroupId, batch_id: u64, message: DestinationMessage) {
-        let is_match = |other: &OutgoingMove| (other.status.destination, other.batch.id) == (peer, batch_id);
-        let Some(mut outgoing) = self.take_moves(is_match).pop() else { return };
-        let (batch, time) = (&mut outgoing.batch, self.state.clock.timer_time);
-        match (message, batch.stage) {
-            (DestinationMessage::Receipt(Receipt { bytes, has_new_module }), Stage::Offered | Stage::Copying) => {
-                (batch.stage, batch.confirmed_bytes) = (Stage::Copying, bytes);
-                if has_new_module {
-                    batch.min_handoff_time = time.add_ms(COMPILATION_DELAY_MS);
-                }
-            }
-            (DestinationMessage::Refusal(cause), _) => {
-                return self.abort_move(outgoing, format!("group {peer} refused it: {cause}"));
-            }
-            (DestinationMessage::Installed, Stage::HandedOff) => self.start_batch(&mut outgoing),
-            _ => {}
-        }
-        outgoing.next_work_time = time;
-        self.store_move(outgoing);
-    }
-
-    /// Ends a taken move. A batch that was handed off still arrives, and may complete the move.
-    pub(super) fn abort_move(&mut self, mut outgoing: OutgoingMove, cause: String) {
-        if matches!(outgoing.batch.stage, Stage::Offered | Stage::Copying) {
-            self.send_to_destination(&mut outgoing, SourceMessage::Abort);
-        }
-        if !outgoing.names.is_empty() {
-            outgoing.status.phase = MovePhase::Failed(cause);
-        }
-        self.store_move(outgoing);
-    }
-
-    pub(super) fn fail_moves_to(&mut self, peer: GroupId) {
-        for mut outgoing in self.take_moves(|outgoing| outgoing.status.destination == peer) {
-            let loss = if outgoing.batch.stage == Stage::HandedOff { "; its last batch may be lost" } else { "" };
-            let cause = format!("the stream to group {peer} was repaired after a rollback{loss}");
-            outgoing.status.phase = MovePhase::Failed(cause);
-            self.store_move(outgoing);
-        }
+pub(super) fn fail_moves_to(context: &mut BlockContext, peer: GroupId) {
+    for mut outgoing in take_moves(context, |outgoing| outgoing.status.destination == peer) {
+        let loss = if outgoing.batch.stage == Stage::HandedOff { "; its last batch may be lost" } else { "" };
+        let cause = format!("the stream to group {peer} was repaired after a rollback{loss}");
+        outgoing.status.phase = MovePhase::Failed(cause);
+        store_move(context, outgoing);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRange, ServiceName, StateWrite};
 
-use super::messages::MoveMessage;
+use super::messages::{MoveMessage, send_move_message};
 use crate::context::BlockContext;
 use crate::keys::Table;
 
@@ -40,76 +40,74 @@ impl Trust {
     }
 }
 
-impl BlockContext<'_> {
-    /// Returns whether `source` may send this call, as the host of its caller or as an earlier host of its callee.
-    pub fn may_send_call(&self, source: GroupId, caller: &ServiceName, callee: &ServiceName) -> bool {
-        [caller, callee].iter().any(|name| self.may_speak_for(source, &[HashRange::from_hash(name.compute_hash())]))
-    }
+/// Returns whether `source` may send this call, as the host of its caller or as an earlier host of its callee.
+pub fn may_send_call(context: &BlockContext, source: GroupId, caller: &ServiceName, callee: &ServiceName) -> bool {
+    [caller, callee].iter().any(|name| may_speak_for(context, source, &[HashRange::from_hash(name.compute_hash())]))
+}
 
-    /// Returns whether `names` are not empty, and `group` may have hosted all of them.
-    pub(super) fn may_speak_for(&self, group: GroupId, names: &[HashRange]) -> bool {
-        let ancestors = self.state.moves.trust.collect_ancestors(group);
-        let is_inherited = |range: &HashRange| {
-            let slots = range.get_slots();
-            let boundaries = self.registry.groups.iter().map(|group| group.first_slot);
-            let mut first_slots = boundaries.filter(|slot| slots.contains(slot)).chain([*slots.start()]);
-            first_slots.all(|slot| ancestors.contains(&self.registry.route_slot(slot)))
-        };
-        !names.is_empty() && names.iter().all(is_inherited)
-    }
+/// Returns whether `names` are not empty, and `group` may have hosted all of them.
+pub(super) fn may_speak_for(context: &BlockContext, group: GroupId, names: &[HashRange]) -> bool {
+    let ancestors = context.state.moves.trust.collect_ancestors(group);
+    let is_inherited = |range: &HashRange| {
+        let slots = range.get_slots();
+        let boundaries = context.registry.groups.iter().map(|group| group.first_slot);
+        let mut first_slots = boundaries.filter(|slot| slots.contains(slot)).chain([*slots.start()]);
+        first_slots.all(|slot| ancestors.contains(&context.registry.route_slot(slot)))
+    };
+    !names.is_empty() && names.iter().all(is_inherited)
+}
 
-    pub(super) fn add_successor(&mut self, successor: GroupId) {
-        if self.state.moves.trust.successors.entry(self.group).or_default().insert(successor) {
-            self.write_trust();
+pub(super) fn add_successor(context: &mut BlockContext, successor: GroupId) {
+    if context.state.moves.trust.successors.entry(context.group).or_default().insert(successor) {
+        write_trust(context);
+    }
+}
+
+/// Exchanges the successors with each group that lacks one, and returns a group that has not answered yet.
+pub(super) fn exchange_successors(context: &mut BlockContext) -> Option<GroupId> {
+    let count = context.state.moves.trust.successors.get(&context.group).map_or(0, BTreeSet::len);
+    let (own_group, mut awaited_peer, mut has_sent) = (context.group, None, false);
+    for (peer, _) in context.registry.iter_groups().filter(|(peer, _)| *peer != own_group) {
+        let request = context.state.moves.trust.requests.get(&peer).filter(|(sent_count, _)| *sent_count == count);
+        let is_answered = request.map(|(_, is_answered)| *is_answered);
+        if is_answered.is_none() {
+            context.state.moves.trust.requests.insert(peer, (count, false));
+            send_announcement(context, peer, None);
+            has_sent = true;
         }
+        awaited_peer = awaited_peer.or((is_answered != Some(true)).then_some(peer));
     }
+    if has_sent {
+        write_trust(context);
+    }
+    awaited_peer
+}
 
-    /// Exchanges the successors with each group that lacks one, and returns a group that has not answered yet.
-    pub(super) fn exchange_successors(&mut self) -> Option<GroupId> {
-        let count = self.state.moves.trust.successors.get(&self.group).map_or(0, BTreeSet::len);
-        let (own_group, mut awaited_peer, mut has_sent) = (self.group, None, false);
-        for (peer, _) in self.registry.iter_groups().filter(|(peer, _)| *peer != own_group) {
-            let request = self.state.moves.trust.requests.get(&peer).filter(|(sent_count, _)| *sent_count == count);
-            let is_answered = request.map(|(_, is_answered)| *is_answered);
-            if is_answered.is_none() {
-                self.state.moves.trust.requests.insert(peer, (count, false));
-                self.send_announcement(peer, None);
-                has_sent = true;
-            }
-            awaited_peer = awaited_peer.or((is_answered != Some(true)).then_some(peer));
-        }
-        if has_sent {
-            self.write_trust();
-        }
-        awaited_peer
+pub(super) fn handle_announcement(context: &mut BlockContext, peer: GroupId, announcement: Announcement) {
+    let Announcement { successors, acknowledged_count } = announcement;
+    let (trust, count) = (&mut context.state.moves.trust, successors.len());
+    let valid_successors = successors.into_iter().filter(|group| group.to_index() < ssc_types::MAX_GROUP_COUNT);
+    trust.successors.entry(peer).or_default().extend(valid_successors);
+    match (acknowledged_count, trust.requests.get_mut(&peer)) {
+        (Some(count), Some((sent_count, is_answered))) => *is_answered |= count == *sent_count,
+        (Some(_), None) => {}
+        (None, _) => send_announcement(context, peer, Some(count)),
     }
+    write_trust(context);
+}
 
-    pub(super) fn handle_announcement(&mut self, peer: GroupId, announcement: Announcement) {
-        let Announcement { successors, acknowledged_count } = announcement;
-        let (trust, count) = (&mut self.state.moves.trust, successors.len());
-        let valid_successors = successors.into_iter().filter(|group| group.to_index() < ssc_types::MAX_GROUP_COUNT);
-        trust.successors.entry(peer).or_default().extend(valid_successors);
-        match (acknowledged_count, trust.requests.get_mut(&peer)) {
-            (Some(count), Some((sent_count, is_answered))) => *is_answered |= count == *sent_count,
-            (Some(_), None) => {}
-            (None, _) => self.send_announcement(peer, Some(count)),
-        }
-        self.write_trust();
+/// Repeats the exchange with `peer`, which may have lost it, unless no name has ever moved.
+pub(super) fn reset_trust(context: &mut BlockContext, peer: GroupId) {
+    if context.state.moves.trust.requests.remove(&peer).is_some() {
+        exchange_successors(context);
     }
+}
 
-    /// Repeats the exchange with `peer`, which may have lost it, unless no name has ever moved.
-    pub(super) fn reset_trust(&mut self, peer: GroupId) {
-        if self.state.moves.trust.requests.remove(&peer).is_some() {
-            self.exchange_successors();
-        }
-    }
+fn send_announcement(context: &mut BlockContext, peer: GroupId, acknowledged_count: Option<usize>) {
+    let successors = context.state.moves.trust.successors.get(&context.group).cloned().unwrap_or_default();
+    send_move_message(context, peer, &MoveMessage::Announcement(Announcement { successors, acknowledged_count }));
+}
 
-    fn send_announcement(&mut self, peer: GroupId, acknowledged_count: Option<usize>) {
-        let successors = self.state.moves.trust.successors.get(&self.group).cloned().unwrap_or_default();
-        self.send_move_message(peer, &MoveMessage::Announcement(Announcement { successors, acknowledged_count }));
-    }
-
-    fn write_trust(&mut self) {
-        self.tree.put_record(&Table::Trust.build_key(&[]), &self.state.moves.trust, false);
-    }
+fn write_trust(context: &mut BlockContext) {
+    context.tree.put_record(&Table::Trust.build_key(&[]), &context.state.moves.trust, false);
 }
