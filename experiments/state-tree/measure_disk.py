@@ -81,6 +81,7 @@ def measure_sync(group: Group) -> None:
     """Overwrites rows at a fixed rate while the last member syncs into an empty directory."""
     arguments, last = group.arguments, group.arguments.replica_count - 1
     start_time, seeds = time.monotonic(), itertools.count()
+    end_times: list[float] = []
     interval_s = group.call_bytes / arguments.write_mb_per_s / 1e6
 
     def send_overwrites() -> None:
@@ -90,6 +91,7 @@ def measure_sync(group: Group) -> None:
             padding = "x" * (group.rows_per_call * arguments.value_bytes)
             parameters = [seed, group.rows_per_call, group.row_count, arguments.value_bytes, padding]
             group.run_command("call", SERVICE, "overwrite_rows", "-", parameters=parameters)
+            end_times.append(time.monotonic())
 
     threads = [threading.Thread(target=send_overwrites) for _ in range(32)]
     for thread in threads:
@@ -109,7 +111,7 @@ def measure_sync(group: Group) -> None:
         print(*(f"  {problem['message']}\n" for problem in group.run_command("status")["problems"]), sep="", end="")
     for thread in threads:
         thread.join()
-    print(f"wrote {next(seeds) * group.call_bytes / (time.monotonic() - start_time) / 1e6:.1f} MB/s")
+    print(f"wrote {len(end_times) * group.call_bytes / (end_times[-1] - start_time) / 1e6:.1f} MB/s")
 
 
 def measure_deletion(group: Group) -> None:

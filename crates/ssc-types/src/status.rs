@@ -89,7 +89,7 @@ pub struct SyncProgress {
     pub total_bytes: u64,
     /// The part of it that is not yet on the local disk.
     pub missing_bytes: u64,
-    /// Set while the sync makes no progress, because it is slower than the group.
+    /// Set while the sync cannot finish, because it is slower than the group.
     pub insufficient_rates: Option<SyncRates>,
 }
 

@@ -1,12 +1,14 @@
 //! Detects a sync that cannot finish, because the group replaces its files faster than the replica stores them.
+//!
+//! A sync finishes if it follows every checkpoint, or if it stores more than a member writes. It is too slow if it does neither.
 
 use std::time::Duration;
 
-use ssc_types::{MonotonicTime, SyncProgress, SyncRates, Timestamp};
+use ssc_types::{CheckpointId, MonotonicTime, SyncRates, Timestamp};
 
-use crate::checkpoint::Manifest;
+use crate::checkpoint::Checkpoint;
 
-/// The time without progress after which the rates are compared.
+/// The time over which the rates are compared.
 pub(super) const WINDOW: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
@@ -19,28 +21,22 @@ struct Sample {
 
 #[derive(Default)]
 pub(super) struct RateMonitor {
-    /// The largest fraction of a target that was local. Exceeding it counts as progress.
-    max_local_fraction: f64,
+    target: CheckpointId,
+    /// Whether the target has skipped a checkpoint in the current window.
+    has_jumped: bool,
     window_start: Option<Sample>,
-    /// The rates in the last window, if the sync was slower than the group and has made no progress since.
+    /// The rates in the last window, if the sync was too slow in it.
     pub insufficient_rates: Option<SyncRates>,
 }
 
 impl RateMonitor {
-    /// Records that the target has moved to `manifest`, after the sync has fetched or computed `stored_bytes`.
-    pub fn observe_target(
-        &mut self,
-        now: MonotonicTime,
-        manifest: &Manifest,
-        stored_bytes: u64,
-        progress: SyncProgress,
-    ) {
+    /// Records that the target has moved to `checkpoint`, after the sync has fetched or computed `stored_bytes`.
+    pub fn observe_target(&mut self, now: MonotonicTime, checkpoint: &Checkpoint, stored_bytes: u64) {
+        let Checkpoint { id, manifest } = checkpoint;
         let end =
             Sample { time: now, stored_bytes, block_time: manifest.chain.time, group_bytes: manifest.written_bytes };
-        let local_fraction = 1.0 - progress.missing_bytes as f64 / progress.total_bytes.max(1) as f64;
-        if local_fraction > self.max_local_fraction {
-            *self = Self { max_local_fraction: local_fraction, ..Self::default() };
-        }
+        self.has_jumped |=
+            std::mem::replace(&mut self.target, *id) != manifest.chain.named_checkpoint && self.window_start.is_some();
         let start = *self.window_start.get_or_insert(end);
         if now < start.time + WINDOW {
             return;
@@ -53,7 +49,8 @@ impl RateMonitor {
                 end.block_time.get_ms_since(start.block_time),
             ),
         };
-        self.insufficient_rates = (rates.own_bytes_per_s < rates.group_bytes_per_s).then_some(rates);
+        let is_too_slow = std::mem::take(&mut self.has_jumped) && rates.own_bytes_per_s < rates.group_bytes_per_s;
+        self.insufficient_rates = is_too_slow.then_some(rates);
         self.window_start = Some(end);
     }
 }

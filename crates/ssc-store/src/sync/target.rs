@@ -171,8 +171,7 @@ impl StateSync {
         self.target = Some(target);
         self.collect_garbage();
         if let Some(checkpoint) = moved_checkpoint {
-            let (stored_bytes, progress) = (self.fetched_bytes + self.merged_bytes, self.get_progress());
-            self.rate_monitor.observe_target(self.now, &checkpoint.manifest, stored_bytes, progress);
+            self.rate_monitor.observe_target(self.now, &checkpoint, self.fetched_bytes + self.merged_bytes);
         }
     }
 

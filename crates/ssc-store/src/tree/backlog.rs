@@ -5,6 +5,8 @@ use super::plan::STEP_INTERVAL_MS;
 
 /// Paced jobs work at the rate at which they would finish within this fraction of the remaining blocks.
 const PACING_WINDOW_FRACTION: f64 = 0.5;
+/// On a busy disk, the last syncs of a checkpoint take as long as writing this fraction of `flush_bytes`.
+const SEAL_COST_DIVISOR: u64 = 4;
 
 /// The jobs of the next unsealed checkpoint, and the distance to the block that waits for them.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -55,10 +57,11 @@ impl StateTree {
     fn measure_remaining_work(&self) -> CheckpointBacklog {
         let (finished_bytes, running_bytes) = self.job_scope.get_progress();
         let is_frozen = self.checkpointer.get_frozen_memtable().is_some();
+        let flush_bytes = self.schedule.get_flush_bytes(&self.limits);
         let pending_bytes = match self.checkpointer.estimate_job_bytes() {
             0 => 0,
-            bytes if is_frozen => bytes.saturating_sub(running_bytes).max(1),
-            bytes => bytes.saturating_sub(running_bytes) + self.schedule.get_flush_bytes(&self.limits),
+            bytes if is_frozen => bytes.saturating_sub(running_bytes) + flush_bytes.div_ceil(SEAL_COST_DIVISOR),
+            bytes => bytes.saturating_sub(running_bytes) + flush_bytes,
         };
         let (remaining_fraction, min_block_count) = self.schedule.measure_naming_distance(&self.limits, is_frozen);
         CheckpointBacklog {

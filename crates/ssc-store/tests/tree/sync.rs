@@ -187,6 +187,7 @@ fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay
                 sync.get_progress()
             );
             run_with_overwrites(&mut network, &mut sync, &mut source, 5000);
+            assert_eq!(sync.get_progress().insufficient_rates, None);
             assert!(source.file_system.get_used_bytes().max(file_system.get_used_bytes()) < max_used_bytes);
         }
         let fetched_percent = 100 * sync.get_fetched_bytes() / sync.get_progress().total_bytes;
@@ -221,6 +222,7 @@ fn sync_finishes_on_a_disk_that_is_faster_than_the_writes_of_a_member() {
         let max_duration_s = 100 * source.tree.get_statistics().table_bytes / (member_bytes_per_s * (percent - 100));
         while !sync.is_complete() {
             assert!(network.now.as_secs() <= max_duration_s, "{percent}%: {:?}", sync.get_progress());
+            assert!(percent < 200 || sync.get_progress().insufficient_rates.is_none());
             run_with_overwrites(&mut network, &mut sync, &mut source, 3000);
         }
         assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
