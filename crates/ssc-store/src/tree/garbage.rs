@@ -70,9 +70,13 @@ pub(super) fn estimate_garbage(
     let samples = read_samples(&reader, levels, sample_bytes, token)?;
     for Sample { key, expiry, level_index, run_index } in samples.into_iter().take_while(|_| !token.is_cancelled()) {
         let live_expiry = expiry.filter(|expiry| time <= *expiry);
-        if let Some(merge) = levels[level_index].merge.as_ref().filter(|merge| run_index < merge.inputs.len())
-            && (key < merge.next_key
-                || (live_expiry.is_none() && level_index + 1 == levels.len())
+        let merge = levels[level_index].merge.as_ref().filter(|merge| run_index < merge.inputs.len());
+        // Every merge has such entries at the start of its inputs, so they are no reason to speed it up.
+        if merge.is_some_and(|merge| key < merge.next_key) {
+            continue;
+        }
+        if let Some(merge) = merge
+            && ((live_expiry.is_none() && level_index + 1 == levels.len())
                 || has_entry(&reader, merge.inputs[..run_index].iter().filter_map(|run| find_table(run, &key)), &key)?)
         {
             estimate.merging_bytes += sample_bytes;

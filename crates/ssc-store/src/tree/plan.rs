@@ -94,7 +94,7 @@ impl Planner {
         let mut step_bytes = MERGE_SPEED * self.flushed_bytes;
         // With large entries a checkpoint has few blocks, so its writes must be even for their delays to be short.
         if self.flushed_bytes > self.flushed_entry_count * LARGE_ENTRY_BLOCK_COUNT * self.geometry.block_bytes as u64
-            && self.garbage.get_total_bytes() < self.compute_garbage_threshold(false)
+            && self.garbage.get_total_bytes() < self.compute_garbage_threshold(false) / 2
         {
             step_bytes /= 2;
         }
