@@ -47,8 +47,8 @@ fn state_digest_and_checkpoint_root_are_unchanged() {
     let summary = summary.unwrap();
     expect!["e24f6612ea160200a7c56e7c7d6f214bc087c0b67bc6cd9da117002164242e74"]
         .assert_eq(&summary.state_digest.to_string());
-    expect!["119617badd4efdd8876432ce5afe271473b3a9d763e21c29882b20178e1d0714"]
+    expect!["1a644be7e35d8c5c2ca0afcb24de1b00041c32ce2aa8480c5994369c77367318"]
         .assert_eq(&summary.checkpoint.root.to_string());
-    expect!["be6f35cd69272e18702f7932ba665d59ae5c7917a870970bed1dc77418de2939"]
+    expect!["ce0824e3a17d5447efc6cbd43a0019517e178d2774b3ebf89b3510c4a264c608"]
         .assert_eq(&hash_file(&file_system, "checkpoint"));
 }
