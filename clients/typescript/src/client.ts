@@ -272,7 +272,7 @@ export class Client {
   private async learnRoute(outcome: CertifiedOutcome, signal: AbortSignal | undefined): Promise<boolean> {
     if (outcome.kind !== "moved" || !(await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal)))
       return false;
-    this.routes.learnRoute(outcome.route);
+    this.routes.learnRoute(outcome.group, outcome.route);
     return true;
   }
 

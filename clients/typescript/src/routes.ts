@@ -17,19 +17,27 @@ export function computeHopDelayMs(hopCount: number): number {
 }
 
 export class Routes {
-  /** The newest is last. */
-  private routes: Route[] = [];
+  /**
+   * Oldest first. Each applies only to the names that lead to its `source`, so a group with more than f Byzantine members
+   * cannot attract the requests for other groups.
+   */
+  private routes: (Route & { source: number })[] = [];
 
   constructor(private readonly keys: ClusterKeys) {}
 
   async routeService(service: string): Promise<number> {
     const hash = await computeNameHash(service);
-    const route = this.routes.findLast(({ firstHash, lastHash }) => firstHash <= hash && hash <= lastHash);
-    return route?.group ?? routeHash(this.keys, hash);
+    let group = routeHash(this.keys, hash);
+    for (const route of this.routes) {
+      if (route.source === group && route.firstHash <= hash && hash <= route.lastHash) group = route.group;
+    }
+    return group;
   }
 
-  learnRoute(route: Route): void {
-    const isUncovered = (other: Route) => other.firstHash < route.firstHash || other.lastHash > route.lastHash;
-    this.routes = [...this.routes.filter(isUncovered), route].slice(-MAX_ROUTE_COUNT);
+  learnRoute(source: number, route: Route): void {
+    const uncovered = this.routes.filter(
+      (other) => other.source !== source || other.firstHash < route.firstHash || other.lastHash > route.lastHash,
+    );
+    this.routes = [...uncovered, { ...route, source }].slice(-MAX_ROUTE_COUNT);
   }
 }

@@ -6,6 +6,7 @@ import { after, test } from "node:test";
 
 import * as ssc from "ssc-client";
 
+import { Routes } from "../src/routes.js";
 import { CounterCalls } from "./bindings/counter.js";
 import { type Sample, TestServiceCalls } from "./bindings/test-service.js";
 import { Cluster, ROOT, startProxy } from "./harness.js";
@@ -205,4 +206,13 @@ test("updates, queries and subscriptions follow a moved service", async () => {
   }
   assert.equal((await client.lookup(staleRequest)).kind, "moved");
   await events.return();
+});
+
+test("a group redirects only the names that lead to it", async () => {
+  const [routes, home] = [new Routes(clusterKeys), await ssc.routeService(clusterKeys, "dev/name")];
+  const allNames = { firstHash: 0n, lastHash: 2n ** 64n - 1n };
+  routes.learnRoute(1 - home, { ...allNames, group: 2 });
+  assert.equal(await routes.routeService("dev/name"), home);
+  routes.learnRoute(home, { ...allNames, group: 3 });
+  assert.equal(await routes.routeService("dev/name"), 3);
 });

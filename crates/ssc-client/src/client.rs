@@ -293,7 +293,7 @@ impl Client {
         if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result
             && self.discover_group(route.group, group).await
         {
-            self.learn_route(route);
+            self.learn_route(group, route);
         }
         result
     }

@@ -40,7 +40,7 @@ impl Client {
             status = next.ok_or_else(|| ClientError::Internal(format!("group {source} has forgotten move {id}")))?;
         }
         if let (MovePhase::Finished, MoveScope::Service(_)) = (&status.phase, &order.scope) {
-            self.learn_route(Route { group: order.destination, range: order.scope.compute_range() });
+            self.learn_route(status.source, Route { group: order.destination, range: order.scope.compute_range() });
         }
         Ok(status)
     }
@@ -51,9 +51,10 @@ impl Client {
         while let Some(hash) = next_hash {
             let page: Vec<Route> = self.run_inspection(key, group, Inspection::ListRoutes(hash)).await?;
             next_hash = page.last().and_then(|route| route.range.last.checked_add(1));
+            page.iter().filter(|route| route.group != group).for_each(|route| self.learn_route(group, *route));
             routes.extend(page.into_iter().filter(|route| route.group == group));
         }
-        routes.iter().for_each(|route| self.learn_route(*route));
+
         Ok(routes.into_iter().map(|route| route.range).collect())
     }
 }

@@ -336,3 +336,18 @@ async fn wrong_cluster_file_and_stopped_cluster_are_named() {
     let error = client.query(None, build_echo(1)).await.unwrap_err().to_string();
     assert!(error.starts_with("group 0 is unavailable: replica 0."), "{error}");
 }
+
+#[tokio::test]
+async fn group_redirects_only_the_names_that_lead_to_it() {
+    let (registry, groups) = start_cluster(&[1, 1, 1], Duration::from_millis(1));
+    let client = Client::new(registry.clone().into(), build_settings()).unwrap();
+    let [moved, other] = [0, 1].map(|group| {
+        let mut calls = (0..).map(|index| build_call(&format!("dev/{index}"), "echo", &1).unwrap());
+        calls.find(|call| registry.route_service(&call.service) == GroupId(group)).unwrap()
+    });
+    let route = ssc_types::Route { group: GroupId(2), range: ssc_types::HashRange::ALL };
+    groups[0].lock_script().next_behaviours.push(Behaviour::Certify(RequestOutcome::Moved(route)));
+    for (call, expected_group) in [(moved.clone(), 2), (moved, 2), (other, 1)] {
+        assert_eq!(client.update(&SigningKey::from_seed([1; 32]), call).await.unwrap().group, GroupId(expected_group));
+    }
+}

@@ -945,16 +945,24 @@ var Routes = class {
     this.keys = keys;
   }
   keys;
-  /** The newest is last. */
+  /**
+   * Oldest first. Each applies only to the names that lead to its `source`, so a group with more than f Byzantine members
+   * cannot attract the requests for other groups.
+   */
   routes = [];
   async routeService(service) {
     const hash = await computeNameHash(service);
-    const route = this.routes.findLast(({ firstHash, lastHash }) => firstHash <= hash && hash <= lastHash);
-    return route?.group ?? routeHash(this.keys, hash);
+    let group = routeHash(this.keys, hash);
+    for (const route of this.routes) {
+      if (route.source === group && route.firstHash <= hash && hash <= route.lastHash) group = route.group;
+    }
+    return group;
   }
-  learnRoute(route) {
-    const isUncovered = (other) => other.firstHash < route.firstHash || other.lastHash > route.lastHash;
-    this.routes = [...this.routes.filter(isUncovered), route].slice(-MAX_ROUTE_COUNT);
+  learnRoute(source, route) {
+    const uncovered = this.routes.filter(
+      (other) => other.source !== source || other.firstHash < route.firstHash || other.lastHash > route.lastHash
+    );
+    this.routes = [...uncovered, { ...route, source }].slice(-MAX_ROUTE_COUNT);
   }
 };
 
@@ -1276,7 +1284,7 @@ var Client = class {
   async learnRoute(outcome, signal) {
     if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal))
       return false;
-    this.routes.learnRoute(outcome.route);
+    this.routes.learnRoute(outcome.group, outcome.route);
     return true;
   }
   async learnRequestGroup(request, signal) {

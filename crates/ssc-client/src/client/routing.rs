@@ -27,8 +27,13 @@ impl Client {
         self.0.routes.read().unwrap_or_else(PoisonError::into_inner).route_service(service)
     }
 
-    pub(crate) fn learn_route(&self, route: Route) {
-        self.0.routes.write().unwrap_or_else(PoisonError::into_inner).set_route(route);
+    /// Applies a route that `source` has certified to the names that lead to `source`. So a group with more than f
+    /// Byzantine members cannot attract the requests for other groups.
+    pub(crate) fn learn_route(&self, source: GroupId, route: Route) {
+        let mut routes = self.0.routes.write().unwrap_or_else(PoisonError::into_inner);
+        for &range in routes.select_hashes(&route.range.into(), source).get_ranges() {
+            routes.set_route(Route { range, ..route });
+        }
     }
 
     /// Waits until an operation should follow the route of its service. Returns `false` after the client's timeout.

@@ -23,6 +23,7 @@ use crate::services::Service;
 
 /// The services with which a batch starts. Those that are created in its range join it.
 const MAX_BATCH_SERVICE_COUNT: usize = 1024;
+const MAX_MEMBER_COUNT: usize = 8 * MAX_BATCH_SERVICE_COUNT;
 /// The service records that one block examines for all moves.
 const MAX_SCANNED_SERVICE_COUNT: usize = 8192;
 /// A move fails once the writes of its services have left this much without a receipt.
@@ -110,6 +111,9 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
         let mut outgoing = context.state.moves.outgoing.remove(&id).expect("no step ends another move");
         outgoing.next_work_time = context.state.clock.timer_time.add_ms(POLL_INTERVAL_MS);
         let result = match outgoing.batch.stage {
+            _ if outgoing.batch.members.len() > MAX_MEMBER_COUNT => {
+                Err(format!("new services have grown a batch beyond {MAX_MEMBER_COUNT}; repeat the move"))
+            }
             Stage::Scanning => Ok(scan_services(context, &mut outgoing, &mut scan_budget)?),
             Stage::Announcing => offer_batch(context, &mut outgoing)?,
             Stage::Copying => advance_copy(context, &mut outgoing)?,
