@@ -63,6 +63,7 @@ impl Simulation {
         }
         backups.iter().for_each(|_| self.count_occurrence("backup_under_faults"));
         self.repair_all()?;
+        self.finish_growth()?;
         self.finish_replacements()?;
         backups.push(self.try_backup(&store, self.queue.get_time() + BACKUP_TIMEOUT)?.map_err(build_violation)?);
 
@@ -71,8 +72,8 @@ impl Simulation {
         let prune = async |_: &_| prune_backups(&store, kept_count, &Progress::default()).await;
         self.run_backup_client(Duration::MAX, prune)?.transpose().map_err(build_violation)?;
         for backup in &backups {
-            let groups = self.scenario.registry.iter_groups();
-            let streams = groups.map(|(group, _)| backup.select_group(group, MemoryFileSystem::new()).verify_group());
+            let groups = (0..).map(GroupId).take(backup.backup.list_heights().len());
+            let streams = groups.map(|group| backup.select_group(group, MemoryFileSystem::new()).verify_group());
             streams
                 .collect::<Result<Vec<_>, _>>()
                 .and_then(|streams| check_streams(&streams))
@@ -102,6 +103,7 @@ impl Simulation {
             self.schedule_operation(delay, operation);
         }
         self.is_fault_phase = true;
+        self.schedule_growth();
         self.schedule_membership_changes();
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
         self.queue.get_time() + duration
@@ -112,7 +114,7 @@ impl Simulation {
         store: &BackupStore,
         kill_time: Duration,
     ) -> Result<anyhow::Result<TimedBackup>, Violation> {
-        let groups = self.scenario.registry.iter_groups();
+        let groups = self.operator.history.get_registry().iter_groups();
         let min_heights = Vec::from_iter(groups.map(|(group, _)| self.replica_checker.get_certified_height(group)));
         let max_bytes_per_s =
             NonZeroU64::new(self.random.draw_scaled(100_000, 10_000_000)).expect("the rate is positive");

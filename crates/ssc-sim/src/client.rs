@@ -199,8 +199,7 @@ impl Simulation {
                     let (_, request) = &self.clients.requests[self.clients.tags.get(tag as usize)?.0];
                     Some((request.get_id(), request.get_request().nonce))
                 };
-                let registry =
-                    self.operator.build_registry_at(&self.scenario.registry, replica.group, replies.header.epoch);
+                let registry = self.operator.build_registry_at(replica.group, replies.header.epoch);
                 match verify_replies(&registry, replica.group, &replies, find_request) {
                     Ok(()) => self.handle_certified_replies(replica.group, replies)?,
                     Err(error) => {
@@ -220,7 +219,7 @@ impl Simulation {
 
     fn handle_events(&mut self, sender: ProcessIndex, events: CertifiedEvents) -> Result<(), Violation> {
         let (replica, is_honest) = (self.processes[sender].config.id, self.processes[sender].adversary.is_none());
-        let registry = self.operator.build_registry_at(&self.scenario.registry, replica.group, events.header.epoch);
+        let registry = self.operator.build_registry_at(replica.group, events.header.epoch);
         if let Err(error) = verify_events(&registry, replica.group, &events) {
             require!(!is_honest, Property::Events, "replica {replica} sent invalid events: {error}");
         } else if let Some(service) = self.scenario.services.iter().position(|name| *name == events.service) {

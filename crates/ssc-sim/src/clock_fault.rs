@@ -110,7 +110,7 @@ impl Simulation {
 
     /// Makes each group set a timer and call another one. A timer that does not fire prevents the convergence.
     fn schedule_timers_and_transfers(&mut self) {
-        for service in 0..self.scenario.registry.groups.len() {
+        for service in 0..self.scenario.registry.groups.len().min(self.scenario.permanent_service_count) {
             let timer =
                 Invocation { delivery: Delivery::Timer, delay_ms: 100, ..self.workload.create_invocation(service) };
             let invocation = Invocation { calls: vec![timer], ..self.workload.create_invocation(service) };

@@ -57,6 +57,10 @@ pub enum Event {
     },
     /// The operator signs a membership change.
     ChangeMembers,
+    /// The operator adds a group.
+    AddGroup,
+    /// The operator moves slots from the first group to the second, once the first has applied the update.
+    MoveShare(ssc_types::GroupId, ssc_types::GroupId),
     /// The operator sends its records to one replica.
     PollRegistry,
     InjectFault,

@@ -247,7 +247,7 @@ impl Simulation {
         let processes = self.list_group_processes(id.group).into_iter().map(|index| &self.processes[index]);
         let faulty = processes.filter(|process| process.is_faulty() || process.disk_damage != DiskDamage::None);
         let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain([id.member]).collect();
-        members.len() <= self.scenario.registry.groups[id.group.to_index()].get_fault_tolerance()
+        members.len() <= self.operator.get_group(id.group).get_fault_tolerance()
     }
 
     fn damage_disk(&mut self, fault: Fault, target: ProcessIndex) -> Option<Repair> {

@@ -16,6 +16,7 @@ mod disk_cases;
 mod event;
 mod export;
 mod fault;
+mod growth;
 mod guest;
 mod membership;
 mod moves;
@@ -78,6 +79,14 @@ pub fn run_disk_seed(case: DiskCase, seed: u64) -> SeedReport {
 /// Takes backups under the faults of `seed`, and runs the seed on a cluster that is restored from one of them.
 pub fn run_backup_seed(seed: u64) -> SeedReport {
     run_simulation(seed, Simulation::run_backup_scenario)
+}
+
+/// Adds groups and moves slots to them under the faults of `seed`. Every fourth seed also takes and restores backups.
+pub fn run_growth_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        (simulation.scenario.growth_count, simulation.scenario.outage_group) = (1 + seed as usize % 3, None);
+        if seed % 4 == 3 { simulation.run_backup_scenario() } else { simulation.run_scenario() }
+    })
 }
 
 fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {

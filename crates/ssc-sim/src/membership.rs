@@ -35,15 +35,15 @@ impl Operator {
     }
 
     /// Returns the registry with which a client that follows the handovers verifies the replies of `group` in `epoch`.
-    pub fn build_registry_at(&self, genesis: &Arc<Registry>, group: GroupId, epoch: Epoch) -> Arc<Registry> {
-        let mut history = RegistryHistory::from(genesis.clone());
+    pub fn build_registry_at(&self, group: GroupId, epoch: Epoch) -> Arc<Registry> {
+        let mut history = RegistryHistory::from(self.history.build_genesis(group).expect("the group exists"));
         for certificate in self.history.iter_handovers(group).take(epoch as usize) {
             history.restore_record(RegistryRecord::Handover(group, certificate.clone()).into());
         }
         history.get_registry().clone()
     }
 
-    fn get_group(&self, group: GroupId) -> &Group {
+    pub fn get_group(&self, group: GroupId) -> &Group {
         &self.history.get_registry().groups[group.to_index()]
     }
 
@@ -56,7 +56,7 @@ impl Process {
     /// Returns the ID under which this process accepts `other`, whose key it looks up in its newest registry.
     pub fn authenticate_peer(&self, other: &Self) -> Option<ReplicaId> {
         let (own_id, other_id, key) = (self.config.id, other.config.id, other.config.keys.identity.get_public_key());
-        let mut peers = self.history.get_registry().groups[other_id.group.to_index()].iter_peers();
+        let mut peers = self.history.get_registry().get_group(other_id.group)?.iter_peers();
         let id = ReplicaId { member: peers.find(|(_, member)| member.key == key)?.0, ..other_id };
         (own_id != other_id && (id == other_id || id.group == own_id.group)).then_some(id)
     }
@@ -128,7 +128,12 @@ impl Simulation {
             let adversary = (may_fail && self.random.draw_bool(0.2)).then(|| {
                 self.count_occurrence("byzantine_joiner");
                 let behaviour = self.random.draw_item(&Behaviour::ALL);
-                Adversary::new(&mut self.random, behaviour, identity.clone(), self.scenario.registry.get_scope(group))
+                Adversary::new(
+                    &mut self.random,
+                    behaviour,
+                    identity.clone(),
+                    ssc_types::Scope { group, ..self.scenario.registry.get_scope(GroupId(0)) },
+                )
             });
             let keys = MemberKeys::from_identity(identity);
             let config = ReplicaConfig { keys, ..self.processes[old_process].config.clone() };
@@ -144,7 +149,7 @@ impl Simulation {
         self.sign_change(RegistryChange::ReplaceMembers { group, epoch: entry.epoch, replacements });
     }
 
-    fn sign_change(&mut self, change: RegistryChange) {
+    pub fn sign_change(&mut self, change: RegistryChange) {
         let keys = std::slice::from_ref(&self.scenario.user_key);
         let record = sign_changes(self.operator.history.get_registry(), vec![change], keys);
         assert_eq!(self.operator.history.add_record(record), Ok(true), "the operator signs valid updates");

@@ -61,7 +61,7 @@ impl Simulation {
         if group_count == 1 || self.random.draw_bool(0.5) {
             return;
         }
-        self.scenario.moves.moves_slots = self.scenario.outage_group.is_none() && self.random.draw_bool(0.4);
+        self.scenario.moves.moves_slots |= self.scenario.outage_group.is_none() && self.random.draw_bool(0.4);
         for _ in 0..self.random.draw_scaled(2, 24) {
             let service = self.random.draw_index(self.scenario.services.len());
             let name = self.scenario.services[service].clone();
@@ -73,11 +73,7 @@ impl Simulation {
                 self.scenario.moves.services.insert(service);
                 MoveScope::Service(name)
             };
-            let (action, max_bytes_per_second) =
-                (Action::PermitMove(scope.clone()), self.random.draw_scaled(8000, 1 << 20));
-            let order = Some((source, MoveOrder { scope, destination, max_bytes_per_second }));
-            let delay = self.random.draw_up_to(self.scenario.fault_phase_duration / 2);
-            self.schedule_move_step(delay, MoveStep { group: destination, action, order, phase: None });
+            self.schedule_move(scope, [source, destination], self.scenario.fault_phase_duration / 2);
         }
     }
 
@@ -89,6 +85,14 @@ impl Simulation {
         self.schedule_operation(Duration::ZERO, Operation::Read(service));
         self.wait_for_operations("the read of a moved service")?;
         Ok(self.clients.records.last().expect("the read is recorded").group)
+    }
+
+    pub fn schedule_move(&mut self, scope: MoveScope, [source, destination]: [GroupId; 2], max_delay: Duration) {
+        let (action, max_bytes_per_second) =
+            (Action::PermitMove(scope.clone()), self.random.draw_scaled(8000, 1 << 20));
+        let order = Some((source, MoveOrder { scope, destination, max_bytes_per_second }));
+        let delay = self.random.draw_up_to(max_delay);
+        self.schedule_move_step(delay, MoveStep { group: destination, action, order, phase: None });
     }
 
     fn schedule_move_step(&mut self, delay: Duration, step: MoveStep) {

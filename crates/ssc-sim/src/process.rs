@@ -186,6 +186,8 @@ impl Simulation {
         let _span = tracing::info_span!("start", time = ?self.queue.get_time(), replica = %process.config.id).entered();
         tracing::info!("the process starts");
         process.has_power = true;
+        let genesis = process.history.build_genesis(process.config.id.group);
+        process.config.registry = genesis.expect("the stored records have the own group");
         let random_source = RandomSource::from_seed(self.random.draw_bytes());
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(mut replica) => {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_crypto::{ReplicaKeys, SigningKey, deal_cluster};
+use ssc_crypto::{Genesis, ReplicaKeys, SigningKey, deal_cluster};
 use ssc_replica::{JobLane, ReplicaConfig, ReplicaSettings};
 use ssc_types::{GroupId, Limits, Operators, Registry, ReplicaId, ServiceName};
 
@@ -45,6 +45,8 @@ pub struct Scenario {
     /// If set, the only fault of the environment is that this group loses its quorum.
     pub outage_group: Option<GroupId>,
     pub moves: crate::moves::MovePlan,
+    /// How often the operator adds groups during the next fault phase.
+    pub growth_count: usize,
     /// How often the operator replaces members during the fault phase.
     pub membership_change_count: usize,
     /// The probability of a fault at each step of a key generation or a handover.
@@ -88,6 +90,7 @@ impl Scenario {
             max_fault_duration_ms: random.draw_item(&[300, 2000, 4000]),
             outage_group: has_outage.then(|| GroupId(random.draw_index(group_sizes.len()) as u16)),
             moves: Default::default(),
+            growth_count: 0,
             membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
             membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),
@@ -115,9 +118,14 @@ impl Scenario {
     }
 
     pub fn create_processes(&self, random: &mut Random, keys: Vec<Vec<ReplicaKeys>>) -> Vec<Process> {
+        Self::create_last_groups(random, &self.registry.clone().into(), keys)
+    }
+
+    /// Returns the processes of the last groups of `genesis`, which have `keys`.
+    pub fn create_last_groups(random: &mut Random, genesis: &Genesis, keys: Vec<Vec<ReplicaKeys>>) -> Vec<Process> {
         let settings = draw_settings(random);
         let mut processes = Vec::new();
-        for ((group, entry), keys) in self.registry.iter_groups().zip(keys) {
+        for ((group, entry), keys) in genesis.iter_groups().skip(genesis.groups.len() - keys.len()).zip(keys) {
             let byzantine_count =
                 if random.draw_bool(0.6) { random.draw_index(entry.get_fault_tolerance() + 1).max(1) } else { 0 };
             let byzantine_members: Vec<_> = (0..byzantine_count.min(entry.get_fault_tolerance()))
@@ -127,15 +135,11 @@ impl Scenario {
                 let adversary = byzantine_members.contains(&member).then(|| {
                     let behaviour =
                         if random.draw_bool(0.2) { Behaviour::Twin } else { random.draw_item(&Behaviour::ALL) };
-                    Adversary::new(random, behaviour, keys.identity.clone(), self.registry.get_scope(group))
+                    Adversary::new(random, behaviour, keys.identity.clone(), genesis.get_scope(group))
                 });
                 let id = ReplicaId { group, member: member as u8 };
-                let config = ReplicaConfig {
-                    registry: self.registry.clone().into(),
-                    id,
-                    keys: keys.into(),
-                    settings: settings.clone(),
-                };
+                let config =
+                    ReplicaConfig { registry: genesis.clone(), id, keys: keys.into(), settings: settings.clone() };
                 let twin = adversary.as_ref().and_then(Adversary::create_twin);
                 processes.extend(twin.map(|twin| Process::initialize(config.clone(), Some(twin))));
                 processes.push(Process::initialize(config, adversary));

@@ -37,6 +37,8 @@ pub struct Simulation {
     pub network: Network,
     pub clients: Clients,
     pub operator: Operator,
+    /// The scheduled steps of growth.
+    pub growth_step_count: usize,
     pub is_fault_phase: bool,
     pub replica_checker: ReplicaChecker,
     /// Covers every message that a replica sends, and its time.
@@ -62,6 +64,7 @@ impl Simulation {
             network: Network::default(),
             clients: Clients::default(),
             is_fault_phase: false,
+            growth_step_count: 0,
             trace_hasher: DefaultHasher::new(),
             occurrence_counts: BTreeMap::new(),
             recovery_duration: Duration::ZERO,
@@ -92,6 +95,7 @@ impl Simulation {
         let repair_time = self.queue.get_time();
         tracing::info!(time = ?repair_time, "all faults end");
         self.repair_all()?;
+        self.finish_growth()?;
         self.wait_for_operations("the operations of the fault phase")?;
         self.finish_replacements()?;
         let service_count = self.scenario.permanent_service_count;
@@ -193,6 +197,7 @@ impl Simulation {
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {
         self.is_fault_phase = true;
+        self.schedule_growth();
         self.schedule_workload();
         self.schedule_membership_changes();
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
@@ -319,6 +324,8 @@ impl Simulation {
                 Event::UpdateConnections => self.update_connections(),
                 Event::SubmitOperation { operation, attempt } => self.submit_operation(operation, attempt),
                 Event::ChangeMembers => self.change_members(),
+                Event::AddGroup => self.add_group(),
+                Event::MoveShare(source, destination) => self.move_share(source, destination),
                 Event::PollRegistry => self.poll_registry(),
                 Event::InjectFault => self.inject_fault(),
                 Event::StartFault(fault, process) => self.start_fault(fault, process),

@@ -10,7 +10,7 @@ use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_call, set_routes};
-use super::trust::may_speak_for;
+use super::trust::{exchange_successors, may_speak_for};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::keys::{Key, Table, decode_record, scan_records};
@@ -123,6 +123,11 @@ fn store_hold(context: &mut BlockContext, id: u64, hold: Hold) {
 
 /// Starts to replace the routes of those `names` that lead to `peer`, which does not host them.
 pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &HashRanges) {
+    // An added group has missed the earlier announcements, so it would not trust the answer. It sends no call yet.
+    let hosts_names = context.state.moves.routes.get_starts().iter().any(|(_, group)| *group == context.group);
+    if !hosts_names && exchange_successors(context).is_some() {
+        return;
+    }
     let mut callees = context.state.moves.routes.select_hashes(names, peer);
     for hold in context.state.moves.holds.values().filter(|hold| hold.kind == HoldKind::Refresh) {
         callees.take_intersection(&hold.callees);

@@ -48,6 +48,7 @@ pub(super) fn predict_turn(
                 lent_counts[lane_index] += 1;
                 Input::Lent { lane_index, task_index: lent_counts[lane_index] - 1 }
             }
+            (LaneId::SealedCalls(_), _) => return None,
             (_, task) => match *task {
                 Task::Resume(key) => predict_resumption(invocations, tree, key)?,
                 Task::Timer(service_id, key) => {

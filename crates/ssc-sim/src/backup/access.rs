@@ -137,11 +137,13 @@ impl Simulation {
         let time = self.queue.get_time();
         match *call {
             Call::Read(group) => {
-                let service = (0..).find(|service| self.scenario.get_service_group(*service) == group);
+                let service = (0..self.scenario.permanent_service_count)
+                    .find(|service| self.scenario.get_service_group(*service) == group);
                 *call = Call::Reading { group, operation: self.clients.records.len() };
                 // Uneven delays make the fresh heights of the groups inconsistent.
                 let delay = self.random.draw_duration_ms(1, 500);
-                self.schedule_operation(delay, Operation::Read(service.expect("each group has a permanent service")));
+                let operation = service.map_or(Operation::UploadModule { group, version: 0 }, Operation::Read);
+                self.schedule_operation(delay, operation);
             }
             Call::Reading { group, operation } if self.clients.records[operation].completion.is_some() => {
                 let header = self.replica_checker.get_certified_header(group).expect("the group has answered");

@@ -45,6 +45,10 @@ impl ReplicaChecker {
         Self { headers: vec![BTreeMap::new(); group_count], ..Self::default() }
     }
 
+    pub fn add_group(&mut self) {
+        self.headers.push(BTreeMap::new());
+    }
+
     /// Returns the highest height that a replica of `group` has applied.
     pub fn get_certified_height(&self, group: GroupId) -> Height {
         self.headers[group.to_index()].last_key_value().map_or(0, |(&height, _)| height)
