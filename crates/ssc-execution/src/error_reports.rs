@@ -145,6 +145,7 @@ impl BlockContext<'_> {
             let stored_outcome;
             let outcome = match &slot.state {
                 SlotState::Outcome(outcome) => outcome,
+                SlotState::ShortReply(value) => &CallOutcome::Replied(value.to_vec().into()),
                 SlotState::StoredOutcome { bytes: bytes @ 1.. } => {
                     self.charge_fuel(STATE_ENTRY_FUEL + bytes * DATA_BYTE_FUEL);
                     let blob_key = build_blob_key(key, slot.handle);

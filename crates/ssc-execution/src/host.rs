@@ -517,6 +517,9 @@ impl Host for TransactionHost<'_, '_> {
         slot.is_dropped = true;
         let result = match std::mem::replace(&mut slot.state, SlotState::Released) {
             SlotState::Outcome(outcome) => HandleResult::Outcome(outcome),
+            SlotState::ShortReply(value) => {
+                HandleResult::Outcome(ssc_types::CallOutcome::Replied(Bytes::copy_from_slice(&value)))
+            }
             SlotState::StoredOutcome { .. } => {
                 // The end of the transaction deletes the blob. The size 0 marks it as read.
                 slot.state = SlotState::StoredOutcome { bytes: 0 };

@@ -145,7 +145,7 @@ impl BlockContext<'_> {
             }
         }
         self.state.credits.release_credit(callee, key.service_id, bytes);
-        self.complete_found_slot(key, handle, SlotState::Outcome(outcome));
+        self.complete_found_slot(key, handle, outcome.into());
         Ok(Some(callee))
     }
 

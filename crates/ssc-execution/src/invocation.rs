@@ -4,6 +4,7 @@
 //! invocation until its last response has arrived, because that response releases a credit.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use ssc_messaging::{Callee, CreditWait};
 use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
@@ -15,6 +16,7 @@ use crate::waits::TimerKey;
 
 /// The handle that names the blob of a continuation. The handles of slots start after it.
 pub const CONTINUATION_HANDLE: Handle = 0;
+const MAX_SHORT_REPLY_BYTES: usize = 22;
 
 /// What a handle stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +42,19 @@ pub enum SlotState {
     Ready,
     /// Nothing. The next transaction removes the slot.
     Released,
+    /// A reply that needs no allocation.
+    ShortReply(SmallVec<[u8; MAX_SHORT_REPLY_BYTES]>),
+}
+
+impl From<CallOutcome> for SlotState {
+    fn from(outcome: CallOutcome) -> Self {
+        match outcome {
+            CallOutcome::Replied(value) if value.len() <= MAX_SHORT_REPLY_BYTES => {
+                Self::ShortReply(SmallVec::from_slice(&value))
+            }
+            outcome => Self::Outcome(outcome),
+        }
+    }
 }
 
 impl SlotState {
@@ -52,6 +67,7 @@ impl SlotState {
         match self {
             Self::Outcome(outcome) => measure_outcome(outcome),
             Self::StoredOutcome { bytes } => *bytes,
+            Self::ShortReply(value) => value.len() as u64,
             _ => 0,
         }
     }
