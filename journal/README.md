@@ -66,6 +66,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [fleet](fleet.md) | What limits a cluster on separate machines |
 | [pipeline-skeleton](pipeline-skeleton.md) | CPU time per item instead of a new consensus pattern |
 | [ingress](ingress.md) | Attested signatures, cheaper replies and a cheaper generator |
+| [call-cost](call-cost.md) | Batched credits, prefetching and a cheap rollback; why records stay in the state tree |
 | [bookkeeping](bookkeeping.md) | Waves of tasks, inline names and cheaper records |
 | [guest-cost](guest-cost.md) | Optimizing only the functions that ran, and the floor of execution |
 | [checkpoint-spikes](checkpoint-spikes.md) | Pacing flushes and merges |

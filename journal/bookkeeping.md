@@ -45,14 +45,10 @@ prefetching the continuations of a wave, saved 4, 1, 4 and 5% on `chat`, and at 
 
 ## Not tried
 
-- Typed memory for short-lived records until a checkpoint. A rollback rebuilds all ledgers from the tree, so each would
-  need an undo log.
-- One credit operation and one response per destination of a fan-out. With 20 groups, credits are 2% of the example's
-  profile and the wire encoding 2.5%.
 - A filter before the deduplication lookup, which takes about 1.5% of an event loop. After a restart it needs a stored
   bound on the expiries.
-- In the stream exchange, `find_carrier` computes ranks by search in each step of each peer group, `Inbox` clones a
-  frontier for streams that it does not pull, and `copy_new_segments` copies segments that the replica does not serve.
+
+[The cost of a call](call-cost.md) covers typed memory, fan-outs, prefetched invocations and the stream exchange.
 
 ## Remaining profile
 
