@@ -212,11 +212,11 @@ impl EventLoop {
         let now = self.clock.read_time();
         let is_due = self.replica.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic);
         if std::mem::take(&mut self.has_input) || is_due {
-            if let Some(contention) = self.contention.poll_contention(start_time) {
-                self.replica.set_cpu_contention(contention);
-                self.lanes.set_cpu_contention(contention);
+            if let Some(sample) = self.contention.poll_sample(start_time) {
+                self.replica.set_cpu_contention(sample.contention);
+                self.lanes.observe_cpu_sample(sample);
             }
-            self.replica.set_thread_count(self.lanes.get_thread_count());
+            self.replica.set_threads(self.lanes.get_thread_count(), self.lanes.has_execution_thread());
             if self.clock.poll_suspension() {
                 self.replica.handle_suspension();
             }

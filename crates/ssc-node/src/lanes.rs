@@ -1,5 +1,5 @@
 //! One thread per job lane. A short log write runs on the event loop instead, which saves two thread switches. So do
-//! execution and verification without a spare core.
+//! execution and verification unless [`ThreadBudget`] allows their threads.
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
@@ -14,6 +14,7 @@ use ssc_types::MovingAverage;
 
 use crate::NodeError;
 use crate::compile_thread::run_compile_job;
+use crate::contention::CpuSample;
 use crate::process::{STACK_BYTES, lower_thread_priority};
 use crate::threads::ThreadBudget;
 
@@ -102,14 +103,18 @@ impl Lanes {
         })
     }
 
-    pub(crate) fn set_cpu_contention(&mut self, contention: f64) {
+    pub(crate) fn observe_cpu_sample(&mut self, sample: CpuSample) {
         let (min, max) = MAX_INLINE_WRITE_DURATIONS;
-        self.max_inline_write_duration = min + (max - min).mul_f64(contention);
-        self.thread_budget.observe_contention(contention);
+        self.max_inline_write_duration = min + (max - min).mul_f64(sample.contention);
+        self.thread_budget.observe_sample(sample);
     }
 
     pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
         self.thread_budget.get_thread_count()
+    }
+
+    pub(crate) fn has_execution_thread(&self) -> bool {
+        self.thread_budget.has_execution_thread()
     }
 
     /// Returns whether another thread executes or verifies.
@@ -122,14 +127,16 @@ impl Lanes {
         let (job, start_time) = (self.inline_jobs.pop_front()?, Instant::now());
         let (lane, result) = (job.get_lane(), job.run());
         self.has_just_written = lane == JobLane::Log && !self.inline_jobs.is_empty();
-        if lane == JobLane::Log {
-            self.record_write_duration(start_time.elapsed());
-        }
+        self.record_duration(lane, start_time.elapsed());
         Some((result, lane))
     }
 
-    fn record_write_duration(&mut self, duration: Duration) {
-        self.mean_write_duration.add_sample(duration);
+    fn record_duration(&mut self, lane: JobLane, duration: Duration) {
+        match lane {
+            JobLane::Log => self.mean_write_duration.add_sample(duration),
+            JobLane::Execution => self.thread_budget.observe_execution(duration),
+            _ => {}
+        }
     }
 
     pub(crate) fn submit_job(&mut self, job: Job) {
@@ -140,7 +147,8 @@ impl Lanes {
             return self.inline_jobs.insert(index, job);
         }
         // The replica returns a short job of `JobLane::Clients` only if it must follow another one.
-        if lane != JobLane::Clients && job.is_inline(self.get_thread_count().get()) {
+        let needs_thread = lane == JobLane::Clients || (lane == JobLane::Execution && self.has_execution_thread());
+        if !needs_thread && job.is_inline(self.get_thread_count().get()) {
             return self.inline_jobs.push_back(job);
         }
         let pending_count = &mut self.pending_job_counts[lane as usize];
@@ -157,9 +165,7 @@ impl Lanes {
     pub(crate) fn poll_result(&mut self) -> Option<Result<JobResult, NodeError>> {
         let (result, lane, duration) = self.results.try_recv().ok()?;
         self.pending_job_counts[lane as usize] -= 1;
-        if lane == JobLane::Log {
-            self.record_write_duration(duration);
-        }
+        self.record_duration(lane, duration);
         Some(result)
     }
 

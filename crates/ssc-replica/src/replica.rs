@@ -72,6 +72,7 @@ pub struct Replica {
     step_detector: crate::step_detector::StepDetector,
     /// The number of cores that the replica may keep busy.
     thread_count: usize,
+    has_execution_thread: bool,
     counters: ReplicaCounters,
     durations: ReplicaDurations,
 
@@ -153,6 +154,7 @@ impl Replica {
             step_detector: Default::default(),
             next_tick_time: now.monotonic,
             thread_count: 1,
+            has_execution_thread: false,
             counters: ReplicaCounters::default(),
             durations: ReplicaDurations::default(),
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),

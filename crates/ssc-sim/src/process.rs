@@ -192,7 +192,7 @@ impl Simulation {
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(mut replica) => {
                 replica.merge_history(now, &process.history);
-                replica.set_thread_count(process.cpu.thread_count);
+                replica.set_threads(process.cpu.thread_count, process.cpu.thread_count.get() > 1);
                 replica.set_cpu_contention(process.cpu.contention);
                 process.running = Some(Box::new(Running {
                     replica,

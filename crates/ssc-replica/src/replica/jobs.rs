@@ -44,9 +44,10 @@ impl Replica {
         self.record_error(result);
     }
 
-    /// Sets the number of cores that the replica may keep busy, which is 1 at first. It affects no header.
-    pub fn set_thread_count(&mut self, thread_count: std::num::NonZeroUsize) {
-        self.thread_count = thread_count.get();
+    /// Sets the number of cores that the replica may keep busy, which is 1 at first, and whether the driver runs executions
+    /// on a thread other than its own. Neither affects a header.
+    pub fn set_threads(&mut self, thread_count: std::num::NonZeroUsize, has_execution_thread: bool) {
+        (self.thread_count, self.has_execution_thread) = (thread_count.get(), has_execution_thread);
     }
 
     /// Does `work` of [`crate::JobLane::Clients`] at once, unless a thread is worth it or an own batch must precede it.

@@ -80,7 +80,7 @@ impl Replica {
         self.leader_monitor.observe_execution(now.monotonic - start.time);
         self.consensus.set_executing(now, false);
         self.exchange.retry_missed_messages();
-        if self.thread_count == 1 {
+        if !self.has_execution_thread {
             self.unverified_batches.restart_waits();
         } else {
             // On the thread of the driver, the execution is part of a round.
@@ -89,7 +89,7 @@ impl Replica {
         self.handle_execution_result(now, result)?;
         self.run_executor_commands(now)?;
         // The execution thread must not wait for the other inputs of this burst, so all that needs the executor runs now.
-        if self.thread_count > 1 && self.find_next_block().is_some() {
+        if self.has_execution_thread && self.find_next_block().is_some() {
             self.run_exchange(now)?;
             self.run_state_jobs(now)?;
             self.start_execution(now)?;
