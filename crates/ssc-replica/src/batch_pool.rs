@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime};
 
 use crate::admission::MAX_UNCERTIFIED_REQUEST_BYTES;
@@ -23,8 +24,11 @@ const QUOTA_BYTES: usize = 2 * (MAX_UNCERTIFIED_REQUEST_BYTES + MAX_OWN_SLICE_BY
 const PEER_BATCH_LIFETIME: Duration = Duration::from_secs(10);
 /// How long a sender has no quota after an invalid batch. Such batches cost CPU time, but never fill the quota.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
-/// How many certified batches are remembered, so that a late copy is not ordered again.
-const CERTIFIED_HISTORY_LENGTH: usize = 256;
+/// The least and the most certified batches that are remembered, so that a late copy is not ordered again.
+const CERTIFIED_HISTORY_LENGTHS: (usize, usize) = (256, 1 << 15);
+/// Between those limits, a batch is remembered this long. A replica that resumes after a pause reads the certificates of
+/// the whole pause before most of its batches.
+const CERTIFIED_HISTORY_DURATION: Duration = Duration::from_secs(5);
 
 /// A batch in the pool.
 pub(crate) struct PooledBatch {
@@ -38,7 +42,9 @@ pub(crate) struct BatchPool {
     queues: Vec<VecDeque<PooledBatch>>,
     /// By sender, the end of its suspension.
     suspension_ends: Vec<MonotonicTime>,
-    certified_history: VecDeque<(Digest, Height)>,
+    /// The remembered batches with the times of their commits, oldest first.
+    certified_history: VecDeque<(Digest, MonotonicTime)>,
+    certified_heights: HashMap<Digest, Height>,
     /// The sender whose batch comes first in the next block.
     first_sender: usize,
 }
@@ -47,7 +53,14 @@ impl BatchPool {
     pub fn new(own_member: MemberIndex, member_count: usize) -> Self {
         let queues = (0..member_count).map(|_| VecDeque::new()).collect();
         let suspension_ends = vec![Duration::ZERO; member_count];
-        Self { own_member, queues, suspension_ends, certified_history: VecDeque::new(), first_sender: 0 }
+        Self {
+            own_member,
+            queues,
+            suspension_ends,
+            certified_history: VecDeque::new(),
+            certified_heights: HashMap::default(),
+            first_sender: 0,
+        }
     }
 
     pub fn get_own_member(&self) -> MemberIndex {
@@ -98,12 +111,14 @@ impl BatchPool {
 
     /// Returns the height of the recent certified block that contains the batch.
     pub fn find_certified_height(&self, digest: &Digest) -> Option<Height> {
-        self.certified_history.iter().rev().find(|(certified, _)| certified == digest).map(|&(_, height)| height)
+        self.certified_heights.get(digest).copied()
     }
 
     /// Allows a certified batch to be added again, for a peer that missed its block.
     pub fn forget_certified(&mut self, digest: &Digest) {
-        self.certified_history.retain(|(certified, _)| certified != digest);
+        if self.certified_heights.remove(digest).is_some() {
+            self.certified_history.retain(|(certified, _)| certified != digest);
+        }
     }
 
     /// Adds a verified batch, unless it is known or exceeds the quota of `sender`.
@@ -119,6 +134,7 @@ impl BatchPool {
     /// Removes the batches of the certified block at `height`, and returns their senders and arrival times.
     pub fn remove_certified(
         &mut self,
+        now: MonotonicTime,
         height: Height,
         references: &[BatchReference],
     ) -> Vec<(MemberIndex, MonotonicTime)> {
@@ -130,10 +146,19 @@ impl BatchPool {
                 .extend(queue.iter().filter(|pooled| is_certified(pooled)).map(|pooled| (sender, pooled.arrival_time)));
             queue.retain(|pooled| !is_certified(pooled));
         }
-        self.certified_history.extend(references.iter().map(|reference| (reference.digest, height)));
-        let excess = self.certified_history.len().saturating_sub(CERTIFIED_HISTORY_LENGTH);
-        self.certified_history.drain(..excess);
+        self.certified_history.extend(references.iter().map(|reference| (reference.digest, now)));
+        self.certified_heights.extend(references.iter().map(|reference| (reference.digest, height)));
+        self.trim_certified_history(now);
         arrivals
+    }
+
+    fn trim_certified_history(&mut self, now: MonotonicTime) {
+        let (history, (min_length, max_length)) = (&mut self.certified_history, CERTIFIED_HISTORY_LENGTHS);
+        let old_count = history.partition_point(|&(_, time)| time + CERTIFIED_HISTORY_DURATION <= now);
+        let length = (history.len() - old_count).clamp(min_length, max_length);
+        for (digest, _) in history.drain(..history.len().saturating_sub(length)) {
+            self.certified_heights.remove(&digest);
+        }
     }
 
     /// Drops the batches of peers that no block has contained for a long time.
@@ -208,13 +233,25 @@ mod tests {
     #[test]
     fn certified_batch_is_not_added_again_until_forgotten() {
         let (mut pool, batch) = (BatchPool::new(0, 4), build_batch(1));
-        pool.remove_certified(9, &[batch.get_reference()]);
+        pool.remove_certified(Duration::ZERO, 9, &[batch.get_reference()]);
         pool.insert(Duration::ZERO, 1, batch.clone());
         assert!(pool.is_empty());
         pool.forget_certified(&batch.digest);
         pool.insert(Duration::ZERO, 1, batch.clone());
         assert_eq!(pool.iter_waiting_senders(&[]).collect::<Vec<_>>(), [1]);
         assert_eq!(pool.iter_waiting_senders(&[batch.digest]).count(), 0);
+    }
+
+    #[test]
+    fn burst_of_certificates_is_remembered_for_a_limited_time() {
+        let mut pool = BatchPool::new(0, 4);
+        for height in 0..2000 {
+            pool.remove_certified(Duration::ZERO, height, &[build_batch(height).get_reference()]);
+        }
+        pool.insert(Duration::ZERO, 1, build_batch(0));
+        assert!(pool.is_empty());
+        pool.remove_certified(CERTIFIED_HISTORY_DURATION, 2000, &[]);
+        assert_eq!(pool.certified_heights.len(), CERTIFIED_HISTORY_LENGTHS.0);
     }
 
     #[test]

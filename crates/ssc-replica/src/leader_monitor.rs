@@ -243,7 +243,7 @@ mod tests {
         for (index, batch) in (1..).zip(&batches) {
             let now = index * SECOND / 4;
             assert_eq!(monitor.collect_offers(now, &pool, &[]), [batch.digest]);
-            monitor.observe_commit(now, true, &pool.remove_certified(index.into(), &[batch.get_reference()]));
+            monitor.observe_commit(now, true, &pool.remove_certified(now, index.into(), &[batch.get_reference()]));
             assert!(!monitor.is_leader_suspected(now), "batch {index}");
         }
     }

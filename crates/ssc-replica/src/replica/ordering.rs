@@ -176,7 +176,7 @@ impl Replica {
         self.load_certified_blocks(now)?;
         for block in blocks {
             let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
-            let arrivals = self.pool.remove_certified(block.height, &list.batches);
+            let arrivals = self.pool.remove_certified(now.monotonic, block.height, &list.batches);
             let entry = self.window.blocks.get(&get_block_key(block));
             let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
@@ -252,7 +252,8 @@ impl Replica {
     pub(super) fn monitor_leader(&mut self, now: Now) {
         let status = self.consensus.get_status();
         self.leader_monitor.set_view(status.view);
-        if status.leader == self.config.id.member {
+        // A replica that lacks certified blocks would offer their batches, and the leader would order them again.
+        if status.leader == self.config.id.member || self.consensus.get_certified_height() > status.committed_height {
             return;
         }
         let (proposed, certified_height) = (self.collect_proposed_digests(), self.log.get_certified_height());
