@@ -172,15 +172,15 @@ impl UnverifiedBatches {
         self.entries.iter_mut().for_each(|entry| entry.wait_deadline = None);
     }
 
-    /// A verification has a fixed cost, so small batches are collected until one is needed, or until all of `peer_count`
-    /// peers but the leader have sent one.
+    /// A verification has a fixed cost, so small batches are collected until one is needed, or until `batch_count`
+    /// have arrived.
     pub fn is_verification_due(
         &self,
         now: MonotonicTime,
-        peer_count: usize,
+        batch_count: usize,
         mut is_needed: impl FnMut(&Digest) -> bool,
     ) -> bool {
-        let is_complete = self.entries.len() + 1 >= peer_count
+        let is_complete = self.entries.len() >= batch_count
             || self.iter_stage(Stage::Queued).map(|entry| entry.batch.cost_us).sum::<u64>() >= MAX_UNVERIFIED_COST_US;
         self.iter_stage(Stage::Queued)
             .any(|entry| is_complete || entry.is_overdue(now) || is_needed(&entry.batch.digest))

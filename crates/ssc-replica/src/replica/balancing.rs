@@ -60,6 +60,11 @@ impl Replica {
         self.load_balancer.is_standby(member, self.consensus.get_status().leader)
     }
 
+    /// Iterates over the peers whose batches the next block waits for.
+    pub(super) fn iter_batch_senders(&self) -> impl Iterator<Item = MemberIndex> + Clone {
+        self.outbox.get_connected_peers().iter().copied().filter(|&peer| !self.is_standby(peer))
+    }
+
     pub(super) fn build_load_report(&self) -> PeerMessage {
         PeerMessage::Load(self.load_balancer.build_report(self.pacer.get_pause(), self.write_throttle.is_disk_slow()))
     }

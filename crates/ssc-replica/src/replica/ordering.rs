@@ -203,7 +203,7 @@ impl Replica {
 
     /// Returns when the batches of the members that are not on standby are expected to have arrived.
     fn compute_proposal_time(&self, proposed: &[Digest]) -> MonotonicTime {
-        let senders = self.outbox.get_connected_peers().iter().copied().filter(|&peer| !self.is_standby(peer));
+        let senders = self.iter_batch_senders();
         let is_large = |batch: &Batch| batch.cost_us >= LARGE_BATCH_COST_US && !proposed.contains(&batch.digest);
         if senders.clone().all(|sender| self.pool.iter_sender(sender).any(|pooled| is_large(&pooled.batch))) {
             return MonotonicTime::ZERO;

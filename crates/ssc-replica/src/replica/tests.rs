@@ -267,6 +267,22 @@ fn a_service_without_outcomes_holds_at_most_half_of_the_waiters() {
 }
 
 #[test]
+fn verification_does_not_wait_for_the_batch_of_a_member_on_standby() {
+    for is_standby in [false, true] {
+        let mut group = Group::start();
+        let (now, request) = (group.get_now(), group.build_query(0));
+        let batch = group.build_batch(request);
+        group.deliver_message(&PeerMessage::Batch(batch.encoded));
+        let replica = &mut group.replicas[1];
+        replica.set_cpu_contention(0.1);
+        replica.handle_load_report(2, crate::load_balancer::LoadReport { is_standby, ..Default::default() });
+        replica.advance(now).unwrap();
+        let is_verification = |action| matches!(action, Action::RunJob(job) if job.get_lane() == JobLane::Verification);
+        assert_eq!(std::iter::from_fn(|| replica.poll_action()).any(is_verification), is_standby);
+    }
+}
+
+#[test]
 fn a_repeated_digest_is_served_once() {
     let mut group = Group::start();
     let request = group.build_query(1 << 20);

@@ -80,10 +80,10 @@ impl Replica {
 
     fn is_verification_due(&mut self, now: Now) -> bool {
         let (is_leader, peers) = (self.get_leader() == self.config.id, self.outbox.get_connected_peers());
+        let batch_count = if self.pacer.is_eager() { 0 } else { self.iter_batch_senders().count() };
         let mut is_needed = |digest: &Digest| is_leader || self.window.find_demand(digest).is_some();
         self.unverified_batches.expire_waits(now.monotonic, peers, &mut is_needed);
-        let peer_count = if self.pacer.is_eager() { 0 } else { peers.len() };
-        let is_due = self.unverified_batches.is_verification_due(now.monotonic, peer_count, is_needed);
+        let is_due = self.unverified_batches.is_verification_due(now.monotonic, batch_count, is_needed);
         if let Some(deadline) = self.unverified_batches.get_next_deadline().filter(|_| !is_due) {
             self.wake_at(deadline);
         }
