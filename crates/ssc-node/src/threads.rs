@@ -22,7 +22,7 @@ const SWITCH_SAMPLE_COUNT: u32 = 4;
 /// Below this mean duration, an execution gains less from its thread than two thread switches cost.
 const MIN_THREADED_EXECUTION_DURATION: Duration = Duration::from_millis(1);
 /// Above this part of a core, two threads of a replica would mostly wait for each other or for its neighbours.
-const MAX_THREADED_UTILIZATION: f64 = 0.7;
+const MAX_THREADED_UTILIZATION: f64 = 0.5;
 
 pub(crate) struct ThreadBudget {
     pub compile_delay: Duration,
@@ -126,10 +126,10 @@ mod tests {
             for (contention, run_time_ms, execution_us, expected) in [
                 (0.0, 400, 500, false),
                 (1.0, 400, 5000, false),
-                (0.0, 600, 5000, true),
-                (0.0, 350, 5000, true),
-                (0.0, 600, 5000, false),
-                (0.0, 850, 5000, false),
+                (0.0, 400, 5000, true),
+                (0.0, 150, 5000, true),
+                (0.0, 400, 5000, false),
+                (0.0, 650, 5000, false),
             ] {
                 (0..50).for_each(|_| budget.observe_execution(Duration::from_micros(execution_us)));
                 budget.observe_sample(build_sample(contention, run_time_ms));
