@@ -70,6 +70,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [bookkeeping](bookkeeping.md) | Waves of tasks, inline names and cheaper records |
 | [guest-cost](guest-cost.md) | Optimizing only the functions that ran, and the floor of execution |
 | [checkpoint-spikes](checkpoint-spikes.md) | Pacing flushes and merges |
+| [block-cycle](block-cycle.md) | Which steps of a block gain from overlapping on a real network |
 | [latency](latency.md) | Fast failover, latency at low load, and fewer controller terms |
 | [release-builds](release-builds.md) | Fat LTO by default, and a profile-guided build |
 
