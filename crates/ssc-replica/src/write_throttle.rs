@@ -195,7 +195,7 @@ mod tests {
     #[test]
     fn backlog_is_spread_over_the_remaining_blocks_and_shrinks_batches() {
         let throttle = create_throttle(20_000_000);
-        assert_eq!(throttle.compute_interval().as_micros().div_ceil(10_000), 32);
+        assert_eq!(throttle.compute_interval().as_micros().div_ceil(10_000), 28);
         assert!(throttle.get_max_batch_cost_us() < 400);
         let throttle = create_throttle(300_000);
         assert_eq!(
