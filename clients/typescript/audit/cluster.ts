@@ -8,10 +8,15 @@ import type { Context } from "./context.js";
 import { CREDIT_COUNT } from "./plans.js";
 import { METRICS_TOKEN, Replica } from "./server.js";
 
+function formatHost(name: string, replicaCount: number, firstPort: number): string {
+  return `[[host]]\nname = "${name}"\naddress = "127.0.0.1"\nmax_replicas = ${replicaCount}\nbase_port = ${firstPort}\n`;
+}
+
 export class Cluster {
   readonly replicas: Replica[] = [];
   readonly clusterPath: string;
   readonly keyPath: string;
+  hasGrown = false;
   private readonly size: number;
 
   /** It takes four ports per replica from `firstPort` on: two for the member, and two for its replacement. */
@@ -38,9 +43,7 @@ export class Cluster {
       "flush_bytes = 262144\nflush_log_bytes = 1048576",
       // The state reaches its full size within minutes.
       `outcome_retention_ms = ${timeoutMs}\nidempotency_retention_ms = ${2 * timeoutMs}`,
-      ...hosts.map(({ name, firstPort }) => {
-        return `[[host]]\nname = "${name}"\naddress = "127.0.0.1"\nmax_replicas = ${groupCount}\nbase_port = ${firstPort}`;
-      }),
+      ...hosts.map(({ name, firstPort }) => formatHost(name, groupCount, firstPort)),
     ];
     const [inventoryPath, root] = [join(directory, "inventory.toml"), join(directory, "cluster")];
     await writeFile(inventoryPath, inventory.join("\n"));
@@ -58,6 +61,26 @@ export class Cluster {
       }
     }
     this.replicas.forEach((replica) => replica.startServer());
+  }
+
+  /** Adds a group of one replica, and returns when it has its share of the services. */
+  async addGroup(): Promise<void> {
+    const { context } = this;
+    const [group, port] = [context.options.groupCount, this.firstPort + 4 * this.size];
+    const [inventoryPath, root] = [join(context.directory, "grown.toml"), join(context.directory, "added")];
+    const hosts = formatHost("old", this.size, this.firstPort) + formatHost("new", 1, port);
+    await writeFile(inventoryPath, `groups = ${group + 1}\nreplicas_per_group = 1\n${hosts}`);
+    const command = ["cluster", "grow", inventoryPath, "--cluster", this.clusterPath];
+    await context.runCommand([...command, "--deal", root]);
+    const clusterPath = join(root, "hosts/new/cluster.toml");
+    const startReplica = async () => {
+      await context.runCommand(["node", "grow", "--cluster", clusterPath]);
+      new Replica(context, { group, member: 0, clusterPath, port, metricsPort: port + 1 }).startServer();
+    };
+    this.hasGrown = true;
+    // An outage may fail the command, which is then repeated.
+    const growCluster = async () => (await context.runCommand([...command, "--dealt", root], [0, 1])).code === 0;
+    await Promise.all([context.waitUntil("the cluster has grown", growCluster), startReplica()]);
   }
 
   /** Puts a new machine that has only the public files into the position of `oldMember`, and starts it. */

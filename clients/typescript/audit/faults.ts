@@ -2,6 +2,8 @@
 
 import { setTimeout as delay } from "node:timers/promises";
 
+import { routeService } from "ssc-client";
+
 import type { Cluster } from "./cluster.js";
 import { type Context, hasExited, printProgress } from "./context.js";
 import { SERVICES_PER_GROUP } from "./deployment.js";
@@ -17,7 +19,7 @@ export const FAULTS = [
   ...INTERRUPTIONS.map((interruption) => `Minority${interruption}` as const),
   ...INTERRUPTIONS.map((interruption) => `Outage${interruption}` as const),
   ...(["Wipe", "Rollback", "KillAll", "Flapping", "Replacement", "KeyRotation", "Drain", "GatewayKill"] as const),
-  "Move" as const,
+  ...(["Move", "Growth"] as const),
 ];
 
 /** In a soak, no fault ends the process of member 0, so that a leak in it can grow. */
@@ -59,6 +61,7 @@ export class FaultInjector {
       KeyRotation: () => this.injectKeyRotation(),
       Drain: () => this.injectDrain(),
       Move: () => this.injectMoves(),
+      Growth: () => this.injectGrowth(),
       GatewayKill: () => this.injectGatewayKill(),
     };
     for (const fault of this.random.shuffleElements(FAULTS)) {
@@ -237,6 +240,24 @@ export class FaultInjector {
       await Promise.all([...moves, this.injectOverlappingFault()]);
       await this.holdFault(4);
     }
+    operations.hasMovedServices = false;
+  }
+
+  /** Adds a group once per run. Its services then return, because the other faults rely on their groups. */
+  private async injectGrowth(): Promise<void> {
+    if (this.cluster.hasGrown) return;
+    const { operations } = this.workload;
+    const { controller, clusterKeys, requestArguments } = operations.deployment;
+    const moveService = ({ name, group }: { name: string; group: number }) =>
+      this.context.runCommand(["service", "move", name, `--group=${group}`, ...requestArguments]);
+    operations.hasMovedServices = true;
+    await Promise.all([this.cluster.addGroup(), this.injectOverlappingFault()]);
+    // The share of the added group may have no service.
+    await moveService({ ...this.record.services[0]!, group: this.context.options.groupCount });
+    await this.holdFault(2);
+    const homes = [...this.record.services, { name: controller, group: await routeService(clusterKeys, controller) }];
+    await Promise.all(homes.map(moveService));
+    await this.holdFault(4);
     operations.hasMovedServices = false;
   }
 
