@@ -115,3 +115,5 @@ Followers also verify the batches of a block in one call instead of six. That wa
 Seed 3264 at `afbe57a` missed the deadline of 120 s with 108 operations unanswered. It drew one service, a `max_block_fuel` of
 34,245, a delay of 27 ms and crowded cores. The group certified 2.7 blocks/s with a pause of 100 ms after each, because the pacer
 sized a block by its batches alone. Fuel now counts too, and a block that leaves a backlog counts as full.
+
+The seed draws another scenario now, and passes with or without this change, so only a unit test of the pacer covers it.
