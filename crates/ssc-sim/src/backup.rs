@@ -105,6 +105,7 @@ impl Simulation {
         self.is_fault_phase = true;
         self.schedule_growth();
         self.schedule_membership_changes();
+        self.schedule_moves();
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
         self.queue.get_time() + duration
     }

@@ -21,7 +21,7 @@ use crate::workload::Operation;
 /// Each command has its own client from this ID on.
 const FIRST_CLIENT_ID: u64 = 1 << 32;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The answers to backup commands that the backup has yet to receive.
@@ -42,8 +42,8 @@ impl BackupAnswers {
 }
 
 enum Call {
-    Read(GroupId),
-    Reading {
+    Certify(GroupId),
+    Certifying {
         group: GroupId,
         operation: usize,
     },
@@ -98,7 +98,7 @@ impl ClusterAccess for SimulatedAccess {
     }
 
     async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)> {
-        Ok(codec::decode(&self.run_call(Call::Read(group), READ_TIMEOUT).await?)?)
+        Ok(codec::decode(&self.run_call(Call::Certify(group), BLOCK_TIMEOUT).await?)?)
     }
 
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
@@ -136,16 +136,13 @@ impl Simulation {
     fn advance_call(&mut self, call: &mut Call, history: &RegistryHistory) {
         let time = self.queue.get_time();
         match *call {
-            Call::Read(group) => {
-                let service = (0..self.scenario.permanent_service_count)
-                    .find(|service| self.scenario.get_service_group(*service) == group);
-                *call = Call::Reading { group, operation: self.clients.records.len() };
+            Call::Certify(group) => {
+                *call = Call::Certifying { group, operation: self.clients.records.len() };
                 // Uneven delays make the fresh heights of the groups inconsistent.
                 let delay = self.random.draw_duration_ms(1, 500);
-                let operation = service.map_or(Operation::UploadModule { group, version: 0 }, Operation::Read);
-                self.schedule_operation(delay, operation);
+                self.schedule_operation(delay, Operation::UploadModule { group, version: 0 });
             }
-            Call::Reading { group, operation } if self.clients.records[operation].completion.is_some() => {
+            Call::Certifying { group, operation } if self.clients.records[operation].completion.is_some() => {
                 let header = self.replica_checker.get_certified_header(group).expect("the group has answered");
                 *call = Call::Finished(Ok(codec::encode(&(header.epoch, header.height))), time);
             }
@@ -174,14 +171,13 @@ impl Simulation {
     }
 
     fn forge_answer(&mut self, data: Bytes) -> Bytes {
-        if data.is_empty() || self.random.draw_bool(0.3) {
+        let blocks = codec::decode::<Vec<LoggedBlock>>(&data).ok().filter(|blocks| !blocks.is_empty());
+        // A member whose pin is forged is not asked for the log.
+        if data.is_empty() || !self.random.draw_bool(if blocks.is_some() { 0.8 } else { 0.2 }) {
             return data;
         }
         self.count_occurrence("forged_backup_answer");
-        if let Ok(mut blocks) = codec::decode::<Vec<LoggedBlock>>(&data)
-            && !blocks.is_empty()
-            && self.random.draw_bool(0.8)
-        {
+        if let Some(mut blocks) = blocks.filter(|_| self.random.draw_bool(0.9)) {
             let index = self.random.draw_index(blocks.len());
             match self.random.draw_index(8) {
                 0 => drop(blocks.remove(index)),

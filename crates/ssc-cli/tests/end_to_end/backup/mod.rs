@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use ssc_client::{PreparedRequest, build_call, verify_replies};
-use ssc_types::{GroupId, Limits, RequestOutcome, UnknownReason};
+use ssc_types::{GroupId, Limits, MoveOrder, MoveScope, RequestOutcome, UnknownReason};
 use tokio::runtime::Runtime;
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, Service, TEST_MODULE, wait_until};
@@ -185,4 +185,42 @@ fn hosts_generate_new_keys_and_restore_from_s3() {
     assert_eq!(output.parse_json(0)["replicas"], json!({ "0.3": "recovers", "1.3": "recovers" }));
     let _process = hosts.start_host(3);
     hosts.wait_until_serving(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn grown_cluster_is_restored_in_the_middle_of_a_move() {
+    let (old, mut new, runtime) = (Cluster::start(1, 1), Cluster::prepare(), create_runtime());
+    let counters = ["a", "b", "c", "d", "e", "f"].map(|prefix| old.deploy(prefix, 0, COUNTER_MODULE));
+    counters.iter().for_each(|counter| drop(counter.call("add", json!([1_000_000]))));
+    let large = old.deploy("large", 0, TEST_MODULE);
+    old.run_line("cluster grow --groups 3").parse_json(0);
+    (0..6).for_each(|index| {
+        drop(large.call("set_new_record", json!([index.to_string(), { "count": index, "note": "x".repeat(900_000) }])))
+    });
+    start_transfers(&runtime, &old, &counters);
+    let destination = (describe_service(&old, &large)["group"].as_u64().unwrap() + 1) % 3;
+    let scope = MoveScope::Service(large.name.parse().unwrap());
+    let order = MoveOrder { scope, destination: GroupId(destination as u16), max_bytes_per_second: 1 << 20 };
+    let (client, key, (sender, statuses)) = (old.create_client(), old.load_key(), std::sync::mpsc::channel());
+    runtime.spawn(async move {
+        client.run_move(&key, order.destination, &order, |status| drop(sender.send(status.clone()))).await
+    });
+    assert!(statuses.iter().any(|status| status.copied_bytes > 0));
+    let id = create_backup(&old);
+    drop(runtime);
+    old.run_line("backup verify --store store").parse_json(0);
+
+    new.run_line(&(build_restore_line(&old, &id) + " --local .ssc")).parse_json(0);
+    new.start_dev(&[]);
+    let query = |service: &Service, call: &str| {
+        new.run_line(&format!("query {} {call}", service.name)).parse_json(0)["reply"].take()
+    };
+    wait_until("the move finishes by itself", || describe_service(&new, &large)["group"] == destination);
+    (0..6).for_each(|index| assert_eq!(query(&large, &format!("get_new_record [\"{index}\"]"))["count"], index));
+    new.run_line("cluster grow --groups 4").parse_json(0);
+    wait_until("the transfers finish", || {
+        counters.iter().all(|counter| describe_service(&new, counter)["suspended_bytes"] == 0)
+    });
+    assert_eq!(counters.iter().map(|counter| query(counter, "get_count").as_u64().unwrap()).sum::<u64>(), 6_000_000);
+    assert_eq!(create_backup(&new), get_backup_id(&new.run_line("backup verify --store store").parse_json(0)));
 }
