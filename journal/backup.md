@@ -73,3 +73,40 @@ The safety record is written under the permit of `ssc node init`, so a repeated 
 
 Request IDs contain the cluster ID. A lookup of an old request would find no record, and certify that it never ran. The restored
 cluster answers `Unknown` for each expiry that a request of the backup can have.
+
+## Measurements
+
+Four groups of 4 ran `beryl_peak.toml` at its rate per group, with the history checker. Each had 0.88 GB from a preload of 1.1 MB
+per service. Replicas, generator and backup shared 10 cores of a virtual AMD EPYC host, and the data and the store were on tmpfs. The build
+was a release build without LTO.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| First backup, 3.5 GB at the default rate | 19.2 s | 21.1 s | 19.3 s |
+| p99 of transfers during it | 90 ms | 99 ms | 90 ms |
+| p99 of transfers in the 18 s after it | 74 ms | 80 ms | 62 ms |
+| Share that a second backup copies 36 s later | 10.8% | 8.9% | 9.4% |
+| Its duration, and the p99 of transfers | 3.6 s, 80 ms | 3.8 s, 113 ms | 3.6 s, 74 ms |
+
+No run had a violation or missed the objective. The command used at most 384 MiB.
+
+A restore of one member of each group, 3.5 GB from tmpfs to the virtual disk, took 3.19 to 3.32 s in four runs. Eight `dd` with `fdatasync` wrote
+as much in 1.54 to 3.65 s between those runs, so the restore reached 48% of the best rate and 114% of the worst. Most files were
+durable after 2 s. The rest is the replay and the last checkpoints, which depend on the log and not on the size of the state.
+`verify` took 4.4 and 4.9 s.
+
+## What failed
+
+- The first restore used as much memory as the backup had bytes, and 4.5 s. `object_store` reads a file on a thread of its own, and
+  the allocator kept the large buffers that the restoring thread freed. That thread now reads the file itself.
+- We guessed that an unsigned lookup gives a fresh height, but only queries may be unsigned. A query needs a name in that group, which
+  moves can take away. A signed lookup that has already expired needs neither a name nor room for a record.
+- The planted fault that skips the verification of headers survived 48 seeds. Faulty members forged their pins so often that
+  they were hardly ever asked for the log.
+
+## Left as it is
+
+- The store is not trusted for integrity, but it can read the data. Encryption is left to the bucket or the file system.
+- A store can hide the newest backups. `list` prints the certified time of each.
+- `create` trusts the name and the length of a file that the store lists. Only `verify` reads it.
+- A replay needs the execution rules of the backup, so an old backup is restored by its own release, and then migrated.

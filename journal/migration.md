@@ -37,7 +37,10 @@ certificate would have dropped it.
 
 One group of four after a short Beryl run, with 18 MiB of tables and reports of 16 MiB, took 4.2 s with one process per
 member over loopback, in memory, on a host with a load average near 50. A member wrote 5.8 MB of state files and linked
-12.9 MB. No larger state was measured.
+12.9 MB.
+
+One member on which version 1 was killed with 1.2 GB, of which 1.4 million completed idempotency keys, took 14.1 s and 129 MiB of
+memory on tmpfs, and 516 MiB of further space.
 
 ## What failed
 
@@ -50,6 +53,12 @@ member over loopback, in memory, on a host with a load average near 50. A member
 - It also found that an export in progress lacked a record that version 2 requires, and was reported as expired.
 - A planted fault that ignored the locks passed the scenario with unfinished work, whose last acknowledged update is not
   its last block. A separate test kills an idle group right after one reply.
+
+A later review by a model compared every serialized type with version 1, and found no table without its conversion. It found two faults:
+
+- A conversion held its whole table and all its writes in memory, and idempotency keys may have 64 GiB. It now reads pages, and the
+  migration block flushes a run per `flush_bytes`.
+- After an interruption between the freeze and the rename of the backup, `--cancel` reported no change and left the directory frozen.
 
 ## Left as it is
 

@@ -6,7 +6,7 @@
 //! 2. **Report.** The members exchange their safety records and the blocks of their logs.
 //! 3. **Plan.** Each picks the highest lock. Every certified block is that block or one of its ancestors.
 //! 4. **Replay.** The old binary executes the chain up to that block, and yields its writes.
-//! 5. **Convert.** Those writes and the converted records become one new run on top of the old tables. The result is
+//! 5. **Convert.** Those writes and the converted records become new runs on top of the old tables. The result is
 //!    the checkpoint of the *migration block*, from which consensus starts as it does from a handover block.
 //!
 //! The digest of the migration block covers all reported safety records, and each member reads its own from its frozen
