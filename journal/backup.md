@@ -101,6 +101,8 @@ durable after 2 s. The rest is the replay and the last checkpoints, which depend
   the allocator kept the large buffers that the restoring thread freed. That thread now reads the file itself.
 - We guessed that an unsigned lookup gives a fresh height, but only queries may be unsigned. A query needs a name in that group, which
   moves can take away. A signed lookup that has already expired needs neither a name nor room for a record.
+- We assumed that the normal retention keeps the log between the pin and its copy. In one of 150 simulated runs, a group with small
+  checkpoints trimmed it in every attempt. A pin now also keeps the log, for 45 s after its last read.
 - The planted fault that skips the verification of headers survived 48 seeds. Faulty members forged their pins so often that
   they were hardly ever asked for the log.
 

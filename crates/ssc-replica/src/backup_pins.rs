@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use ssc_store::{FileSystem, OpenStateFile};
 use ssc_types::{
-    AdminError, AdminReply, BACKUP_PART_BYTES, Bytes, Certificate, CheckpointId, Digest, MonotonicTime, ServerMessage,
-    codec,
+    AdminError, AdminReply, BACKUP_PART_BYTES, Bytes, Certificate, CheckpointId, Digest, Height, MonotonicTime,
+    ServerMessage, codec,
 };
 
 use crate::action::{Action, ClientId};
 
 /// How long a pin lasts after the last read of one of its files.
 const PIN_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the log after a pinned checkpoint is kept after the pin or the last read of the log.
+const LOG_TIMEOUT: Duration = Duration::from_secs(45);
 /// A further pin replaces the oldest one. Each holds a descriptor per table.
 const MAX_PIN_COUNT: usize = 2;
 
@@ -27,6 +29,7 @@ pub(crate) struct Pin {
 pub(crate) struct BackupPins {
     /// Oldest first.
     pins: VecDeque<Pin>,
+    log_expiry: MonotonicTime,
     /// The number of [`BackupJob`]s whose result has not arrived.
     pub job_count: usize,
 }
@@ -38,6 +41,16 @@ impl BackupPins {
 
     pub fn insert_pin(&mut self, now: MonotonicTime, pin: Pin) {
         self.pins.push_back(Pin { expiry: now + PIN_TIMEOUT, ..pin });
+        self.renew_log(now);
+    }
+
+    pub fn renew_log(&mut self, now: MonotonicTime) {
+        self.log_expiry = now + LOG_TIMEOUT;
+    }
+
+    /// Lowers `height`, above which the log keeps all blocks, to the pinned checkpoints while a backup reads the log.
+    pub fn limit_retention_height(&self, now: MonotonicTime, height: Height) -> Height {
+        self.pins.iter().filter(|_| now < self.log_expiry).map(|pin| pin.checkpoint.height).fold(height, Ord::min)
     }
 
     /// Returns the pinned file with `digest`, and renews the newest pin that has it.

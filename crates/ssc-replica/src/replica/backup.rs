@@ -51,6 +51,7 @@ impl Replica {
                 BackupTask::ReadFile { client, digest, offset, pinned_file }
             }
             BackupCommand::ReadLog { start_height, skipped_batch_count } => {
+                self.backup_pins.renew_log(now.monotonic);
                 BackupTask::Answer(client, self.read_log_range(start_height, skipped_batch_count))
             }
         })

@@ -168,6 +168,7 @@ impl Replica {
             self.outbox.run_job(work);
         }
         if let Some(retention_height) = pipeline.executor.poll_log_retention_height(now.monotonic)
+            && let retention_height = self.backup_pins.limit_retention_height(now.monotonic, retention_height)
             && self.log_writer.raise_trimmed_height(retention_height)
         {
             let safety = self.consensus.get_safety_record().clone();

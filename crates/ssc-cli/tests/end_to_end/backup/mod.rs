@@ -10,7 +10,9 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use ssc_client::{PreparedRequest, build_call, verify_replies};
-use ssc_types::{GroupId, Limits, MoveOrder, MoveScope, RequestOutcome, UnknownReason};
+use ssc_types::{
+    BackupCommand, Certificate, GroupId, Limits, MoveOrder, MoveScope, ReplicaId, RequestOutcome, UnknownReason, codec,
+};
 use tokio::runtime::Runtime;
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, Service, TEST_MODULE, wait_until};
@@ -223,4 +225,29 @@ fn grown_cluster_is_restored_in_the_middle_of_a_move() {
     });
     assert_eq!(counters.iter().map(|counter| query(counter, "get_count").as_u64().unwrap()).sum::<u64>(), 6_000_000);
     assert_eq!(create_backup(&new), get_backup_id(&new.run_line("backup verify --store store").parse_json(0)));
+}
+
+#[test]
+fn pin_keeps_its_checkpoint_and_its_log_until_it_is_released() {
+    let (cluster, runtime) = (start_cluster(&[1]), create_runtime());
+    let (service, key) = (cluster.deploy("service", 0, TEST_MODULE), cluster.load_key());
+    let admin_key = Some(ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
+    let settings = ssc_client::ClientSettings { admin_key, ..Default::default() };
+    let client = ssc_client::Client::new(cluster.load_registry().into(), settings).unwrap();
+    let run_command =
+        |command| runtime.block_on(client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command));
+    let call = build_call(&service.name, "missing_method", &("x".repeat(1_000_000),)).unwrap();
+    let log_megabytes =
+        |count| (0..count).for_each(|_| drop(runtime.block_on(client.update(&key, call.clone())).unwrap()));
+    log_megabytes(20);
+    let certificate: Certificate = codec::decode(&run_command(BackupCommand::PinCheckpoint).unwrap()).unwrap();
+    let checkpoint = certificate.header.checkpoint;
+    let reads = [
+        BackupCommand::ReadFile { digest: checkpoint.root, offset: 0 },
+        BackupCommand::ReadLog { start_height: checkpoint.height + 1, skipped_batch_count: 0 },
+    ];
+    log_megabytes(120);
+    assert_eq!(reads.map(|read| run_command(read).is_ok()), [true; 2]);
+    run_command(BackupCommand::ReleaseCheckpoint(checkpoint)).unwrap();
+    wait_until("the files and the log are gone", || reads.iter().all(|read| run_command(*read).is_err()));
 }
