@@ -63,6 +63,7 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [measurements-version-2](measurements-version-2.md) | Version 2 against version 1 and its targets |
 | [execution-speed](execution-speed.md) | Caches, and two passes over a flat profile |
 | [parallel-execution](parallel-execution.md) | Workers that run guests ahead of the serial execution |
+| [request-records](request-records.md) | Why the outcomes of a block are stored in chunks |
 | [fleet](fleet.md) | What limits a cluster on separate machines |
 | [pipeline-skeleton](pipeline-skeleton.md) | CPU time per item instead of a new consensus pattern |
 | [ingress](ingress.md) | Attested signatures, cheaper replies and a cheaper generator |

@@ -58,8 +58,38 @@ run each.
 resumption instead of sharing their reference counts: 9.8 before and after, as means of six runs with four threads that ranged
 from 7.8 to 13.9.
 
-## What remains
+## The profile after these steps
 
 With four threads, the serial execution is the limit. It spends about 65% on outcomes, queues, credits and the memtable, 11%
 on predicting turns and handing them over, 10% on the answers of queries, 5% on running queries, and 3% waiting for workers. In
 the replica, guest code was 4% of that thread. A further gain needs the workers to prepare memtable records and replies too.
+
+## Moving more work to the workers
+
+Timers in the executing thread of one replica on four cores, under a saturating `beryl_peak.toml`, gave these µs per operation. Each range
+covers the three busy intervals of one run, and includes the timers.
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| Workers borrow the task buffers of a queue, and prepare and apply the storage writes | Goodput in two runs, in thousands | 61, 73 | 72, 73 |
+| The serial execution submits the writes of its own turns too | Ending turns | 0.84 to 1.10 | 0.55 to 0.74 |
+| Workers wake each other while their turns are prepared | Starting a wave | 0.32 to 0.37 | 0.07 to 0.10 |
+| Prefetching the requests of queries | Planning and answering | 0.66 to 0.87 | 0.45 to 0.48 |
+| Stored tasks are decoded once per block | Decoding | 0.49 to 1.19 | Not measured |
+
+The first change was expected to save a quarter. It gained little, because each turn that the serial execution ran itself waited for the
+lock of the memtable and then applied the whole queue. With one replica, goodput on four cores stayed within the noise after all these changes.
+
+One group of 4 on an idle host, before and after these changes and the [chunks of request records](request-records.md), in three alternating runs of 8 s.
+The later build also has faster guests and a faster memtable. Some runs on four cores had a send lag just above 10 ms.
+
+| | Before | After |
+|---|---|---|
+| One core per replica, thousands of operations/s | 30.8, 38.6, 39.3 | 42.3, 45.9, 38.4 |
+| Four cores per replica | 64.8, 56.8, 61.2 | 70.2, 65.8, 54.7 |
+| Utilization of the executing thread on four cores | 63, 53, 52% | 52, 41, 41% |
+| Its µs per operation | 9.7, 9.3, 8.5 | 7.4, 6.2, 7.5 |
+
+Four cores still give 1.56 times the goodput of one. The premise was wrong for a group of 4: no thread is the limit, and a replica uses about two cores.
+Every run has about 20 blocks per second of 3,000 operations, which is about what `max_block_fuel` covers. An untested explanation is that a
+larger block leaves 64 services with a backlog, which shrinks the admission window to one block, so that verification and execution alternate.
