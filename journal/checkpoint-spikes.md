@@ -45,3 +45,38 @@ build, on three cores, in `compare tree --key-count 1000000 --operation-count 40
 | Prefetch the end of the arena | 6.99, 6.19, 5.62 | 3.40, 3.10, 3.56 | No: 1 to 3% |
 
 None changed the cost of a miss on a fresh request ID. Those keys start with their expiry, so most runs are excluded by their key range.
+
+## Many groups on one host
+
+The guess was that all groups flush at once. Giving each group a phase changed nothing on 6 groups and 10 cores: the worst second had 385 ms before
+and 397 ms after, at medians of 188 and 180. The log showed that all 42 replicas compiled with Cranelift in those seconds, for up to 2.7 s each, although
+at idle priority. Each replica now waits for its own delay, whose range grows with the replicas per core. The phase stays, because it also
+separates the writes of groups that share a disk; that effect was not measured.
+
+Each cell is the worst / the median second in ms. The later build has all changes of this page, and others to execution.
+
+| Case | Before | After |
+|---|---|---|
+| `beryl_peak.toml`, 6 groups on 10 cores | 326 / 191, 565 / 341 | 264 / 201, 426 / 325 |
+| `peer_mix.toml`, 25,000 updates/s, alternating | 210 / 104, 281 / 102 | 155 / 80, 124 / 66 |
+| The same, not alternating | 242 / 113 | 63 / 51 |
+| One group of 4 at 1x, right after a preload of 0.7 GB, with a cache of 41 MB | 43 / 14 | 45 / 14 |
+
+## The write path and the index in memory
+
+A write was mostly cache misses in the hash table, and the scan and copy of chunks with obsolete records. The table now probes linearly and is
+prefetched, a commit drops its undos in one step, and a chunk without current records is freed unread. These were not measured one by one.
+
+With 0.7 GB, reads dominated: a lookup took about ten dependent misses in the root block, an index block and their slots. A pinned table now has
+a flat filter and a search tree of key windows. In two simultaneous pairs of `compare tree` with a cache of 45 MiB, that and prefetching in scans
+lowered a uniform get from 8.2 and 8.2 to 6.7 and 6.3 µs, and a uniform scan from 25 and 18 to 19 and 17 µs. Zipf gets did not change.
+
+| Share of a replica's CPU time, one profile each | Tree, on the event loop | Flushes and merges |
+|---|---|---|
+| `peer_mix.toml`, before and after; execution also writes fewer request records | 6.4%, 3.8% | 3.0%, 0.9% |
+| Beryl at 8x with 0.7 GB, before and after the index | 30%, 25% | 6.5%, 4.4% |
+
+What remains at 0.7 GB is misses of the cache and the TLB: the index 4.1%, the block cache 5.9%, and the ordered index of the memtable 3.2%.
+
+Not kept: a hook with which execution writes short-lived records only at a checkpoint. Omitting those writes saved at most 4% of execution.
+Not built: huge pages for a large state. One pair of `compare tree` with them had 21% cheaper uniform gets and 24% cheaper scans.

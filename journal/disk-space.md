@@ -82,3 +82,60 @@ chunk list. Smaller filters on the oldest run would save memory, but change the 
 With 4.4 GB of tables in a cgroup of 250 MB, 20,000 uniform reads caused 21,218 to 22,005 requests to the block device, and the
 process had 93 MB of its own. Version 1 did not answer the first such query under that limit. Bytes read were a misleading measure
 at first: a block spans two or three pages, and they include the reads of merges.
+
+The later figure of 1.43 counts every block read from a file, with `--memory-bytes` and without a cgroup, so it includes hits of the page cache.
+The excess over 1 was not broken down. It is not from merges, as first guessed; the loads of the row cache are the likely cause.
+
+## What a sync must write
+
+A member writes M = 5.5 to 6 w under uniform overwrites: 111 to 116 MB/s at w = 20 MB/s, and 16 to 17 MB/s at 3. A sync writes each file of
+the group about once, so a disk of rate D > M finishes within S / (D - M). A slower disk could finish only if peers pinned a whole state, and
+the replica would then fall behind again. So the rule is stated in terms of M.
+
+| w | Disk | Result, with 700 MB |
+|---|---|---|
+| 1.2 MB/s | 10 MB/s | Complete after 115 s in both runs. The longer one served about 40 s later. |
+| 3 MB/s | 25 MB/s | Complete within 53 s, and serving about 30 s later |
+| 3 MB/s, 20 MB/s | 10 MB/s | Does not finish, and the status says so |
+
+In the store's test, disks of 70% to 90% of M also finished, but the peers had then trimmed the log after their target. From 105% on they had not.
+
+The status first required 20 s without a new minimum of the missing bytes. That size varies so much that the report took 110 s. It now requires
+a skipped checkpoint and a rate below M, and took about 30 s.
+
+Other plans gain little. Each cell is write amplification / mean runs / peak tables over live data, for 15,000 rows and 16 KiB flushes.
+
+| Plan | Load | Uniform overwrites |
+|---|---|---|
+| Merge 3 runs | 4.7 / 7.8 / 1.04 | 6.9 / 11.0 / 1.41 |
+| **Merge 4 runs** | 4.3 / 9.8 / 1.03 | 6.0 / 12.5 / 1.41 |
+| 4 runs; concurrent merges share their speed | 4.2 / 10.9 / 1.07 | 5.4 / 17.6 / 1.59 |
+| 5 runs, shared speed | 3.6 / 11.6 / 1.06 | 5.0 / 16.8 / 1.64 |
+
+With 3,000 rows, which corresponds to 700 MB, 4 runs lowered the load from 3.3 to 2.65 and left overwrites at 5.5. Separate files for large values
+would about halve M for rows of several kilobytes, by arithmetic. They were not built, because they do nothing for Beryl's rows.
+
+## The rate of a sync
+
+| Disk | State | Duration | Share of the disk's rate |
+|---|---|---|---|
+| Modelled, 100 MB/s, at w = 3 MB/s | 0.98 GB | 14.0 s | 70%, not counting the files that changed meanwhile |
+| Modelled, 300 MB/s, the same | 0.98 GB | 5.8 s | 57% |
+| Real, 1.5 GB/s by `dd`, under Beryl's load | 0.84 GB | 1.18 s | 47% |
+
+One job copies, merges and syncs in sequence, and the event loop decrypts and hashes. Fetching the next job's chunks during the current one raised the
+last row from 668 and 673 to 710 MB/s in one run. A second job in flight is the next step.
+
+A replica of 0.7 GB that was away for 36 s received 22 MB and needed no sync. At 7 GB on the fleet it had fetched 12%, because its part of the log
+exceeded 32 MiB. That part is about 2.4% of the state at any size, so the log now grows to 1/32 of the tables while a member is away. This was not
+measured at 7 GB. Its price is that a restart during that time reads more log.
+
+## Review of the sync
+
+A model that had not written it read the sync against S1 to S5, R1 to R4 and P7, and found no violation. It fixed these:
+
+- A replica within 64 blocks of the group did not renew its lease of the log, although 64 large blocks exceed the log that is otherwise kept.
+- Locally merged tables did not count towards the size at which a sync gives up its old checkpoint.
+- The replaced test of a slow link had lost two assertions: the bound on the fetched bytes, and that the target moves. Both are back. The bound was
+  2 times the state, and is 2.5 on the slowest link and 1.5 and 1.1 on the others. The lease test holds a lease for 200 overwrites instead of 1,000,
+  which follows from the budget. The lease of the log had no test.

@@ -46,6 +46,16 @@ The guess that 3/8 of the storage would hold all garbage was wrong at this size:
 starts a merge are already 64 MiB. The full group refused 82% of those overwrites, and accepted about 20 MB/s. After them,
 a deletion freed space only with its merge.
 
-## Not covered
+## Small disks
 
-Calls from other groups must be accepted, so the queue of a paused service is bounded by credits and not by the disks.
+All of the fixed 384 MiB were multiples of `flush_bytes`. So checkpoints now shrink with the capacity, which is replicated state. Steps by powers of
+two were rejected, because more space could then have made a group refuse. Checkpoints are at least 9 blocks apart, so the leader shrinks blocks too.
+
+A file system of 600 MiB per replica then accepted 308 MB, and peaked at 526 MiB without a halt. The full group refused 72% of 750 MB of further
+overwrites, which arrived faster than it merged. The reserve for the log grew by 32 MiB, after one directory had exceeded the estimate.
+
+## Queued calls
+
+Refusing to induct would also hold back the responses behind a call. So a call that the disks cannot queue gets the outcome `StorageFull`, as if it had
+run and grown the storage. For a paused callee that applies once growth is refused. Other queues drain by themselves and may hold refunds, so they get an
+allowance after the reserve, together with open calls and suspensions, which timers could otherwise grow to their limits of gigabytes.

@@ -32,6 +32,19 @@ Smoothness thus costs about 30% more time than stalling. The target is missed fo
 only 17. On tmpfs without the model, three alternating runs took 6.0 to 6.6 s with the throttle and 5.8 to 7.6 s without it.
 Three earlier pairs on a busier host took 6.3 to 40 s and 5.6 to 26 s.
 
+Later steps, with release builds at a load of 45 to 100:
+
+| Step | Rows of 100 kB | Rows of 1 MB |
+|---|---|---|
+| Merges of 4 runs | 120 s, 318 ms | 120 s, 583 ms |
+| The safety factor adds at most 80 ms; half the merge speed for large rows | 115 and 117 s, 440 and 471 ms | 115 to 119 s, 469 to 589 ms |
+| The estimate includes the syncs of the seal | 122 s, 253 ms | 122 s, 560 and 584 ms |
+| Merged parts of inputs do not count as garbage | 109 and 127 s, 231 and 325 ms | 110 to 127 s, 448 to 622 ms |
+| The same runs, gap between commits | 279 and 320 ms | 363, 370, 378 and 504 ms |
+
+A gap between outcomes includes the client and the lag of the replica that answers. Commits are found by polling; in the run with 504 ms, no replica
+had more than 434 ms between two blocks of the load.
+
 ## Wrong guesses
 
 - Half of the target block per batch was far too much: twelve batches can be uncertified at once.
