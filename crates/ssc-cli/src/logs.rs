@@ -35,10 +35,9 @@ fn print_entry(printer: Printer, index: u64, LogEntry { time, is_failure, text }
 
 pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, printer: Printer) -> Result<ExitStatus> {
     let (client, key) = (request.create_client()?, request.load_key()?);
-    let group = client.route_service(&name);
     let (mut service_id, mut start_index) = (None, 0);
     loop {
-        let query = DiagnosticQuery::Log { service: name.clone(), start_index };
+        let (group, query) = (client.route_service(&name), DiagnosticQuery::Log { service: name.clone(), start_index });
         match client.run_diagnostic_query::<LogPage>(&key, group, query).await.map(|reply| reply.outcome) {
             Ok(page) if *service_id.get_or_insert(page.service_id) != page.service_id => {
                 print_diagnostic(format_args!("{name} was deleted and created again"));

@@ -351,3 +351,23 @@ async fn group_redirects_only_the_names_that_lead_to_it() {
         assert_eq!(client.update(&SigningKey::from_seed([1; 32]), call).await.unwrap().group, GroupId(expected_group));
     }
 }
+
+#[tokio::test]
+async fn subscription_uses_the_learned_route_and_does_not_need_the_old_group() {
+    let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
+    let (call, client) = (build_echo(1), Client::new(registry.clone().into(), build_settings()).unwrap());
+    let old_group = registry.route_service(&call.service);
+    let route = Route { group: GroupId(1 - old_group.0), range: HashRange::ALL };
+    let push_outcome = |group: GroupId, outcome| {
+        groups[group.to_index()].lock_script().next_behaviours.push(Behaviour::Certify(outcome))
+    };
+    push_outcome(old_group, RequestOutcome::Moved(route));
+    assert_eq!(client.query(None, call.clone()).await.unwrap().group, route.group);
+
+    let generation = EventGeneration { service_id: 7, revocation_count: 0 };
+    let grant = Grant { lease_end: None, backlog: EventBatch { generation, first_index: 0, events: Vec::new() } };
+    push_outcome(route.group, RequestOutcome::Completed(CallOutcome::Replied(codec::encode(&grant))));
+    let mut subscription = client.subscribe(None, call.service, Default::default());
+    subscription.request_lease().await.unwrap();
+    assert_eq!(subscription.get_service_id(), Some(7));
+}

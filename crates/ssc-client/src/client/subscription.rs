@@ -126,7 +126,7 @@ impl Subscription {
             return Ok(());
         }
         let (authorization, start_index) = (self.authorization.clone(), self.next_index);
-        let group = self.client.get_registry().route_service(&authorization.service);
+        let group = self.client.route_service(&authorization.service);
         let action = Action::Subscribe(SubscriptionRequest { authorization, start_index });
         let (outcome, lease) = self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
         let Grant { backlog: EventBatch { generation, first_index, events }, .. } = codec::decode(outcome.get_reply()?)
