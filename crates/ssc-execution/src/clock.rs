@@ -6,7 +6,7 @@
 //!
 //! # Invariants
 //!
-//! - `served_time <= confirmed_time <= block_time <= timer_time`. All are equal until the first gap.
+//! - `served_time <= confirmed_time <= block_time <= timer_time`. All are equal until the first gap or incoming move.
 //! - Only `block_time` can decrease, and `confirmed_time` advances at least as fast as `served_time`.
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,9 @@ use crate::TimeQuality;
 use crate::keys::{Table, read_record};
 
 /// A longer interval between two blocks is a gap. It covers the heartbeat of an idle group and the clock skew.
-const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
+pub const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
+/// The most that a move advances the timer time of its destination. It covers the clock skews of both groups.
+pub const MAX_TIMER_ADVANCE_MS: u64 = 15_000;
 /// While timer time is ahead of block time, it omits one of this many milliseconds.
 const SLEW_PERIOD_MS: u64 = 16;
 
@@ -114,6 +116,16 @@ impl GroupClock {
     /// The inverse of [`Self::convert_to_block_time`].
     pub fn convert_to_timer_time(&self, block_time: Timestamp) -> Timestamp {
         block_time.add_ms(self.timer_time.get_ms_since(self.block_time))
+    }
+
+    /// Returns `timer_time - served_time`, which grows by the length of each outage.
+    pub fn compute_unserved_ms(&self) -> u64 {
+        self.timer_time.get_ms_since(self.served_time)
+    }
+
+    /// Advances the timer time to `time`, by at most [`MAX_TIMER_ADVANCE_MS`].
+    pub fn advance_timer_time(&mut self, time: Timestamp) {
+        self.timer_time = time.clamp(self.timer_time, self.timer_time.add_ms(MAX_TIMER_ADVANCE_MS));
     }
 
     /// Returns the earliest wall time at which the timer time or the served time can have advanced by `delay_ms`.

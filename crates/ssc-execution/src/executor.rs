@@ -354,8 +354,8 @@ impl Executor {
         let mut context =
             BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
         crate::phases::execute_payloads(&mut context, speculator, input.payloads, needs_replies)?;
-        self.streams = state.streams.finish_block(tree, clock.timer_time)?;
-        self.clock = clock;
+        self.streams = state.streams.finish_block(tree, state.clock.timer_time)?;
+        self.clock = state.clock;
         self.history = state.history.clone();
         self.next_work_time = state.compute_next_work_time(registry, group);
         Ok(())

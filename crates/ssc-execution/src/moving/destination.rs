@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrite};
+use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrite, Timestamp};
 
 use super::copy::{CopiedEntry, CopiedTable};
 use super::holds::{find_unfinished_hold, refresh_routes};
@@ -15,6 +15,7 @@ use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_
 use super::orders::{has_permit, write_permit};
 use super::read_records;
 use super::trust::exchange_successors;
+use crate::clock::MAX_TIMER_ADVANCE_MS;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::idempotency::open_key_store;
@@ -31,6 +32,7 @@ pub struct Offer {
     pub names: HashRanges,
     pub storage_bytes: u64,
     pub idempotency_bytes: u64,
+    pub timer_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -80,7 +82,11 @@ pub(super) fn handle_source_message(
     batch.receipt.bytes += message_bytes;
     let previous_bytes = context.state.counters.storage_bytes;
     match message {
-        SourceMessage::Abort => return close_batch(context, batch),
+        SourceMessage::Abort => {
+            // The source offers the names again after an outage, which may have outlasted the permit.
+            write_permit(context, batch.offer.range);
+            return close_batch(context, batch);
+        }
         _ if batch.confirmed_bytes == 0 => {}
         SourceMessage::Offer(_) => {}
         SourceMessage::Module(source_id, module) => match store_moved_module(context, module)? {
@@ -101,13 +107,16 @@ pub(super) fn handle_source_message(
                 refuse_batch(context, &mut batch, cause);
             }
         }
-        SourceMessage::Handoff { services, last_service_id, last_sequence } => {
+        SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time } => {
             // Subscribers compare service IDs, and exports compare the sequence numbers in idempotency keys.
             let counters = &mut context.state.counters;
             counters.last_service_id = counters.last_service_id.max(last_service_id);
             let own_sequence = counters.allocate_sequence();
             counters.allocate_sequences(last_sequence.saturating_sub(own_sequence));
-            install_batch(context, &batch, services)?;
+            // The time of the services must not decrease, and their timers keep the remaining delay.
+            let timer_offset_ms = context.state.clock.convert_to_timer_time(block_time).get_ms_since(timer_time);
+            context.state.clock.advance_timer_time(timer_time);
+            install_batch(context, &batch, services, timer_offset_ms)?;
             write_permit(context, batch.offer.range);
             send_to_source(context, &batch, DestinationMessage::Installed);
             return close_batch(context, batch);
@@ -137,6 +146,12 @@ fn check_offer(
     }
     if !moves.routes.select_hashes(names, context.group).is_empty() {
         return Ok(Err("it already hosts some of these names".into()));
+    }
+    let lag_ms = offer.timer_time.get_ms_since(context.state.clock.timer_time);
+    if lag_ms > MAX_TIMER_ADVANCE_MS {
+        return Ok(Err(format!(
+            "its timer time is {lag_ms} ms behind, and the time of a service must not decrease; see docs/time.md"
+        )));
     }
     // The other batches will still bring the rest of their offers.
     let reserved_bytes =

@@ -12,6 +12,7 @@ use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
 use super::routes::{dispatch_call, set_routes};
 use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_destination};
+use crate::clock::GroupClock;
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
 use crate::idempotency::{MovedKeyTotals, RunningKey, open_key_store};
@@ -30,7 +31,7 @@ const MAX_HANDOFF_BYTES: u64 = 64 << 20;
 /// What a timer, an invocation and each of its slots count beside their records.
 const ITEM_OVERHEAD_BYTES: u64 = 128;
 
-/// A service with the IDs of the source. All times are block times.
+/// A service with the IDs and the timer times of the source.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MovedService {
     pub name: ServiceName,
@@ -91,7 +92,9 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
     let counters = &mut context.state.counters;
     let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
-    send_to_destination(context, outgoing, SourceMessage::Handoff { services, last_service_id, last_sequence });
+    let GroupClock { block_time, timer_time, .. } = context.state.clock;
+    let handoff = SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time };
+    send_to_destination(context, outgoing, handoff);
     set_routes(context, &names, destination);
     queues.into_iter().try_for_each(|name| forward_queue(context, name))?;
     for (peer, _) in context.registry.iter_groups() {
@@ -142,7 +145,7 @@ fn read_counted_entries(
     Ok(entries)
 }
 
-/// Removes the service from this group, leaves relays for it, and makes `moved` independent of this group's clock.
+/// Removes the service from this group, and leaves relays for it.
 fn detach_service(
     context: &mut BlockContext,
     moved: &mut MovedService,
@@ -150,7 +153,7 @@ fn detach_service(
 ) -> Result<(), StateError> {
     let service_id = moved.service.id;
     context.charge_fuel(DEPLOYMENT_FUEL + moved.timers.len() as u64 * STATE_ENTRY_FUEL);
-    for (key, value) in &mut moved.timers {
+    for (key, value) in &moved.timers {
         let method_key = key.build_method_key(service_id);
         let timer = MethodTimer::decode(&method_key, value)?;
         let name_key = timer.build_name_record(service_id, *key).map(|(key, _)| key);
@@ -158,7 +161,6 @@ fn detach_service(
         [method_key].into_iter().chain(name_key).chain(due_key).for_each(|key| context.tree.delete(&key));
         context.state.counters.storage_bytes -= timer.measure_size();
         context.state.counters.timer_count -= 1;
-        key.due_time = context.state.clock.convert_to_block_time(key.due_time);
     }
     for invocation in &mut moved.invocations {
         context.charge_fuel(SUSPENSION_FUEL);
@@ -178,18 +180,13 @@ fn detach_slots(
     let slots = &mut moved.invocation.slots;
     context.settle_slots(key, &mut slots.clone(), slots.last_handle, true);
     moved.blobs.iter().for_each(|(handle, _)| context.tree.delete(&build_blob_key(key, *handle)));
-    let (clock, generation) = (context.state.clock, context.state.streams.get_generation(destination));
-    for slot in &mut slots.entries {
-        match &mut slot.state {
-            SlotState::Call { callee, bytes } => {
-                context.state.credits.release_credit(*callee, key.service_id, *bytes);
-                let (invocation, handle) = (build_moved_caller_key(key.invocation_id), slot.handle);
-                let origin = CallOrigin { group: destination, invocation, handle, is_one_way: false, generation };
-                write_relay(context, callee.group, key, handle, &RelayTarget::Origin(Origin::Call(origin)));
-            }
-            SlotState::Sleep(timer) => timer.due_time = clock.convert_to_block_time(timer.due_time),
-            SlotState::CreditWait(wait) => wait.deadline = clock.convert_to_block_time(wait.deadline),
-            _ => {}
+    let generation = context.state.streams.get_generation(destination);
+    for slot in &slots.entries {
+        if let SlotState::Call { callee, bytes } = &slot.state {
+            context.state.credits.release_credit(*callee, key.service_id, *bytes);
+            let (invocation, handle) = (build_moved_caller_key(key.invocation_id), slot.handle);
+            let origin = CallOrigin { group: destination, invocation, handle, is_one_way: false, generation };
+            write_relay(context, callee.group, key, handle, &RelayTarget::Origin(Origin::Call(origin)));
         }
     }
     Ok(())

@@ -20,10 +20,12 @@ use crate::task::{InvocationKey, Origin, Task};
 use crate::timers::{MethodTimer, TimerEffects};
 use crate::waits::TimerKey;
 
+/// `timer_offset_ms` is added to the timer times of the source.
 pub(super) fn install_batch(
     context: &mut BlockContext,
     batch: &IncomingBatch,
     services: Vec<MovedService>,
+    timer_offset_ms: u64,
 ) -> Result<(), StateError> {
     let (names, mut open_callees) = (&batch.offer.names, Vec::new());
     for moved in services {
@@ -31,7 +33,7 @@ pub(super) fn install_batch(
         if names.contains_hash(moved.name.compute_hash())
             && moved.iter_module_ids().all(|id| batch.module_ids.contains_key(&id))
         {
-            install_service(context, batch, moved, &mut open_callees)?;
+            install_service(context, batch, moved, timer_offset_ms, &mut open_callees)?;
         }
     }
     set_routes(context, names, context.group);
@@ -44,6 +46,7 @@ fn install_service(
     context: &mut BlockContext,
     batch: &IncomingBatch,
     moved: MovedService,
+    timer_offset_ms: u64,
     open_callees: &mut Vec<HashRange>,
 ) -> Result<(), StateError> {
     let MovedService { name, service: previous, records, key_totals, timers, invocations } = moved;
@@ -53,7 +56,10 @@ fn install_service(
     context.tree.delete(&staged_key);
     let mut effects = TimerEffects::default();
     for (key, value) in timers {
-        effects.add_timer(translate_timer_key(context, key.due_time), MethodTimer::decode(&staged_key, &value)?);
+        effects.add_timer(
+            allocate_timer_key(context, key.due_time.add_ms(timer_offset_ms)),
+            MethodTimer::decode(&staged_key, &value)?,
+        );
     }
     let service = Service {
         id: staged.id,
@@ -70,12 +76,13 @@ fn install_service(
     context.tree.put_record(&Table::Service.build_name_key(&name), &service, false);
     install_moved_records(context, &name, &service, records, &batch.module_ids)?;
     open_key_store(context).install_key_totals(service.id, key_totals)?;
-    invocations.into_iter().for_each(|moved| install_invocation(context, batch, service.id, moved, open_callees));
+    invocations
+        .into_iter()
+        .for_each(|moved| install_invocation(context, batch, service.id, moved, timer_offset_ms, open_callees));
     Ok(())
 }
 
-fn translate_timer_key(context: &mut BlockContext, block_time: Timestamp) -> TimerKey {
-    let due_time = context.state.clock.convert_to_timer_time(block_time);
+fn allocate_timer_key(context: &mut BlockContext, due_time: Timestamp) -> TimerKey {
     TimerKey { due_time, sequence: context.state.counters.allocate_sequence() }
 }
 
@@ -84,6 +91,7 @@ fn install_invocation(
     batch: &IncomingBatch,
     service_id: u64,
     moved: MovedInvocation,
+    timer_offset_ms: u64,
     open_callees: &mut Vec<HashRange>,
 ) {
     let MovedInvocation { id: previous_id, mut invocation, blobs, idempotency_key, requests } = moved;
@@ -97,11 +105,11 @@ fn install_invocation(
                 reroute(callee);
                 context.state.credits.acquire_credit(*callee, service_id, *bytes);
             }
-            SlotState::Sleep(timer) => *timer = translate_timer_key(context, timer.due_time),
+            SlotState::Sleep(timer) => *timer = allocate_timer_key(context, timer.due_time.add_ms(timer_offset_ms)),
             SlotState::CreditWait(wait) => {
                 reroute(&mut wait.callee);
                 TimerKey { due_time: wait.deadline, sequence: wait.sequence } =
-                    translate_timer_key(context, wait.deadline);
+                    allocate_timer_key(context, wait.deadline.add_ms(timer_offset_ms));
             }
             _ => {}
         }

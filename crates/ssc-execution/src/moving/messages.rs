@@ -1,7 +1,7 @@
 //! The stream messages of moves. Each follows all calls and responses that its group has sent before.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, codec};
+use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, Timestamp, codec};
 
 use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_source_message};
@@ -47,6 +47,8 @@ pub enum SourceMessage {
         services: Vec<MovedService>,
         last_service_id: u64,
         last_sequence: u64,
+        block_time: Timestamp,
+        timer_time: Timestamp,
     },
     Abort,
 }

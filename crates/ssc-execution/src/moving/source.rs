@@ -15,6 +15,7 @@ use super::copy::copy_page;
 use super::handoff::hand_off_batch;
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::trust::{add_successor, exchange_successors};
+use crate::clock::MAX_BLOCK_INTERVAL_MS;
 use crate::context::BlockContext;
 use crate::idempotency::open_key_store;
 use crate::keys::{Key, Table, build_record_error, decode_record, scan_records};
@@ -86,6 +87,8 @@ pub struct Batch {
     /// `sent_bytes` when the copy was first complete, or after the last module.
     pub required_bytes: Option<u64>,
     pub min_handoff_time: Timestamp,
+    /// [`crate::clock::GroupClock::compute_unserved_ms`] at the previous step of the copy.
+    pub unserved_ms: u64,
 }
 
 impl Batch {
@@ -214,7 +217,9 @@ fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepR
         return Ok(Ok(()));
     }
     let (range, names) = (outgoing.range, outgoing.batch.names.clone());
-    let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0 };
+    let timer_time = context.state.clock.timer_time;
+    let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, timer_time };
+    outgoing.batch.unserved_ms = context.state.clock.compute_unserved_ms();
     for (name, service) in list_live_members(context, &outgoing.batch)? {
         offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
         offer.idempotency_bytes += open_key_store(context).measure_service_keys(service.id)?;
@@ -237,6 +242,14 @@ pub(super) fn send_to_destination(context: &mut BlockContext, outgoing: &mut Out
 
 fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
     let (destination, time) = (outgoing.status.destination, context.state.clock.timer_time);
+    let unserved_ms = context.state.clock.compute_unserved_ms();
+    // During an outage of this group, its idempotency keys and events do not age, but their copies do.
+    if unserved_ms > std::mem::replace(&mut outgoing.batch.unserved_ms, unserved_ms) + MAX_BLOCK_INTERVAL_MS {
+        send_to_destination(context, outgoing, SourceMessage::Abort);
+        outgoing.status.total_bytes = outgoing.status.copied_bytes;
+        start_batch(context, outgoing);
+        return Ok(Ok(()));
+    }
     if outgoing.batch.get_unconfirmed_bytes() > MAX_UNCONFIRMED_BYTES {
         return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
     }

@@ -69,11 +69,7 @@ impl Fixture {
     }
 
     fn read_service_time_ms(&mut self) -> u64 {
-        #[derive(serde::Deserialize)]
-        struct Context {
-            time_ms: u64,
-        }
-        self.cluster.call_query::<Context>(&self.service, "get_context", ()).time_ms
+        self.cluster.read_service_time_ms(&self.service)
     }
 
     fn get_clock_status(&self) -> ClockStatus {

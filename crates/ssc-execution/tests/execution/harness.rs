@@ -342,6 +342,15 @@ impl Cluster {
         self.call_query::<Vec<String>>(service, "list_lines", ()).split_off(1)
     }
 
+    /// Returns `get_time_ms()` of a test service.
+    pub fn read_service_time_ms(&mut self, service: &str) -> u64 {
+        #[derive(serde::Deserialize)]
+        struct Context {
+            time_ms: u64,
+        }
+        self.call_query::<Context>(service, "get_context", ()).time_ms
+    }
+
     /// Returns a slice from each running group that has news for `destination`.
     pub fn pull_slices(&self, destination: GroupId) -> Vec<Slice> {
         let inducted = self.groups[destination.to_index()].replica.executor.get_stream_snapshot();

@@ -1,5 +1,6 @@
 //! Moves of services and slots between groups.
 
+mod clocks;
 mod random;
 mod refusals;
 mod state;

@@ -8,7 +8,7 @@ use super::*;
 const COUNTER: &[u8] = include_bytes!("../../../../../examples/modules/counter.wasm");
 
 impl Cluster {
-    fn submit_with_key(&mut self, call: &MethodCall, key: &str) -> RequestId {
+    pub fn submit_with_key(&mut self, call: &MethodCall, key: &str) -> RequestId {
         let mut request = self.build_request(Some(USER), Action::Update(call.clone()));
         let options = RequestOptions { delegation: None, idempotency_key: Some(key.parse().unwrap()) };
         request.authentication.as_mut().unwrap().options = Some(options.into());
@@ -163,25 +163,4 @@ fn slots_move_in_batches_without_a_route_per_service() {
     cluster.is_recording = false;
     names.iter().for_each(|name| _ = cluster.submit_delete(name));
     cluster.finish_move_test(&[]);
-}
-
-#[test]
-fn timers_keep_their_delay_between_groups_whose_clocks_have_different_histories() {
-    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
-    // Group 1 sees a step of its clocks by a day and back, which its timer time keeps.
-    let time = cluster.time;
-    cluster.groups[1].replica.time_quality = ssc_execution::TimeQuality::Plausible;
-    for reading in [time.add_ms(86_400_000), time] {
-        cluster.time = reading;
-        cluster.run_block(1, Some(Default::default()));
-    }
-    let id = cluster.submit_update(&services[0], "append_after_sleep", ("slept", 10_000));
-    cluster.call_update::<IgnoredAny>(&services[0], "set_timers", (10_000, false));
-    for destination in [1, 0] {
-        cluster.move_service(&services[0], destination);
-        assert_eq!(cluster.describe_moved_service(&services[0]).timer_count, 3);
-    }
-    cluster.wait_for_reply::<u64>(id);
-    assert!(cluster.time < time.add_ms(11_000));
-    cluster.finish_move_test(&services);
 }

@@ -1,0 +1,81 @@
+//! Moves between groups whose times differ.
+
+use ssc_execution::TimeQuality;
+use ssc_types::*;
+
+use super::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+impl Cluster {
+    /// Steps the clocks of a group forward by `step_ms` and back, which leaves its timer time ahead.
+    fn step_clocks_and_return(&mut self, group: usize, step_ms: u64) {
+        let time = self.time;
+        self.groups[group].replica.time_quality = TimeQuality::Plausible;
+        for reading in [time.add_ms(step_ms), time] {
+            self.time = reading;
+            self.run_block(group, Some(Default::default()));
+        }
+    }
+}
+
+#[test]
+fn timers_keep_their_delay_in_a_group_whose_timer_time_is_ahead() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let time = cluster.time;
+    cluster.step_clocks_and_return(1, DAY_MS);
+    cluster.step_clocks_and_return(2, 2 * DAY_MS);
+    let id = cluster.submit_update(&services[0], "append_after_sleep", ("slept", 10_000));
+    cluster.call_update::<serde::de::IgnoredAny>(&services[0], "set_timers", (10_000, false));
+    for destination in [1, 2] {
+        cluster.move_service(&services[0], destination);
+        assert_eq!(cluster.describe_moved_service(&services[0]).timer_count, 3);
+    }
+    cluster.wait_for_reply::<u64>(id);
+    assert!(cluster.time < time.add_ms(11_000));
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn time_of_a_service_does_not_decrease_in_a_group_whose_clocks_are_behind() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.step_clocks_and_return(0, DAY_MS + 8_000);
+    cluster.step_clocks_and_return(1, DAY_MS);
+    // The method asserts that its time has advanced by the duration of the sleep.
+    let id = cluster.submit_update(&services[0], "append_after_sleep", ("slept", 10_000));
+    let previous_time_ms = cluster.read_service_time_ms(&services[0]);
+    cluster.move_service(&services[0], 1);
+    assert!(cluster.read_service_time_ms(&services[0]) >= previous_time_ms);
+    assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn group_whose_timer_time_is_far_behind_refuses_the_move() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.step_clocks_and_return(0, DAY_MS);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    let phase = cluster.wait_for_move(&status, MoveStatus::has_ended).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("must not decrease")), "{phase:?}");
+    assert_eq!(cluster.route_name(&services[0]), GroupId(0));
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn copied_idempotency_keys_do_not_expire_during_an_outage_of_the_source() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.groups[0].replica.time_quality = TimeQuality::Plausible;
+    let call = build_call(&services[0], "append", ("once",));
+    let id = cluster.submit_with_key(&call, "key");
+    assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    assert_eq!(cluster.wait_for_move(&status, |status| status.copied_bytes > 0).phase, MovePhase::Copying);
+    let slices = cluster.pull_slices(GroupId(1));
+    cluster.run_block(1, Some(ssc_execution::Payload { slices, ..Default::default() }));
+    // The exact time of group 1 counts these days as served.
+    cluster.time = cluster.time.add_ms(2 * DAY_MS);
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    let id = cluster.submit_with_key(&call, "key");
+    assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
+    cluster.finish_move_test(&services);
+}
