@@ -82,4 +82,4 @@ name commits and pages as they were. [The manual](../docs/README.md) describes t
 | [load-generator](load-generator.md) | An open-loop generator on the public client |
 | [history-checker](history-checker.md) | Checking every benchmark run |
 | [audit](audit.md) | A black-box check that shares no code with the benchmark |
-| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [services](review-services.md), [storage](review-storage.md) and [version 2](review-version-2.md) | What reviews by a model found |
+| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md) and [version 2](review-version-2.md) | What reviews by a model found |

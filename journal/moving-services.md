@@ -86,7 +86,7 @@ A second model reviewed the design before its code existed.
 | A repair can also drop the handoff after the source has erased its copy | Not resolved. A repair follows a rollback, and a destination that is rolled back a moment later loses the service too |
 | Migrated idempotency keys without a service would stay behind | The move fails while the name has any |
 | `Moved` for a request whose record has expired would let it run twice | The record, the expiry and the space for a record are checked before the route |
-| Served time and timer time differ between groups | Expiries travel as durations, and timers as block times |
+| Served time and timer time differ between groups | Expiries travel as durations, and timers keep their remaining delay. A [later review](review-operations.md) corrected both |
 | Mirrored writes to a dead destination grow without bound | The move fails at 64 MiB |
 | A late answer to a fence could install an older host | A destination accepts only without an open hold for the range |
 
