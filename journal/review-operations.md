@@ -1,6 +1,6 @@
 # Review of moves, growth, backups and the execution changes
 
-A model that had written none of the code read the changes from `a565da2` to `48038d5` against the promises. Each fixed finding
+A model that had written none of the code read the changes from `a565da2` to `e053599` against the promises. Each fixed finding
 has a test that failed before its fix. The other findings come from reading alone.
 
 ## Findings
