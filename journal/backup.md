@@ -106,6 +106,15 @@ durable after 2 s. The rest is the replay and the last checkpoints, which depend
 - The planted fault that skips the verification of headers survived 48 seeds. Faulty members forged their pins so often that
   they were hardly ever asked for the log.
 
+## Review by a second model
+
+It found no inconsistent cut, and restored a backup from the middle of a move. Its findings became statements of the manual:
+
+- A restore reuses the event indices after the cut. A subscriber that resumes from a later index gets an error only until the service
+  reaches that index, and then misses the events in between.
+- An update of unknown outcome cannot be looked up, so only an idempotency key makes its retry safe.
+- If the old cluster still runs, its timers and open calls run in both.
+
 ## Left as it is
 
 - The store is not trusted for integrity, but it can read the data. Encryption is left to the bucket or the file system.
