@@ -180,7 +180,12 @@ pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer)
 pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> Result<ExitStatus> {
     let inventory = Inventory::load_file(&arguments.inventory)?;
     let placements = match arguments.grown {
-        Some(path) => inventory.locate_replicas(&*crate::cluster::ClusterArguments::from(path).load_registry()?)?,
+        Some(path) => {
+            let registry = crate::cluster::ClusterArguments::from(path).load_registry()?;
+            let (actual, expected) = (registry.groups.len(), inventory.groups);
+            anyhow::ensure!(actual == expected, "the stored registry has {actual} groups, and the inventory {expected}; `ssc registry show` updates it");
+            inventory.locate_replicas(&registry)?
+        }
         None => inventory.place_replicas()?,
     };
     let paths = write_systemd_units(&arguments.output_dir, &inventory, placements, &arguments.settings)?;

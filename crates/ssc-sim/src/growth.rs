@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ssc_crypto::deal_cluster;
+use ssc_crypto::{RegistryHistory, deal_cluster};
 use ssc_types::{Group, GroupId, MoveScope, RegistryChange, Slot};
 
 use crate::checker::{Property, Violation};
@@ -23,6 +23,11 @@ impl Simulation {
     }
 
     pub fn add_group(&mut self) {
+        // A handover before the update makes the order of the records matter.
+        let has_handover = !self.operator.history.get_position().epochs.is_empty();
+        if self.is_fault_phase && self.scenario.membership_change_count > 1 && !has_handover {
+            return self.queue.schedule_after(POLL_INTERVAL, Event::AddGroup);
+        }
         let group = GroupId(self.operator.history.get_registry().groups.len() as u16);
         tracing::info!(time = ?self.queue.get_time(), %group, "the operator adds a group");
         self.count_occurrence("added_group");
@@ -37,7 +42,7 @@ impl Simulation {
         }
         self.replica_checker.add_group();
         for mut process in crate::scenario::Scenario::create_last_groups(&mut self.random, &genesis, keys) {
-            process.history = self.operator.history.clone();
+            process.history = self.shuffle_records();
             let event = Event::Repair(Repair::Restart(self.processes.len()));
             self.queue.schedule_after(self.random.draw_duration_ms(1, 1000), event);
             self.processes.push(process);
@@ -47,6 +52,15 @@ impl Simulation {
             self.queue.schedule_after(Duration::ZERO, Event::MoveShare(source, group));
         }
         self.finish_growth_step(group);
+    }
+
+    /// Returns the records of the operator in a random valid order, as a host may have learned them.
+    fn shuffle_records(&mut self) -> RegistryHistory {
+        let (mut history, records) = (RegistryHistory::from(self.scenario.registry.clone()), self.operator.history.get_records());
+        while history.get_records().len() < records.len() {
+            let _ = history.add_record(records[self.random.draw_index(records.len())].clone());
+        }
+        history
     }
 
     fn has_applied_group(&self, group: GroupId, added_group: GroupId) -> bool {

@@ -85,6 +85,7 @@ pub fn run_backup_seed(seed: u64) -> SeedReport {
 pub fn run_growth_seed(seed: u64) -> SeedReport {
     run_simulation(seed, |simulation| {
         (simulation.scenario.growth_count, simulation.scenario.outage_group) = (1 + seed as usize % 3, None);
+        simulation.scenario.membership_change_count += 2 * (seed as usize % 2);
         if seed % 4 == 3 { simulation.run_backup_scenario() } else { simulation.run_scenario() }
     })
 }

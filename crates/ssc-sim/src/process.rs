@@ -187,7 +187,8 @@ impl Simulation {
         tracing::info!("the process starts");
         process.has_power = true;
         let genesis = process.history.build_genesis(process.config.id.group);
-        process.config.registry = genesis.expect("the stored records have the own group");
+        let is_same = genesis.is_some_and(|genesis| *genesis == *process.config.registry);
+        require!(is_same, Property::Agreement, "replica {} derives another genesis than its group", process.config.id);
         let random_source = RandomSource::from_seed(self.random.draw_bytes());
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(mut replica) => {
