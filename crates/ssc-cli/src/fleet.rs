@@ -183,7 +183,10 @@ pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> 
         Some(path) => {
             let registry = crate::cluster::ClusterArguments::from(path).load_registry()?;
             let (actual, expected) = (registry.groups.len(), inventory.groups);
-            anyhow::ensure!(actual == expected, "the stored registry has {actual} groups, and the inventory {expected}; `ssc registry show` updates it");
+            anyhow::ensure!(
+                actual == expected,
+                "the stored registry has {actual} groups, and the inventory {expected}; `ssc registry show` updates it"
+            );
             inventory.locate_replicas(&registry)?
         }
         None => inventory.place_replicas()?,

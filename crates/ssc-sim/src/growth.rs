@@ -56,7 +56,8 @@ impl Simulation {
 
     /// Returns the records of the operator in a random valid order, as a host may have learned them.
     fn shuffle_records(&mut self) -> RegistryHistory {
-        let (mut history, records) = (RegistryHistory::from(self.scenario.registry.clone()), self.operator.history.get_records());
+        let (mut history, records) =
+            (RegistryHistory::from(self.scenario.registry.clone()), self.operator.history.get_records());
         while history.get_records().len() < records.len() {
             let _ = history.add_record(records[self.random.draw_index(records.len())].clone());
         }
