@@ -117,14 +117,16 @@ would about halve M for rows of several kilobytes, by arithmetic. They were not 
 
 ## The rate of a sync
 
-| Disk | State | Duration | Share of the disk's rate |
-|---|---|---|---|
-| Modelled, 100 MB/s, at w = 3 MB/s | 0.98 GB | 14.0 s | 70%, not counting the files that changed meanwhile |
-| Modelled, 300 MB/s, the same | 0.98 GB | 5.8 s | 57% |
-| Real, 1.5 GB/s by `dd`, under Beryl's load | 0.84 GB | 1.18 s | 47% |
+One job copied, merged and synced in sequence, so the disk idled meanwhile. A second job now does the syncs. The state has 0.84 to 0.9 GB.
 
-One job copies, merges and syncs in sequence, and the event loop decrypts and hashes. Fetching the next job's chunks during the current one raised the
-last row from 668 and 673 to 710 MB/s in one run. A second job in flight is the next step.
+| Disk | One job | Two jobs | Share of the disk's rate, without the files that changed meanwhile |
+|---|---|---|---|
+| Modelled, 100 MB/s, at w = 3 MB/s | 14.0 and 13.6 s | 9.0 and 10.8 s | 78% in the slower run |
+| Modelled, 300 MB/s, the same | 5.8 and 6.9 s | 3.9 and 5.3 s | 53% in the slower run, on crowded cores |
+| Real, 1.2 to 1.5 GB/s by `dd`, under Beryl's load | 710, 849 and 762 MB/s | 614 and 766 MB/s | About half |
+
+In the last row the event loop, which decrypts and hashes, is the busiest thread. Before the next job's chunks were fetched during the current one, it had
+668 and 673 MB/s.
 
 A replica of 0.7 GB that was away for 36 s received 22 MB and needed no sync. At 7 GB on the fleet it had fetched 12%, because its part of the log
 exceeded 32 MiB. That part is about 2.4% of the state at any size, so the log now grows to 1/32 of the tables while a member is away. This was not

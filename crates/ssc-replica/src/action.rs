@@ -145,6 +145,7 @@ impl Job {
             Work::LogWrite(_) => JobLane::Log,
             Work::Tree(job) if job.is_urgent() => JobLane::Flush,
             Work::Tree(_) => JobLane::Background,
+            Work::Sync(job) if job.is_writeback() => JobLane::Flush,
             Work::Compile(job) if job.is_preload() => JobLane::Background,
             Work::Compile(_) => JobLane::Compile,
             Work::Sync(_) | Work::Serve(..) | Work::Backup(_) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => {

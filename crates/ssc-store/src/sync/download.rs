@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ssc_types::{Digest, MemberIndex, MonotonicTime};
 
 use super::BlobPart;
-use super::job::{PartialBlob, Task};
+use super::job::{PartialBlob, Task, Writeback};
 use crate::blob::ChunkList;
 
 /// A response does not match the hash of the requested part.
@@ -66,7 +66,15 @@ impl Download {
         self.missing_parts.remove(&part);
         self.present_bytes += data.len() as u64;
         let mut tasks = vec![Task::Write { file: blob.file.clone(), offset, data }];
-        tasks.extend(self.missing_parts.is_empty().then(|| Task::Install { digest, file: blob.file.clone() }));
+        tasks.extend(
+            self.missing_parts.is_empty().then(|| Task::FinishWrites(Writeback { digest, file: blob.file.clone() })),
+        );
         Ok(tasks)
+    }
+
+    /// Returns the task that names the blob, once, if all its chunks have been accepted.
+    pub fn take_install_task(&mut self) -> Option<Task> {
+        let blob = self.blob.take_if(|_| self.missing_parts.is_empty())?;
+        Some(Task::Install { digest: self.digest, file: blob.file })
     }
 }

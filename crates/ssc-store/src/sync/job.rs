@@ -1,4 +1,6 @@
 //! The disk I/O of state sync. A job runs its tasks in order, and only one job is in flight.
+//!
+//! Beside it, one *writeback* job waits for the disk. It changes no file and no name.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,6 +36,11 @@ pub(super) struct PartialBlob {
     pub chunks: ChunkList,
 }
 
+pub(super) struct Writeback {
+    pub digest: Digest,
+    pub file: NamedFile,
+}
+
 pub(super) enum Task {
     ReadManifest(CheckpointId),
     /// Finds out which parts of a blob are on the local disk, given its chunk list if a peer has sent it.
@@ -46,6 +53,10 @@ pub(super) enum Task {
         offset: u64,
         data: Bytes,
     },
+    /// Reports that all chunks of a blob are in the page cache.
+    FinishWrites(Writeback),
+    /// Syncs a file, so that its [`Self::Install`] does not wait.
+    WriteBack(Writeback),
     Install {
         digest: Digest,
         file: NamedFile,
@@ -70,6 +81,8 @@ pub(super) enum Output {
     MissingChunkList(Digest),
     MissingChunks { digest: Digest, blob: PartialBlob, indices: Vec<usize> },
     Written { byte_count: usize },
+    Unsynced(Writeback),
+    WrittenBack(Digest),
     Complete(Digest),
     Merged(Vec<StagedBlob>),
     Collected,
@@ -77,6 +90,11 @@ pub(super) enum Output {
 }
 
 impl SyncJob {
+    /// Returns whether the job only waits for the disk. The other jobs should not queue behind it.
+    pub fn is_writeback(&self) -> bool {
+        matches!(self.tasks[..], [Task::WriteBack(_)])
+    }
+
     /// Performs the I/O.
     pub fn run(self) -> SyncJobResult {
         let Self { token, directory, geometry, tasks } = self;
@@ -102,6 +120,8 @@ impl Task {
             Self::Write { file, offset, data } => {
                 file.write_at(offset, &data).map(|()| Output::Written { byte_count: data.len() })
             }
+            Self::FinishWrites(writeback) => Ok(Output::Unsynced(writeback)),
+            Self::WriteBack(Writeback { digest, file }) => file.sync().map(|()| Output::WrittenBack(digest)),
             Self::Install { digest, file } => install_blob(directory, digest, file),
             Self::Merge { checkpoint, successor } => {
                 run_local_merge_steps(directory, geometry, &checkpoint.manifest, &successor.manifest, token)

@@ -14,13 +14,13 @@ mod protocol;
 mod rate_monitor;
 mod target;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use download::{Download, InvalidPart};
-use job::{Output, Task};
+use job::{Output, Task, Writeback};
 pub use job::{SyncJob, SyncJobResult};
 use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
@@ -105,6 +105,8 @@ pub struct StateSync {
     peers: BTreeMap<MemberIndex, Peer>,
     tasks: Vec<Task>,
     is_job_in_flight: bool,
+    writebacks: VecDeque<Writeback>,
+    is_writeback_in_flight: bool,
     buffered_bytes: usize,
     /// The part of `buffered_bytes` that no job has taken.
     queued_bytes: usize,
@@ -143,6 +145,8 @@ impl StateSync {
             peers: BTreeMap::new(),
             tasks: Vec::new(),
             is_job_in_flight: false,
+            writebacks: VecDeque::new(),
+            is_writeback_in_flight: false,
             buffered_bytes: 0,
             queued_bytes: 0,
             fetched_bytes: 0,
@@ -215,8 +219,12 @@ impl StateSync {
         let urgent_count =
             self.downloads.iter().take_while(|download| self.get_rank(&download.digest).is_none()).count();
         // Each successor takes several jobs in sequence, so a sync that lags keeps those short.
-        let is_disk_busy = self.buffered_bytes > self.settings.max_buffered_bytes / 4;
-        let active_count = if self.is_lagging() && is_disk_busy { urgent_count } else { self.downloads.len() };
+        let is_disk_busy = self.is_writeback_in_flight || self.buffered_bytes > self.settings.max_buffered_bytes / 4;
+        let active_count = if self.writebacks.len() > 1 || (self.is_lagging() && is_disk_busy) {
+            urgent_count
+        } else {
+            self.downloads.len()
+        };
         let state = self.peers.entry(peer).or_default();
         if !state.poll_capacity(now, &self.settings)
             // The next job is fetched while one is written.
@@ -292,16 +300,9 @@ impl StateSync {
         }
     }
 
-    /// Returns the next job, unless one is in flight.
+    /// Returns the next job. At most one writeback and one other job are in flight.
     pub fn poll_job(&mut self) -> Option<SyncJob> {
-        if self.is_job_in_flight {
-            return None;
-        }
-        if self.phase == Phase::Fetching {
-            self.plan_tasks();
-        }
-        let tasks = Some(std::mem::take(&mut self.tasks)).filter(|tasks| !tasks.is_empty())?;
-        (self.is_job_in_flight, self.queued_bytes) = (true, 0);
+        let tasks = self.poll_writeback().or_else(|| self.poll_tasks())?;
         Some(SyncJob {
             token: self.job_scope.create_token(),
             directory: self.directory.clone(),
@@ -310,11 +311,29 @@ impl StateSync {
         })
     }
 
+    fn poll_writeback(&mut self) -> Option<Vec<Task>> {
+        let writeback = self.writebacks.pop_front_if(|_| !self.is_writeback_in_flight)?;
+        self.is_writeback_in_flight = true;
+        Some(vec![Task::WriteBack(writeback)])
+    }
+
+    fn poll_tasks(&mut self) -> Option<Vec<Task>> {
+        if self.is_job_in_flight {
+            return None;
+        }
+        if self.phase == Phase::Fetching {
+            self.plan_tasks();
+        }
+        let tasks = Some(std::mem::take(&mut self.tasks)).filter(|tasks| !tasks.is_empty())?;
+        (self.is_job_in_flight, self.queued_bytes) = (true, 0);
+        Some(tasks)
+    }
+
     /// Handles the result of a job. Results of another sync's jobs are ignored. After an error the process must stop.
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: SyncJobResult) -> Result<(), StoreError> {
         let Some(mut outputs) = self.job_scope.accept_result(result.0).transpose()? else { return Ok(()) };
         self.now = now;
-        self.is_job_in_flight = false;
+        self.is_job_in_flight &= matches!(outputs[..], [Output::WrittenBack(_)]);
         // A move of the target must see the results for single blobs, and a manifest the move by merge steps.
         outputs.sort_by_key(|output| (matches!(output, Output::Manifest(_)), matches!(output, Output::Merged(_))));
         outputs.into_iter().for_each(|output| self.handle_output(output));
@@ -339,6 +358,12 @@ impl StateSync {
                 }
             }
             Output::Written { byte_count } => self.buffered_bytes -= byte_count,
+            Output::Unsynced(writeback) => self.writebacks.push_back(writeback),
+            Output::WrittenBack(digest) => {
+                self.is_writeback_in_flight = false;
+                let task = self.find_download(digest).and_then(Download::take_install_task);
+                self.tasks.extend(task);
+            }
             Output::Complete(digest) => self.finish_download(digest),
             Output::Merged(blobs) => {
                 self.merged_bytes += blobs.iter().map(|blob| blob.length).sum::<u64>();
@@ -409,6 +434,7 @@ impl StateSync {
             Task::Inspect { digest, .. } | Task::Install { digest, .. } => needed.contains(digest),
             _ => true,
         });
+        self.writebacks.retain(|writeback| needed.contains(&writeback.digest));
         let mut downloads = std::mem::take(&mut self.downloads);
         downloads.retain(|download| needed.contains(&download.digest));
         downloads.sort_by_key(|download| self.get_rank(&download.digest));

@@ -36,8 +36,8 @@ pub struct Network {
     pub received_bytes: u64,
     /// The file system of the requester and its write rate in bytes per second, if that is limited.
     pub disk: Option<(MemoryFileSystem, u64)>,
-    /// The result of the job that runs until `disk_idle_time`.
-    job_result: Option<SyncJobResult>,
+    /// The results of the running jobs, with the times at which they end.
+    job_results: Vec<(MonotonicTime, SyncJobResult)>,
     disk_idle_time: MonotonicTime,
     behaviors: Vec<Behavior>,
     in_flight: Vec<(MonotonicTime, MemberIndex, SyncResponse)>,
@@ -52,7 +52,7 @@ impl Network {
             responses_per_tick: usize::MAX,
             received_bytes: 0,
             disk: None,
-            job_result: None,
+            job_results: Vec::new(),
             disk_idle_time: Duration::ZERO,
             behaviors,
             in_flight: Vec::new(),
@@ -62,7 +62,7 @@ impl Network {
 
     pub fn run_tick(&mut self, sync: &mut StateSync, source: &mut Replica) -> Result<(), StoreError> {
         self.now += TICK;
-        let job = sync.poll_job();
+        let jobs = Vec::from_iter(std::iter::from_fn(|| sync.poll_job()));
         for (peer, behavior) in (0..).zip(self.behaviors.clone()) {
             if behavior == Behavior::Disconnecting && self.random.random_bool(0.3) {
                 self.in_flight.retain(|(_, sender, _)| *sender != peer);
@@ -79,16 +79,17 @@ impl Network {
             self.received_bytes += response.data.as_ref().map_or(0, |data| data.len() as u64);
             sync.handle_response(peer, self.now, response);
         }
-        job.into_iter().for_each(|job| self.run_job(job));
-        let result = self.job_result.take_if(|_| self.disk_idle_time <= self.now);
-        result.map_or(Ok(()), |result| sync.handle_job_result(self.now, result))
+        jobs.into_iter().for_each(|job| self.run_job(job));
+        let mut results = self.job_results.extract_if(.., |(end_time, _)| *end_time <= self.now);
+        results.try_for_each(|(_, result)| sync.handle_job_result(self.now, result))
     }
 
     fn run_job(&mut self, job: SyncJob) {
         let compute_busy_ms = || self.disk.as_ref().map_or(0, |(disk, rate)| 1000 * disk.get_written_bytes() / rate);
         let start_ms = compute_busy_ms();
-        self.job_result = Some(job.run());
-        self.disk_idle_time = self.now + Duration::from_millis(compute_busy_ms() - start_ms);
+        let result = job.run();
+        self.disk_idle_time = self.disk_idle_time.max(self.now) + Duration::from_millis(compute_busy_ms() - start_ms);
+        self.job_results.push((self.disk_idle_time, result));
     }
 
     fn send_response(&mut self, peer: MemberIndex, behavior: Behavior, mut response: SyncResponse) {
