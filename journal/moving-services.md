@@ -90,9 +90,30 @@ A second model reviewed the design before its code existed.
 | Mirrored writes to a dead destination grow without bound | The move fails at 64 MiB |
 | A late answer to a fence could install an older host | A destination accepts only without an open hold for the range |
 
+## Measurements
+
+`ssc dev` with 3 groups of 4 and the generator shared 10 cores of an AMD EPYC host. The build had no LTO, and the data was in `tmpfs`. The load was
+`beryl_peak.toml` at 4,500 operations/s. Every run met the objective, without a refusal or a violation.
+
+| Case | Duration of a move | Slowest call of the service | p99 of `post` |
+|---|---|---|---|
+| A room with 5,000 further calls/s, not moved | | 70 ms | |
+| The same, moved 4 times; two runs | 153 to 177 ms; 160 to 308 ms | 46 ms; 52 ms | |
+| 1 GB in 2 million rows, not moved | | 102 ms | 130 ms |
+| The same, moved; two runs | 73 s; 73 s | 100 ms; 142 ms | 92 ms; 146 ms |
+| The same, with `--max-rate 64` | 53 s | 266 ms | 91 ms |
+
+The calls to the large service were consecutive `ssc call` processes, whose start counts. A block sends one page of 224 KiB, and 512 KiB may be unconfirmed, so a higher
+rate gains little. Both are small because other calls share the stream.
+
+`scripts/compare_executors.py` compared execution on 4 groups with a build whose checks for holds, forwarding and moves were deleted, in six runs each of `post` and the peak mix.
+With the checks it took between 1.9% less and 1.0% more time. Routing every inducted call, as a group does once a route has changed, took between 1.0% less and 1.0% more.
+
 ## What failed
 
 - Accepting an offer can start a hold, which takes a sequence number. That first happened after the block had written its counters, and replays with restarts diverged.
+- Clients first accepted the whole range of a `Moved`, with which one corrupt group could have attracted all their requests. A route now applies only to names that lead to its sender.
+- The prediction of turns for workers assumed that calls are only in the lanes of groups, and panicked on a sealed one. The simulator found it.
 - A listing reads the groups one after the other, so it could miss a service in transit. Each page now has a checksum of the group's ranges, and the client repeats until they sum to 0.
 
 ## Known limits
@@ -101,3 +122,4 @@ A second model reviewed the design before its code existed.
 - Sealed lanes ignore `max_unacknowledged_response_bytes`, because one stalled group would otherwise block all callers of the service.
 - A handoff is one message, so timers, suspended invocations and queued calls together have a size limit.
 - `ssc trace` does not follow relays, so it shows a call that was open during a move as in transit.
+- The calls of a hold are released in one block. Credits bound them.
