@@ -173,6 +173,28 @@ pub fn extend_purge_delay() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
 }
 
+/// Asks Linux for huge pages for the first GiB of the heap, and stops the return of free memory, which would split them.
+/// This trades memory for fewer TLB misses; see `journal/ingress.md`. Call it before other threads start.
+pub fn enable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    {
+        const FIRST_ARENA: std::ffi::c_int = 1;
+        const NO_PURGE: std::ffi::c_long = -1;
+        unsafe extern "C" {
+            /// Part of the public header of mimalloc 2, which the bindings omit.
+            fn mi_arena_area(arena: std::ffi::c_int, size: *mut usize) -> *mut std::ffi::c_void;
+        }
+        let mut size = 0;
+        // SAFETY: an arena is a mapping of this process, the advice changes no content, and the option exists.
+        unsafe {
+            let start = mi_arena_area(FIRST_ARENA, &mut size);
+            if !start.is_null() && libc::madvise(start, size, libc::MADV_HUGEPAGE) == 0 {
+                libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, NO_PURGE);
+            }
+        }
+    }
+}
+
 /// Returns the free memory of the current thread to the operating system. mimalloc does so only during later
 /// allocations, so an idle process would keep the garbage of its last burst of work.
 pub fn release_free_memory() {

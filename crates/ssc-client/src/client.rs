@@ -2,6 +2,7 @@
 
 mod clock;
 mod groups;
+pub(crate) mod request_queue;
 pub(crate) mod routing;
 pub(crate) mod signing;
 pub(crate) mod subscription;
@@ -16,6 +17,7 @@ use ssc_types::{
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use crate::responder::{Responder, build_stop_error};
 use crate::session::{OperationResult, Responders, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 use crate::worker::{Command, WorkerHandle};
@@ -256,8 +258,18 @@ impl Client {
         responders: Responders,
     ) -> Result<CertifiedOutcome, ClientError> {
         let reference = request.get_reference();
-        let certified = self.run_operation(request, signer, responders).await?;
-        self.check_clock(reference, &certified)?;
+        self.require_completion(self.run_operation(request, signer, responders).await?, || reference)
+    }
+
+    /// Converts every outcome but `Completed` to an error. Only an error calls `get_reference`.
+    fn require_completion(
+        &self,
+        certified: CertifiedOutcome<RequestOutcome>,
+        get_reference: impl Fn() -> RequestReference,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        if !matches!(certified.outcome, RequestOutcome::Completed(_)) {
+            self.check_clock(get_reference(), &certified)?;
+        }
         let CertifiedOutcome { outcome, group, height, time } = certified;
         let cause = match outcome {
             RequestOutcome::Completed(outcome) => return Ok(CertifiedOutcome { outcome, group, height, time }),
@@ -266,7 +278,7 @@ impl Client {
             RequestOutcome::Pending => "the request is accepted and has not finished".into(),
             RequestOutcome::Unknown(reason) => reason.to_string(),
         };
-        Err(ClientError::Unknown { group, reference, cause })
+        Err(ClientError::Unknown { group, reference: get_reference(), cause })
     }
 
     /// With `signer`, each attempt after the first is a new request, because a signed read is answered only once.
@@ -286,20 +298,22 @@ impl Client {
             ClientError::Unavailable { group, reference, cause }
         })?;
         let (responder, response) = oneshot::channel();
-        let signer = signer.cloned().map(Box::new);
+        let (signer, responder) = (signer.cloned().map(Box::new), Responder::Future(responder));
         self.send_command(group, Command::Submit(Submission { request, signer, responder, responders }));
         let result = response.await.map_err(build_worker_error)?;
         drop(permit);
-        if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result
-            && self.discover_group(route.group, group).await
-        {
-            self.learn_route(group, route);
+        if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
+            self.discover_route(group, route).await;
         }
         result
     }
 
+    fn count_permits(&self, payload_bytes: usize) -> u32 {
+        (1 + payload_bytes / PERMIT_BYTES).min(self.0.permit_count) as u32
+    }
+
     async fn acquire_permit(&self, payload_bytes: usize) -> Option<SemaphorePermit<'_>> {
-        let permit_count = (1 + payload_bytes / PERMIT_BYTES).min(self.0.permit_count) as u32;
+        let permit_count = self.count_permits(payload_bytes);
         let capacity = &self.0.capacity;
         if self.0.settings.fail_fast {
             capacity.try_acquire_many(permit_count).ok()
@@ -309,7 +323,11 @@ impl Client {
     }
 
     fn send_command(&self, group: GroupId, command: Command) {
-        self.0.workers[group.to_index() % self.0.workers.len()].send_command(command);
+        self.0.workers[self.get_worker_index(group)].send_commands([command]);
+    }
+
+    fn get_worker_index(&self, group: GroupId) -> usize {
+        group.to_index() % self.0.workers.len()
     }
 }
 
@@ -333,5 +351,5 @@ fn build_mismatch_error(replica: ReplicaId) -> ClientError {
 }
 
 fn build_worker_error(_: oneshot::error::RecvError) -> ClientError {
-    ClientError::Internal("its I/O thread has stopped".into())
+    build_stop_error()
 }

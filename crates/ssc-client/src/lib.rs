@@ -31,6 +31,7 @@ mod history_file;
 mod management;
 mod moves;
 mod request;
+mod responder;
 mod rollout;
 mod session;
 mod settings;
@@ -40,6 +41,7 @@ mod worker;
 
 pub use cbor::{CborError, build_call, decode_cbor, encode_cbor};
 pub use client::Client;
+pub use client::request_queue::{Completion, RequestQueue};
 pub use client::routing::Hops;
 pub use client::signing::sign_delegation;
 pub use client::subscription::*;

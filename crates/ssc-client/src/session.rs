@@ -8,13 +8,13 @@ mod member;
 mod pacing;
 mod receive;
 mod retry;
+mod sequence_map;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
 use ssc_crypto::SigningKey;
 use ssc_transport::Endpoint;
 use ssc_types::{
@@ -26,6 +26,8 @@ use tokio::sync::oneshot;
 use self::events::{EventLease, EventStreams};
 use self::member::Member;
 use self::pacing::{LatencyEstimate, RetryBudget};
+use self::sequence_map::SequenceMap;
+use crate::responder::{Responder, WakeOnDrop};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 
 /// The number of recent heights whose verified header is remembered.
@@ -62,7 +64,7 @@ pub(crate) struct Submission {
     pub(crate) request: PreparedRequest,
     /// The key of a signed read, which gets a new nonce and signature for each attempt.
     pub(crate) signer: Option<Box<SigningKey>>,
-    pub(crate) responder: oneshot::Sender<OperationResult>,
+    pub(crate) responder: Responder,
     pub(crate) responders: Responders,
 }
 
@@ -125,7 +127,7 @@ pub(crate) struct Session {
     group: GroupId,
     members: Vec<Member>,
     rotation: Rotation,
-    operations: HashMap<OperationId, Box<Operation>>,
+    operations: SequenceMap<Operation>,
     next_operation: OperationId,
     /// They become operations together, at `next_write_time` at the latest.
     submissions: Vec<Submission>,
@@ -145,6 +147,8 @@ pub(crate) struct Session {
     verified_statements: Vec<Option<Statement>>,
     /// The last decline or connection error, for error messages.
     last_failure: String,
+    /// The request queues that have new results.
+    queue_wakers: Vec<WakeOnDrop>,
 }
 
 impl Session {
@@ -156,7 +160,7 @@ impl Session {
             group,
             members: (0..member_count as u8).map(|member| Member::new(ReplicaId { group, member }, now)).collect(),
             rotation: Rotation { member: rand::random_range(0..member_count), start_time: now, sent_bytes: 0 },
-            operations: HashMap::default(),
+            operations: SequenceMap::default(),
             next_operation: 0,
             submissions: Vec::new(),
             submission_bytes: 0,
@@ -169,6 +173,7 @@ impl Session {
             budget: RetryBudget::new(now),
             verified_statements: vec![None; CERTIFICATE_CACHE_SIZE],
             last_failure: "no replica has answered".into(),
+            queue_wakers: Vec::new(),
         }
     }
 
@@ -211,7 +216,8 @@ impl Session {
             return Some(self.next_write_time);
         }
         (self.submission_bytes, self.next_write_time) = (0, now + self.get_write_interval());
-        for submission in std::mem::take(&mut self.submissions) {
+        let next_submissions = Vec::with_capacity(self.submissions.len());
+        for submission in std::mem::replace(&mut self.submissions, next_submissions) {
             self.start_operation(now, endpoint, submission);
         }
         None
@@ -235,7 +241,7 @@ impl Session {
             invalid_members: 0,
             has_lost_attempt: false,
         };
-        self.operations.insert(id, Box::new(operation));
+        self.operations.insert(id, operation);
         self.dial_members(now, endpoint);
         if !(self.unsent_queue.is_empty() && self.try_first_attempt(now, endpoint, id)) {
             self.enqueue_operation(now, id);
@@ -267,6 +273,7 @@ impl Session {
         }
         self.drain_queues(now, endpoint);
         self.budget.refill_tokens(now);
+        self.wake_queues();
 
         let has_queue = !(self.unsent_queue.is_empty() && self.retry_queue.is_empty());
         let queue_deadline = has_queue.then(|| now + QUEUE_POLL_INTERVAL);
@@ -280,12 +287,16 @@ impl Session {
             .min()
     }
 
+    pub(crate) fn wake_queues(&mut self) {
+        self.queue_wakers.clear();
+    }
+
     /// Under load, the heap is rebuilt before its stale entries are due, which is cheaper than popping each.
     fn run_timers(&mut self, now: Instant, endpoint: &mut Endpoint) {
         if self.timers.len() > MAX_TIMERS_PER_OPERATION * self.operations.len() {
             self.operations.shrink_to(MAX_TIMERS_PER_OPERATION * self.timers.len());
             self.timers.clear();
-            self.timers.extend(self.operations.iter().map(|(id, operation)| Reverse((operation.timer, *id))));
+            self.timers.extend(self.operations.iter().map(|(id, operation)| Reverse((operation.timer, id))));
         }
         if self.timers.peek().is_none_or(|Reverse((time, _))| *time > now) {
             return;
@@ -330,8 +341,7 @@ impl Session {
 
     fn finish_operation(&mut self, id: OperationId, result: OperationResult) {
         if let Some(operation) = self.operations.remove(&id) {
-            // The caller may have dropped its future.
-            let _ = operation.submission.responder.send(result);
+            self.queue_wakers.extend(operation.submission.responder.send_result(result));
         }
     }
 

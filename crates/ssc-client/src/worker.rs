@@ -86,11 +86,11 @@ impl WorkerHandle {
         lock_inbox(&self.inbox).has_new_history = true;
     }
 
-    /// Queues `command`. If the thread has stopped, the responder of `command` is dropped.
-    pub(crate) fn send_command(&self, command: Command) {
+    /// Queues `commands`. If the thread has stopped, their responders are dropped.
+    pub(crate) fn send_commands(&self, commands: impl IntoIterator<Item = Command>) {
         let mut inbox = lock_inbox(&self.inbox);
         if !inbox.is_closed {
-            inbox.commands.push(command);
+            inbox.commands.extend(commands);
         }
         let needs_wake = std::mem::take(&mut inbox.needs_wake);
         drop(inbox);
@@ -163,6 +163,7 @@ impl Worker {
                 }
             }
             self.follow_registry(now);
+            self.sessions.values_mut().for_each(Session::wake_queues);
             for command in commands.drain(..) {
                 self.handle_command(now, command);
             }

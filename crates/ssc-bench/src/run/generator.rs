@@ -1,15 +1,17 @@
 //! The operations of the open-loop load generator. Each builds and signs its request, and records its certified outcome.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+mod sender;
+
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use slab::Slab;
 use ssc_client::{CertifiedOutcome, Client, ClientError, PreparedRequest};
 use ssc_types::{Action, GroupId, RequestOutcome, RequestReference};
 
+pub use self::sender::Sender;
 use crate::beryl::Deployment;
 use crate::beryl::operations::{build_detail, describe_refusal};
 use crate::beryl::payload::IdSource;
@@ -17,19 +19,14 @@ use crate::history::{Detail, Effect, Operation, OperationLog, Outcome, RefusalCa
 use crate::schedule::PlannedOperation;
 use crate::tasks::run_concurrently;
 
-/// A declined request is sent again after each of these delays, which leave time to meet the latency objective.
-const RESEND_DELAYS_MS: [u64; 3] = [20, 40, 80];
-/// After a request was given up, others to its group are not resent for this long, so overload is not amplified.
-const RESEND_PAUSE_US: u64 = 250_000;
 /// The most updates without a certified outcome that are looked up after the run. Further ones stay unknown.
 const MAX_LOOKUP_COUNT: usize = 300_000;
 const LOOKUP_CONCURRENCY: usize = 2048;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// An operation that has started and is not recorded yet.
-#[derive(Clone)]
 struct Attempt {
-    planned: Arc<PlannedOperation>,
+    planned: PlannedOperation,
     id: u64,
     send_lag_us: u64,
 }
@@ -44,16 +41,25 @@ struct UncertifiedUpdate {
 }
 
 /// The numbers of operations so far.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
+    pub started_count: u64,
+    pub ended_count: u64,
     pub completed_count: u64,
     pub refused_count: u64,
-    pub outstanding_count: usize,
+}
+
+impl Counts {
+    fn add_counts(&mut self, other: Self) {
+        self.started_count += other.started_count;
+        self.ended_count += other.ended_count;
+        self.completed_count += other.completed_count;
+        self.refused_count += other.refused_count;
+    }
 }
 
 #[derive(Default)]
 struct Records {
-    outstanding: Slab<Attempt>,
     uncertified: Vec<UncertifiedUpdate>,
     log: OperationLog,
     counts: Counts,
@@ -89,7 +95,8 @@ impl Generator {
             initial_state,
             start,
             resend_pause_ends_us,
-            records: Mutex::default(),
+            // Growing the vector would copy tens of megabytes while all threads wait for its lock.
+            records: Records { uncertified: Vec::with_capacity(MAX_LOOKUP_COUNT), ..Records::default() }.into(),
         })
     }
 
@@ -102,62 +109,7 @@ impl Generator {
     }
 
     pub fn get_counts(&self) -> Counts {
-        let records = self.lock_records();
-        Counts { outstanding_count: records.outstanding.len(), ..records.counts }
-    }
-
-    /// Counts `planned` as outstanding, and returns the future that runs and records it.
-    pub fn start_operation(self: &Arc<Self>, planned: PlannedOperation) -> impl Future<Output = ()> + use<> {
-        let attempt = Attempt { id: self.ids.issue_id(planned.payload_bytes), planned: planned.into(), send_lag_us: 0 };
-        let key = self.lock_records().outstanding.insert(attempt.clone());
-        self.clone().run_operation(key, attempt)
-    }
-
-    async fn run_operation(self: Arc<Self>, key: usize, mut attempt: Attempt) {
-        let mut request = self.prepare_request(&attempt);
-        attempt.send_lag_us = self.get_time_us() - attempt.planned.intended_us;
-        let mut hops = ssc_client::Hops::default();
-        let result = loop {
-            match self.submit_request(&request).await {
-                Err(ClientError::Moved { .. }) if Box::pin(self.client.wait_for_next_hop(&mut hops)).await => {
-                    request = self.prepare_request(&attempt)
-                }
-                result => break result,
-            }
-        };
-        let (outcome, detail) = self.interpret_result(&attempt, &result);
-        let operation = self.build_record(&attempt, outcome, detail);
-        let is_uncertified = matches!(result, Err(ClientError::Unavailable { .. } | ClientError::Unknown { .. }));
-        let mut records = self.lock_records();
-        // After the drain timeout, the operation is already recorded as unanswered.
-        if records.outstanding.try_remove(key).is_none() {
-            return;
-        }
-        records.counts.completed_count += u64::from(outcome == Outcome::Completed);
-        records.counts.refused_count += u64::from(matches!(outcome, Outcome::Refused(_)));
-        if is_uncertified && !attempt.planned.kind.is_read() && records.uncertified.len() < MAX_LOOKUP_COUNT {
-            let (group, reference) = (request.get_group(), request.get_reference());
-            records.uncertified.push(UncertifiedUpdate { attempt, record: operation, group, reference });
-        } else {
-            records.log.push_operation(&operation);
-        }
-    }
-
-    async fn submit_request(&self, request: &PreparedRequest) -> Result<CertifiedOutcome, ClientError> {
-        let pause_end_us = &self.resend_pause_ends_us[request.get_group().to_index()];
-        let mut delays_ms = RESEND_DELAYS_MS.into_iter();
-        loop {
-            let result = self.client.submit(request.clone()).await;
-            if !matches!(result, Err(ClientError::Unavailable { .. })) {
-                return result;
-            }
-            let now_us = self.get_time_us();
-            let Some(delay_ms) = delays_ms.next().filter(|_| now_us >= pause_end_us.load(Ordering::Relaxed)) else {
-                pause_end_us.store(now_us + RESEND_PAUSE_US, Ordering::Relaxed);
-                return result;
-            };
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-        }
+        self.lock_records().counts
     }
 
     fn prepare_request(&self, Attempt { planned, id, .. }: &Attempt) -> PreparedRequest {
@@ -187,27 +139,9 @@ impl Generator {
     }
 
     fn build_record(&self, attempt: &Attempt, outcome: Outcome, detail: Detail) -> Operation {
-        let PlannedOperation { class, intended_us, .. } = *attempt.planned;
+        let PlannedOperation { class, intended_us, .. } = attempt.planned;
         let latency_us = self.get_time_us().saturating_sub(intended_us);
         Operation { class: Some(class), intended_us, send_lag_us: attempt.send_lag_us, latency_us, outcome, detail }
-    }
-
-    /// Waits for the outstanding operations, and records them as unanswered once none has ended for `timeout`.
-    pub async fn drain_operations(&self, timeout: Duration) {
-        let (mut remaining_count, mut deadline) = (usize::MAX, Instant::now());
-        while let count @ 1.. = self.get_counts().outstanding_count {
-            if count < remaining_count {
-                (remaining_count, deadline) = (count, Instant::now() + timeout);
-            } else if Instant::now() >= deadline {
-                break;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        let mut records = self.lock_records();
-        for (_, attempt) in std::mem::take(&mut records.outstanding) {
-            let detail = build_detail(&attempt.planned, attempt.id, Effect::Unknown);
-            records.log.push_operation(&self.build_record(&attempt, Outcome::Unanswered, detail));
-        }
     }
 
     /// Looks up the updates that have no certified outcome, for at most `timeout`, and returns all records.
@@ -252,7 +186,7 @@ impl Generator {
                     return Some(build_detail(planned, *id, Effect::NotApplied));
                 }
                 Ok(RequestOutcome::Unknown(ssc_types::UnknownReason::RetentionPassed)) => return None,
-                Ok(_) | Err(_) => tokio::time::sleep(10 * POLL_INTERVAL).await,
+                Ok(_) | Err(_) => tokio::time::sleep(LOOKUP_RETRY_DELAY).await,
             }
         }
     }

@@ -27,6 +27,8 @@ use crate::{BenchArguments, print_report};
 /// The load that one thread builds, signs and records with half its time to spare.
 const OPERATIONS_PER_WORKER_S: f64 = 40_000.0;
 const PAYLOAD_BYTES_PER_WORKER_S: f64 = 100e6;
+/// Applies to the third to sixth worker thread, which only high rates need.
+const PREFAULTED_BYTES_PER_WORKER: usize = 224 << 20;
 /// `--find-capacity` ends when the lowest rate that missed the objective is within this factor of the highest that met
 /// it.
 const CAPACITY_PRECISION: f64 = 1.1;
@@ -39,8 +41,11 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
     let create_file = |path: &_| File::create(path).with_context(|| format!("cannot create the history file {path:?}"));
     let history_file = arguments.history.as_ref().map(create_file).transpose()?;
 
+    ssc_allocator::enable_huge_pages();
     let cluster = Cluster::open(&arguments, &workload)?;
     let worker_count = choose_worker_count(&arguments, &workload, cluster.registry.groups.len());
+    // The allocator keeps these pages, so that a growing backlog causes no page faults.
+    drop(std::hint::black_box(vec![1u8; worker_count.saturating_sub(2).min(4) * PREFAULTED_BYTES_PER_WORKER]));
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let result = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

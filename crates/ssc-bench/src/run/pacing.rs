@@ -4,11 +4,10 @@
 //! end. An operation thus changes threads only inside the client, and its memory is freed where it was allocated.
 
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use futures_util::stream::{FuturesUnordered, StreamExt};
-
+use super::generator::{Generator, Sender};
 use crate::schedule::{PlannedOperation, Schedule};
 
 /// The schedule pauses at this many outstanding operations, which shows as send lag.
@@ -20,8 +19,9 @@ const MAX_PACING_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_TURN_BYTES: u32 = 128 << 10;
 /// The payload size that costs as much as the rest of an operation.
 const OPERATION_COST_BYTES: u32 = 2048;
-/// A thread looks at the schedule again after this many operations have ended.
-const MAX_TURN_COMPLETION_COUNT: usize = 256;
+/// A thread looks at the schedule again after this many operations have ended. With more than a turn can start, the
+/// replies of a large block would delay the schedule. With fewer, a saturated generator would show no send lag.
+const MAX_TURN_COMPLETION_COUNT: u64 = (MAX_TURN_BYTES / OPERATION_COST_BYTES) as u64;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Cursor {
@@ -32,7 +32,8 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn take_due_operations(&mut self, now: Duration, operations: &mut Vec<PlannedOperation>) {
+    /// Returns whether the turn is full, so that further operations may be due.
+    fn take_due_operations(&mut self, now: Duration, operations: &mut Vec<PlannedOperation>) -> bool {
         let (now_us, mut turn_bytes) = (now.as_micros() as u64, 0);
         while let Some(planned) =
             self.next_operation.take_if(|planned| planned.intended_us < now_us && turn_bytes < MAX_TURN_BYTES)
@@ -41,6 +42,7 @@ impl Cursor {
             operations.push(planned);
             self.next_operation = self.schedule.next();
         }
+        turn_bytes >= MAX_TURN_BYTES
     }
 
     /// Returns when the calling thread wakes up. The threads take turns, one pacing interval apart.
@@ -60,44 +62,56 @@ impl Wake for ThreadWaker {
     }
 }
 
-/// Runs the future of `start_operation` for each operation of `schedule` at its time after `start`, on `thread_count`
-/// threads. It blocks until the schedule ends or `is_cancelled`, and leaves the outstanding futures to the runtime.
-pub fn follow_schedule<F: Future<Output = ()> + Send + 'static>(
+/// Starts each operation of `schedule` at its time after `start`, on `thread_count` threads. It blocks until all have
+/// ended, until none has ended for `drain_timeout` after the schedule, or until `is_cancelled`.
+pub fn follow_schedule(
+    generator: &Generator,
     mut schedule: Schedule,
     start: Instant,
     thread_count: usize,
-    start_operation: impl Fn(PlannedOperation) -> F + Sync,
+    drain_timeout: Duration,
     is_cancelled: impl Fn() -> bool + Sync,
 ) {
     let cursor = Mutex::new(Cursor { next_operation: schedule.next(), schedule, last_wake_time: Duration::ZERO });
     let lock_cursor = || cursor.lock().expect("no holder panics");
-    let runtime = tokio::runtime::Handle::current();
     let run_thread = || {
-        let _guards = (runtime.enter(), ssc_allocator::ThreadCache::enable());
+        let _cache = ssc_allocator::ThreadCache::enable();
         let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
-        let (mut outstanding, mut due_operations, mut wake_time) =
-            (FuturesUnordered::new(), Vec::new(), Duration::ZERO);
+        let (mut sender, mut context) = (Sender::new(generator), Context::from_waker(&waker));
+        let (mut due_operations, mut wake_time) = (Vec::new(), Duration::ZERO);
         while !is_cancelled() {
-            match &mut *lock_cursor() {
+            let is_turn_full = match &mut *lock_cursor() {
                 Cursor { next_operation: None, .. } => break,
-                _ if outstanding.len() * thread_count >= MAX_OUTSTANDING_COUNT => {}
+                _ if sender.get_outstanding_count() * thread_count >= MAX_OUTSTANDING_COUNT => false,
                 cursor => cursor.take_due_operations(start.elapsed(), &mut due_operations),
-            }
-            let was_any_due = !due_operations.is_empty();
-            outstanding.extend(due_operations.drain(..).map(&start_operation));
-            let mut poll_completion = || outstanding.poll_next_unpin(&mut Context::from_waker(&waker));
-            let has_more_completions =
-                (0..MAX_TURN_COMPLETION_COUNT).all(|_| poll_completion() == Poll::Ready(Some(())));
-            if !was_any_due && !has_more_completions {
+            };
+            sender.start_operations(due_operations.drain(..));
+            let has_more_completions = sender.poll_operations(&mut context, MAX_TURN_COMPLETION_COUNT);
+            // The operations that became due during a turn wait for the next, because small turns cost more.
+            if !is_turn_full && !has_more_completions {
                 let now = start.elapsed();
                 if now >= wake_time {
                     wake_time = lock_cursor().reserve_wake_time(now);
                 }
-                std::thread::park_timeout((wake_time - now).min(CANCELLATION_POLL_INTERVAL));
+                park_thread(&sender, now, wake_time);
             }
         }
-        runtime.spawn(outstanding.collect::<()>());
+        let (mut ended_count, mut deadline) = (0, start.elapsed() + drain_timeout);
+        while sender.get_outstanding_count() > 0 && start.elapsed() < deadline && !is_cancelled() {
+            if !sender.poll_operations(&mut context, MAX_TURN_COMPLETION_COUNT) {
+                park_thread(&sender, start.elapsed(), deadline);
+            }
+            if std::mem::replace(&mut ended_count, generator.get_counts().ended_count) < ended_count {
+                deadline = start.elapsed() + drain_timeout;
+            }
+        }
     };
     std::thread::sleep(start.saturating_duration_since(Instant::now() + CANCELLATION_POLL_INTERVAL));
     std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_thread)));
+}
+
+/// Sleeps until `wake_time` at the latest, or until `sender` has a result or a request to resend.
+fn park_thread(sender: &Sender<'_>, now: Duration, wake_time: Duration) {
+    let wake_time = sender.get_resend_time().map_or(wake_time, |time| time.min(wake_time));
+    std::thread::park_timeout(wake_time.saturating_sub(now).min(CANCELLATION_POLL_INTERVAL));
 }

@@ -213,14 +213,13 @@ impl<'a> Session<'a> {
         let (pacing_generator, is_cancelled) = (generator.clone(), cancellation.0.clone());
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         let pacing = tokio::task::spawn_blocking(move || {
-            let start_operation = |planned| pacing_generator.start_operation(planned);
-            follow_schedule(schedule, start, thread_count, start_operation, || is_cancelled.load(Ordering::Relaxed));
+            let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
+            follow_schedule(&pacing_generator, schedule, start, thread_count, drain_timeout, is_cancelled);
         });
         let usage = tokio::spawn(monitor.clone().measure_phases(start, phase_ends_us));
         let load = async {
             pacing.await?;
             header.phase_usage = usage.await?;
-            generator.drain_operations(drain_timeout).await;
             header.setup.drain_s = end.elapsed().as_secs_f64();
             Ok(())
         };
@@ -281,8 +280,8 @@ async fn display_progress(generator: &Generator, start: Instant, end: Instant) {
         let counts = generator.get_counts();
         let rate =
             (counts.completed_count - std::mem::replace(&mut previous_count, counts.completed_count)) / interval_s;
-        let message =
-            format!("{rate} completed/s, {} refused, {} outstanding", counts.refused_count, counts.outstanding_count);
+        let outstanding_count = counts.started_count - counts.ended_count;
+        let message = format!("{rate} completed/s, {} refused, {outstanding_count} outstanding", counts.refused_count);
         if progress.is_hidden() {
             eprintln!("  {second}/{duration_s} s: {message}");
         }

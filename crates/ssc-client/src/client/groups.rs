@@ -45,7 +45,7 @@ impl Client {
         self.knows_group(group) || Box::pin(self.search_group(group, informant)).await
     }
 
-    fn knows_group(&self, group: GroupId) -> bool {
+    pub(super) fn knows_group(&self, group: GroupId) -> bool {
         self.0.registry.get_group(group).is_some() || self.get_current_registry().get_group(group).is_some()
     }
 

@@ -36,6 +36,13 @@ impl Client {
         }
     }
 
+    /// Like [`Self::learn_route`], after a search for the group of `route` if that is unknown.
+    pub(super) async fn discover_route(&self, source: GroupId, route: Route) {
+        if self.discover_group(route.group, source).await {
+            self.learn_route(source, route);
+        }
+    }
+
     /// Waits until an operation should follow the route of its service. Returns `false` after the client's timeout.
     pub async fn wait_for_next_hop(&self, hops: &mut Hops) -> bool {
         if let Some(delay_count) = hops.count.checked_sub(IMMEDIATE_HOP_COUNT) {

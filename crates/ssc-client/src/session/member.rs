@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
 use ssc_transport::{ConnectionId, Endpoint, Priority, compute_backoff};
 use ssc_types::{Nonce, ReplicaId, RequestId, RequestTag, ServiceName, codec};
 
+use super::sequence_map::SequenceMap;
 use super::{OperationId, StatusRequest};
 use crate::ClientError;
 
@@ -37,7 +37,8 @@ pub(super) struct Member {
     pub(super) id: ReplicaId,
     pub(super) connection: Option<ConnectionId>,
     pub(super) is_connected: bool,
-    pub(super) attempts: HashMap<RequestTag, Attempt>,
+    /// By their tags.
+    pub(super) attempts: SequenceMap<Attempt>,
     pub(super) next_tag: RequestTag,
     /// The status requests and admin commands with their start times, in the order of the answers.
     pub(super) status_waiters: VecDeque<(StatusRequest, Instant)>,
@@ -66,7 +67,7 @@ impl Member {
             id,
             connection: None,
             is_connected: false,
-            attempts: HashMap::default(),
+            attempts: SequenceMap::default(),
             next_tag: 0,
             status_waiters: VecDeque::new(),
             has_mismatch: false,
@@ -189,12 +190,7 @@ impl Member {
     }
 
     /// Closes the connection, fails the status requests with `cause`, and returns the unanswered attempts.
-    pub(super) fn disconnect(
-        &mut self,
-        now: Instant,
-        endpoint: &mut Endpoint,
-        cause: &str,
-    ) -> HashMap<RequestTag, Attempt> {
+    pub(super) fn disconnect(&mut self, now: Instant, endpoint: &mut Endpoint, cause: &str) -> SequenceMap<Attempt> {
         if let Some(connection) = self.connection.take() {
             endpoint.close(connection);
         }

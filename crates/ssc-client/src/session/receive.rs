@@ -53,10 +53,11 @@ impl Session {
         let address = &self.registry.get_member(id).expect("sessions hold members of the registry").address;
         self.last_failure = format!("replica {id} at {address}: {cause}");
         self.events.end_leases(member, None);
-        let mut attempts = Vec::from_iter(self.members[member].disconnect(now, endpoint, cause));
+        let attempts = self.members[member].disconnect(now, endpoint, cause);
+        let mut attempts = Vec::from_iter(attempts.iter());
         attempts.sort_unstable_by_key(|(tag, _)| *tag);
         for (tag, attempt) in attempts {
-            if let Some(is_newest) = self.close_attempt(member, tag, &attempt) {
+            if let Some(is_newest) = self.close_attempt(member, tag, attempt) {
                 self.get_operation(attempt.operation).has_lost_attempt = true;
                 if is_newest {
                     self.retry_operation(now, endpoint, attempt.operation, false);

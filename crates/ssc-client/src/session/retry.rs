@@ -164,7 +164,7 @@ impl Session {
             self.retry_queue.pop_front();
         }
         while let Some(&id) = self.unsent_queue.front() {
-            if self.operations.contains_key(&id) && !self.try_first_attempt(now, endpoint, id) {
+            if self.operations.get(&id).is_some() && !self.try_first_attempt(now, endpoint, id) {
                 break;
             }
             self.unsent_queue.pop_front();
