@@ -74,6 +74,11 @@ impl Recovery<'_> {
     pub async fn list_broken_streams(&self, assessment: &Assessment) -> Result<Vec<String>> {
         // The streams of a member that is not recovering may include uncertified blocks.
         let own_details = self.client.get_details(assessment.recovering[0]).await?;
+        // The restart can certify those blocks, and they too can have seen lost blocks of a peer.
+        let mut survivor_details = Vec::new();
+        for survivor in &assessment.survivors {
+            survivor_details.push(self.client.get_details(*survivor).await?);
+        }
         let (group, report, mut texts) = (self.group, self.collect_report().await?, Vec::new());
         let mut stopped_peers = collect_stopped_peers(&report, group);
         for &GroupReport { group: peer, quorum_size, ref replicas, .. } in &report.groups {
@@ -87,7 +92,8 @@ impl Recovery<'_> {
             } else if let Some(&counts) = peer_counts.iter().max().filter(|_| peer_counts.len() >= quorum_size) {
                 let own_counts = MessageCounts::from_details(&own_details, peer);
                 texts.extend(describe_losses(group, own_counts, peer, counts));
-                texts.extend(describe_losses(peer, counts, group, own_counts));
+                let survivor_counts = survivor_details.iter().map(|details| MessageCounts::from_details(details, peer));
+                texts.extend(describe_losses(peer, counts, group, survivor_counts.fold(own_counts, Ord::max)));
             } else {
                 texts.push(format!("group {peer} has no serving quorum, so its streams may be broken"));
             }
