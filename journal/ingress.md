@@ -125,6 +125,51 @@ client. Groups of one replica served the load, because groups of 7 did not fit t
 | `peer_mix`, 80,000/s on 3 cores | 2.65, 19 ms; 2.80, 15 ms | 2.49, 2.9 ms; 2.49, 8.9 ms; 2.60, 1.4 ms |
 | `beryl_peak`, 150,000/s on 4 cores | 3.7 to 3.8, 230 to 317 ms | 3.3 to 3.7; 12, 23, 25, 27, 27, 86 and 126 ms |
 
-The last case still misses the 10 ms. Its replicas served only 88 to 97% of the load, so the generator also resent requests.
+The last case missed the 10 ms. Its replicas served only 88 to 97% of the load, so the generator also resent requests.
 Signing is a sixth of its profile, and the rest is flat. With one I/O thread instead of two the lag was 7 ms, but goodput fell, so the
 backlog had probably only moved into the client. Not kept.
+
+## The generator without a future per operation
+
+At 180,000 operations/s of `beryl_peak` on 4 cores, signing took 18% of the generator, and polling and waking its futures 15%. Most other
+entries were short functions that are the first to access some memory, so cache misses were the likely cost. Payloads, CBOR and
+proofs were a wrong guess: SHA-256 took 4% in total, and they are unchanged.
+
+1. **Batches.** A `RequestQueue` replaces the future, the channel and the timer of each operation. Requests and results change threads in
+   batches, a session keeps consecutive requests in adjacent memory, and each thread has its own log. These were measured only together.
+2. **Huge pages** for the generator's heap, which then returns no memory to the system. They saved 0.2 to 0.4 cores but did not reduce the
+   lag, probably because a page fault can wait for the kernel to compact memory.
+3. **Pacing.** The generator touches its heap before the run. A turn ends at most 64 operations instead of 256, so that the replies of a
+   large block do not delay the schedule. These two were also measured only together.
+
+Each entry is one run of 5 to 6 s: the generator's cores, and its p99 send lag in ms. Groups of one replica shared 6 cores and refused 0 to 15%.
+Runs of the last two rows followed the others instead of alternating with them.
+
+| Changes | 6 groups | 4 groups | 3 groups |
+|---|---|---|---|
+| None | 3.72, 465; 3.48, 25; 3.55, 112 | 3.73, 162 | 3.70, 677 |
+| 1 | 3.06, 5.1; 2.98, 11 | 3.34, 19 | 3.09, 21 |
+| 1 and 2 | 2.77, 5.6; 2.86, 31 | 2.90, 79 | 2.78, 15 |
+| 1 and 3 | 2.83, 9.9 | | |
+| All | 2.62, 2.0 | 2.57, 3.8 | 2.41, 1.4 |
+
+With 2 or 3 cores for the replicas:
+
+| Changes | Refused `set_profile` | Duration | Cores | p99 send lag |
+|---|---|---|---|---|
+| None | 29% | 9 s | 3.63 | 197 ms |
+| All | 10%, 12% | 9 s | 2.40, 2.29 | 1.2, 1.1 ms |
+| All | 40% | 24 s | 2.61 | 6.7 ms |
+| All | 53%, 62% | 9 s | 2.49, 2.34 | 7.6, 18 ms |
+| All | 59% | 42 s | 2.39 | 3.1 ms |
+
+`peer_mix` at 2,000/s is unchanged, at 0.45 cores and 0.23 ms. Signing is now 26% of the profile and SHA-256 7%. The I/O threads take 38%.
+
+**A mistake.** The first draft read the send time after it had handed the requests to the client. If the thread was preempted in between,
+a request ran before its recorded send time, and the checker reported `UpdateOrder`. On crowded cores this happened in 2 of 6 runs,
+and in none of 6 with the time read first.
+
+## The memory of an idle replica
+
+In a new group of 4 without services, a replica has 24 MiB resident after 14 s, of which 3.9 MiB are anonymous. In version 1 it has 21.5 and
+2.6 MiB. The remainder is mostly the executable, which all replicas of a host share.
