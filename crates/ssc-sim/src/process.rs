@@ -230,9 +230,16 @@ impl Simulation {
         let process = &self.processes[index];
         tracing::info!(%error, "the replica stops");
         let is_disk_faulty = process.is_disk_failing || process.disk_damage == DiskDamage::Altered;
-        let is_expected = is_disk_faulty && matches!(error, ReplicaError::Store(_) | ReplicaError::Execution(_));
-        require!(is_expected, Property::NoCrash, "replica {} stopped: {error}", process.config.id);
-        self.count_occurrence("disk_error_exit");
+        let is_disk_error = is_disk_faulty && matches!(error, ReplicaError::Store(_) | ReplicaError::Execution(_));
+        // An adversary that forges its newest block gets the true answer that no peer has that block.
+        let is_forged_history = process.adversary.is_some() && matches!(error, ReplicaError::AbandonedHistory { .. });
+        require!(
+            is_disk_error || is_forged_history,
+            Property::NoCrash,
+            "replica {} stopped: {error}",
+            process.config.id
+        );
+        self.count_occurrence(if is_disk_error { "disk_error_exit" } else { "forged_history_exit" });
         self.stop_process(index);
         if self.random.draw_bool(0.5) {
             self.cut_power(index);
