@@ -110,10 +110,23 @@ durable after 2 s. The rest is the replay and the last checkpoints, which depend
 
 It found no inconsistent cut, and restored a backup from the middle of a move. Its findings became statements of the manual:
 
-- A restore reuses the event indices after the cut. A subscriber that resumes from a later index gets an error only until the service
-  reaches that index, and then misses the events in between.
 - An update of unknown outcome cannot be looked up, so only an idempotency key makes its retry safe.
 - If the old cluster still runs, its timers and open calls run in both.
+
+## Event indices and the cut in a restore
+
+A restore reuses the event indices after the cut. A subscriber that resumed from a later index got an error only until the service
+reached that index, and then missed the events in between.
+
+| Option | Result |
+|---|---|
+| Skip a large range of indices | Rejected. Services rely on consecutive indices, and each new subscriber would get a gap |
+| Send the index of the cut in each grant | Rejected. It needs the ancestry of repeated restores, and a rewrite of all service records |
+| Add 51 bits of a hash of the new cluster ID to the service IDs that subscribers see | Chosen. Both clients already report a new ID as a gap, as after an import. A subscriber that stores no ID still cannot tell |
+
+`restore` also trusted the signer of the index for the cut. It now compares the streams of all groups before it marks a data directory
+as complete. A slice does not name the height of its header, so this takes a replay of every group on every host, which the measurements
+above do not include. `--already-verified` omits it. Stream heads with proofs in the index would be cheaper, but replicas do not serve those of past heights.
 
 ## Left as it is
 

@@ -89,7 +89,7 @@ export class DelegationExpiredError extends Error {
 export class EventGapError extends Error {
   override name = "EventGapError";
 
-  /** @param isNewService Whether the service was deleted and created again. */
+  /** @param isNewService Whether the service was created again, imported or restored from a backup. */
   constructor(
     readonly expectedIndex: number,
     readonly nextIndex: number,
@@ -97,7 +97,7 @@ export class EventGapError extends Error {
   ) {
     super(
       isNewService
-        ? `the service was deleted and created again; its events start at index ${nextIndex}`
+        ? `the service was created again, imported or restored from a backup; its events start at index ${nextIndex}`
         : nextIndex > expectedIndex
           ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained`
           : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`,

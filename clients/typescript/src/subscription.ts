@@ -25,7 +25,7 @@ const RETRY_DELAY_MS = 500;
 export interface SubscribeOptions {
   /** The index of the first event. By default it is the next one that the service emits. */
   startIndex?: number;
-  /** The `serviceId` to which `startIndex` refers, so that a later service of the same name is noticed. */
+  /** The `serviceId` to which `startIndex` refers, so that a later service of the same name or a restore is noticed. */
   serviceId?: number;
   /** The parameters of the service's method `authorize_subscription`; see `encodeCbor`. */
   argument?: unknown;
@@ -40,7 +40,7 @@ export interface SubscribeOptions {
 /** An event that its group has certified. */
 export interface CertifiedEvent<T> {
   readonly index: number;
-  /** Differs between a deleted service and a later one of the same name. */
+  /** Differs between a deleted service and a later one of the same name, and changes with a restore. */
   readonly serviceId: number;
   /** The time of the block that emitted it. */
   readonly timeMs: number;
@@ -114,7 +114,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   private readonly controller = new AbortController();
   private lease: Lease | undefined;
   private index: number | undefined;
-  private serviceId: number | undefined;
+  private knownServiceId: number | undefined;
   private readonly forwardAbort = () => this.close();
 
   /** Use `Client.subscribe`. */
@@ -125,7 +125,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     private readonly options: SubscribeOptions,
     private readonly requestGrant: GrantRequester,
   ) {
-    [this.index, this.serviceId] = [options.startIndex, options.serviceId];
+    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId];
     if (options.signal?.aborted) this.close();
     else options.signal?.addEventListener("abort", this.forwardAbort);
   }
@@ -133,6 +133,11 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   /** The index of the next event, from which a later subscription resumes. */
   get nextIndex(): number {
     return this.index ?? 0;
+  }
+
+  /** The ID to which `nextIndex` refers. A later subscription needs both. */
+  get serviceId(): number {
+    return this.knownServiceId ?? 0;
   }
 
   /** Ends the iteration and closes the connection. */
@@ -226,8 +231,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
     response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
-    const isNewService = (this.serviceId ?? backlog.serviceId) !== backlog.serviceId;
-    [this.index, this.serviceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
+    const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {
       const gap = new EventGapError(expectedIndex, this.index, isNewService);
       if (!this.options.onGap) throw gap;

@@ -46,6 +46,36 @@ test("a subscription resumes from an index, pages through its backlog, and repor
   restarted.close();
 });
 
+test("a subscription whose index is after the cut of a restored backup reports a gap", async (context) => {
+  const { calls, emitText } = await deployService("dev/restored");
+  await emitText("kept");
+  const { backup } = await cluster.runCommand<{ backup: string }>("backup", "create", "--store=store");
+  await emitText("lost");
+  const previous = await client.subscribe("dev/restored", TEXT);
+  previous.close();
+  await cluster.runCommand(
+    "backup",
+    "restore",
+    backup,
+    "--store=store",
+    `--source=${cluster.ready.cluster}`,
+    "--local=new",
+  );
+  const restored = await Cluster.startCluster("dev", `--data-dir=${cluster.directory}/new`);
+  context.after(() => restored.stopCluster());
+  const newClient = new ssc.Client({
+    clusterKeys: await restored.exportKeys(),
+    gateways: [restored.ready.gateway],
+    signer,
+  });
+  await newClient.update(calls.emitEvents("new", 1, 2));
+  const options = { startIndex: previous.nextIndex, serviceId: previous.serviceId };
+  await assert.rejects(newClient.subscribe("dev/restored", TEXT, options), { name: "EventGapError", nextIndex: 0 });
+  const subscription = await newClient.subscribe("dev/restored", TEXT, { ...options, onGap: () => {} });
+  await newClient.update(calls.emitEvents("live", 1, 1));
+  assert.deepEqual(await collectValues(subscription, 4), ["kept", "new", "new", "live"]);
+});
+
 test("closed subscriptions leave no listener on a shared signal", async () => {
   await deployService("dev/shared");
   const { signal } = new AbortController();

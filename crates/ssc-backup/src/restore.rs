@@ -36,9 +36,12 @@ impl GroupRestore<'_> {
         Ok(executor.list_streams(executor.get_header().time))
     }
 
-    /// Verifies the group likewise, and writes the checkpoint from which it starts in `cluster`.
-    pub fn restore_group(&self, cluster: ClusterId) -> Result<CheckpointId> {
-        let (mut tree, parent) = self.execute_to_checkpoint(self.replay_to_cut()?)?;
+    /// Verifies the group likewise, and writes the checkpoint from which it starts in `cluster`. No replica may start
+    /// from it before [`check_streams`] has accepted the streams of all groups.
+    pub fn restore_group(&self, cluster: ClusterId) -> Result<(CheckpointId, Vec<StreamStatus>)> {
+        let executor = self.replay_to_cut()?;
+        let streams = executor.list_streams(executor.get_header().time);
+        let (mut tree, parent) = self.execute_to_checkpoint(executor)?;
         delete_cluster_records(&mut tree)?;
         let checkpoint = tree.finish_migration(|summary| {
             codec::encode(&Header {
@@ -55,7 +58,7 @@ impl GroupRestore<'_> {
                 ..parent
             })
         });
-        Ok(checkpoint?)
+        Ok((checkpoint?, streams))
     }
 
     fn get_index(&self) -> &GroupIndex {

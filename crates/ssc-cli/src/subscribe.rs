@@ -26,6 +26,9 @@ pub struct SubscribeArguments {
     /// The index of the first event [default: that of the next one]
     #[arg(long, value_name = "INDEX")]
     from: Option<EventIndex>,
+    /// The service_id that --json printed with the previous event, so that a new service or a restore is noticed
+    #[arg(long, value_name = "ID", requires = "from")]
+    service_id: Option<u64>,
     /// Exit after this many events
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -36,18 +39,25 @@ pub struct SubscribeArguments {
     request: RequestArguments,
 }
 
+#[derive(serde::Serialize)]
+struct PrintedEvent {
+    #[serde(flatten)]
+    event: JsonEvent,
+    service_id: u64,
+}
+
 pub async fn run_subscribe(arguments: SubscribeArguments, printer: Printer) -> Result<ExitStatus> {
-    let SubscribeArguments { name, argument, from, count, anonymous, request } = arguments;
+    let SubscribeArguments { name, argument, from, service_id, count, anonymous, request } = arguments;
     let argument = Some(encode_argument(argument.as_deref())?);
     let (client, key) = (request.create_client()?, if anonymous { None } else { request.find_key()? });
-    let options = SubscriptionOptions { start_index: from, service_id: None, argument };
+    let options = SubscriptionOptions { start_index: from, service_id, argument };
     let mut subscription = client.subscribe(key.as_ref(), name, options);
     let (mut remaining_count, mut status) = (count.unwrap_or(u64::MAX), ExitStatus::Success);
     while remaining_count > 0 {
         match subscription.receive_event().await {
             Ok(event) => {
-                let event = JsonEvent::from(&event);
-                if printer.write_result(&event, format_args!("{} {}", event.index, event.value)).is_err() {
+                let printed = PrintedEvent { event: JsonEvent::from(&event), service_id: event.service_id };
+                if printer.write_result(&printed, format_args!("{} {}", event.index, printed.event.value)).is_err() {
                     break;
                 }
                 remaining_count -= 1;

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, CallOutcome, Digest, Event, EventBatch, EventGeneration, EventIndex, Grant, RejectionReason, Request,
-    RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
+    Bytes, CallOutcome, Digest, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry, RejectionReason,
+    Request, RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
 };
 
 use crate::capacity::RingUsage;
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, read_record};
 use crate::requests::build_rejection;
+use crate::restoration::compute_service_id_offset;
 use crate::services::Service;
 
 /// The size at which a leaf or the backlog of a grant is full.
@@ -112,10 +113,11 @@ pub struct BlockEvents {
 
 impl BlockEvents {
     /// Appends a leaf for each batch to `leaves`.
-    pub fn append_leaves(&mut self, leaves: &mut Vec<Digest>) -> Vec<EventLeaf> {
+    pub fn append_leaves(&mut self, registry: &Registry, leaves: &mut Vec<Digest>) -> Vec<EventLeaf> {
         let mut event_leaves = Vec::new();
         for (service, ServiceBatches { batches, .. }) in std::mem::take(&mut self.services) {
-            for batch in batches {
+            for mut batch in batches {
+                batch.generation.service_id += compute_service_id_offset(registry);
                 leaves.push(batch.compute_leaf(&service));
                 event_leaves.push(EventLeaf { leaf_index: leaves.len() as u32 - 1, service: service.clone(), batch });
             }
@@ -249,7 +251,8 @@ impl BlockContext<'_> {
             // Replicas may still hold the leases of an earlier service of this name.
             self.output.events.revoke_leases(name, &service);
         }
-        let backlog = self.read_backlog(&service, subscription.start_index)?;
+        let mut backlog = self.read_backlog(&service, subscription.start_index)?;
+        backlog.generation.service_id += compute_service_id_offset(self.registry);
         let lease_end = (backlog.get_end_index() == service.events.next_index).then(|| {
             // Subscribers that arrive together renew at different times.
             let lease_ms = self.limits.subscription_lease_ms;

@@ -216,7 +216,11 @@ impl Executor {
         let BlockOutput { replies, mut events, statistics, logs, load_sample, .. } = output;
         self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
-        let event_leaves = if reply_root.is_none() { events.append_leaves(&mut leaves) } else { Vec::new() };
+        let event_leaves = if reply_root.is_none() {
+            events.append_leaves(self.history.get_registry(), &mut leaves)
+        } else {
+            Vec::new()
+        };
         let reply_tree = MerkleTree::new(leaves);
         self.header = Header {
             epoch: input.epoch,

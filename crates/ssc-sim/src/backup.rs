@@ -165,7 +165,7 @@ impl Simulation {
                 disk.fail_after(None);
                 disk.lose_power(self.random.draw_u64());
             }
-            let checkpoint = restore.restore_group(self.scenario.registry.cluster).map_err(build_violation)?;
+            let (checkpoint, _) = restore.restore_group(self.scenario.registry.cluster).map_err(build_violation)?;
             disk.lose_power(self.random.draw_u64());
             let expected = *checkpoints.entry(id.group).or_insert(checkpoint);
             require!(

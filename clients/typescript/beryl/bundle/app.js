@@ -355,10 +355,10 @@ var DelegationExpiredError = class extends Error {
   name = "DelegationExpiredError";
 };
 var EventGapError = class extends Error {
-  /** @param isNewService Whether the service was deleted and created again. */
+  /** @param isNewService Whether the service was created again, imported or restored from a backup. */
   constructor(expectedIndex, nextIndex, isNewService) {
     super(
-      isNewService ? `the service was deleted and created again; its events start at index ${nextIndex}` : nextIndex > expectedIndex ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained` : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`
+      isNewService ? `the service was created again, imported or restored from a backup; its events start at index ${nextIndex}` : nextIndex > expectedIndex ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained` : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`
     );
     this.expectedIndex = expectedIndex;
     this.nextIndex = nextIndex;
@@ -1004,7 +1004,7 @@ var Subscription = class {
     this.event = event;
     this.options = options;
     this.requestGrant = requestGrant;
-    [this.index, this.serviceId] = [options.startIndex, options.serviceId];
+    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId];
     if (options.signal?.aborted) this.close();
     else options.signal?.addEventListener("abort", this.forwardAbort);
   }
@@ -1016,11 +1016,15 @@ var Subscription = class {
   controller = new AbortController();
   lease;
   index;
-  serviceId;
+  knownServiceId;
   forwardAbort = () => this.close();
   /** The index of the next event, from which a later subscription resumes. */
   get nextIndex() {
     return this.index ?? 0;
+  }
+  /** The ID to which `nextIndex` refers. A later subscription needs both. */
+  get serviceId() {
+    return this.knownServiceId ?? 0;
   }
   /** Ends the iteration and closes the connection. */
   close() {
@@ -1106,8 +1110,8 @@ var Subscription = class {
     const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
     response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
-    const isNewService = (this.serviceId ?? backlog.serviceId) !== backlog.serviceId;
-    [this.index, this.serviceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
+    const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {
       const gap = new EventGapError(expectedIndex, this.index, isNewService);
       if (!this.options.onGap) throw gap;

@@ -1,5 +1,6 @@
 //! `ssc backup restore`, and `ssc backup verify`, which rehearses it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use ssc_backup::{Backup, BackupId, BackupStore, GroupRestore, Progress, check_st
 use ssc_client::load_registry;
 use ssc_cluster::{ClusterDirectory, HostDirectory};
 use ssc_store::{FileSystem, OsFileSystem};
-use ssc_types::{GroupId, Registry};
+use ssc_types::{GroupId, Registry, StreamStatus};
 
 use super::{StoreArguments, describe_backup, show_progress};
 use crate::fleet::{KeyGenerationArguments, print_initialization};
@@ -46,6 +47,12 @@ pub struct RestoreArguments {
     /// The parent of the data directories [default: data beside the new cluster file]
     #[arg(long, value_name = "DIRECTORY")]
     data_dir: Option<PathBuf>,
+    /// The directory for a temporary copy of each group that this host does not restore [default: TMPDIR]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_dir: Option<PathBuf>,
+    /// Read only the groups of this host, because `ssc backup verify` has accepted this backup ID
+    #[arg(long, conflicts_with_all = ["work_dir", "local"])]
+    already_verified: bool,
     #[command(flatten)]
     key_generation: KeyGenerationArguments,
     /// Create a whole cluster on this host in this directory, for `ssc dev --data-dir`
@@ -94,6 +101,41 @@ impl Restore {
         let Self { store, backup, progress } = self;
         GroupRestore { store, backup, group, file_system, thread_count: FILE_CONCURRENCY, progress }
     }
+
+    /// Verifies each group that `streams` lacks in a temporary directory, and compares both ends of all streams.
+    async fn check_cut(
+        &self,
+        mut streams: BTreeMap<GroupId, Vec<StreamStatus>>,
+        work_dir: Option<PathBuf>,
+    ) -> Result<()> {
+        let sizes = self.backup.list_sizes();
+        let groups = Vec::from_iter((0..).map(GroupId).take(sizes.len()).filter(|group| !streams.contains_key(group)));
+        if !groups.is_empty() {
+            self.progress.add_total_bytes(groups.iter().map(|group| sizes[group.to_index()]).sum());
+            let verified = self.verify_groups(&groups, work_dir.unwrap_or_else(std::env::temp_dir)).await?;
+            streams.extend(groups.into_iter().zip(verified));
+        }
+        check_streams(&Vec::from_iter(streams.into_values()))
+    }
+
+    async fn verify_groups(&self, groups: &[GroupId], work_path: PathBuf) -> Result<Vec<Vec<StreamStatus>>> {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        let work = tempfile::Builder::new().prefix("ssc-verify-").permissions(permissions).tempdir_in(&work_path)?;
+        let (state_path, mut signals) = (work.path().join("state"), crate::signal::StopSignals::install()?);
+        let interrupted_path = work.path().to_owned();
+        tokio::spawn(async move {
+            signals.wait_for_signal().await;
+            // The verifying threads may still add files.
+            let _ = (0..100).find(|_| std::fs::remove_dir_all(&interrupted_path).is_ok());
+            std::process::exit(ExitStatus::Error as i32);
+        });
+        let verify_group = |&group: &GroupId| {
+            let streams = self.select_group(group, Arc::new(OsFileSystem::open(&state_path)?)).verify_group();
+            std::fs::remove_dir_all(&state_path)?;
+            streams.with_context(|| format!("group {group} of backup {} is not restorable", self.backup.get_id()))
+        };
+        show_progress(&self.progress, async { run_in_threads(groups, 1, verify_group) }).await
+    }
 }
 
 pub async fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<ExitStatus> {
@@ -107,25 +149,7 @@ pub async fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<
         }
     };
     let restore = Restore { store, backup, progress: Progress::default() };
-    let (sizes, work_path) = (restore.backup.list_sizes(), arguments.work_dir.unwrap_or_else(std::env::temp_dir));
-    restore.progress.add_total_bytes(sizes.iter().sum());
-    let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-    let work = tempfile::Builder::new().prefix("ssc-verify-").permissions(permissions).tempdir_in(&work_path)?;
-    let (state_path, mut signals) = (work.path().join("state"), crate::signal::StopSignals::install()?);
-    let interrupted_path = work.path().to_owned();
-    tokio::spawn(async move {
-        signals.wait_for_signal().await;
-        // The verifying threads may still add files.
-        let _ = (0..100).find(|_| std::fs::remove_dir_all(&interrupted_path).is_ok());
-        std::process::exit(ExitStatus::Error as i32);
-    });
-    let verify_group = |&group: &GroupId| {
-        let streams = restore.select_group(group, Arc::new(OsFileSystem::open(&state_path)?)).verify_group();
-        std::fs::remove_dir_all(&state_path)?;
-        streams.with_context(|| format!("group {group} of backup {} is not restorable", restore.backup.get_id()))
-    };
-    let groups = Vec::from_iter((0..).map(GroupId).take(sizes.len()));
-    check_streams(&show_progress(&restore.progress, async { run_in_threads(&groups, 1, verify_group) }).await?)?;
+    restore.check_cut(BTreeMap::new(), arguments.work_dir).await?;
     let (report, text) = describe_backup(&restore.backup);
     printer.print_result(&report, format_args!("{text}, intact and consistent"));
     Ok(ExitStatus::Success)
@@ -152,12 +176,17 @@ pub async fn run_restore(arguments: RestoreArguments, printer: Printer) -> Resul
     restore.progress.add_total_bytes(directories.iter().map(|(id, _)| sizes[id.group.to_index()]).sum());
     let work = async {
         run_in_threads(&directories, DIRECTORY_CONCURRENCY, |(id, file_system)| {
-            let checkpoint =
-                restore.select_group(id.group, file_system.clone()).restore_group(host.get_registry().cluster);
-            Ok((*id, file_system.clone(), checkpoint.with_context(|| format!("cannot restore replica {id}"))?.height))
+            let result = restore.select_group(id.group, file_system.clone()).restore_group(host.get_registry().cluster);
+            let (checkpoint, streams) = result.with_context(|| format!("cannot restore replica {id}"))?;
+            Ok(((*id, file_system.clone(), checkpoint.height), (id.group, streams)))
         })
     };
-    let results = host.finish_restore(show_progress(&restore.progress, work).await?).await?;
+    let (replicas, streams): (Vec<_>, _) = show_progress(&restore.progress, work).await?.into_iter().unzip();
+    // The option saves reading the other groups. It is off by default because nothing proves it; see journal/backup.md.
+    if !replicas.is_empty() && !arguments.already_verified {
+        restore.check_cut(streams, arguments.work_dir).await?;
+    }
+    let results = host.finish_restore(replicas).await?;
     if results.is_empty() {
         printer.print_text("the replicas of this host are already restored");
     }

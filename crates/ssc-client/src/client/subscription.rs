@@ -26,8 +26,8 @@ pub fn encode_frame(message: &impl Serialize) -> Bytes {
 pub struct SubscriptionOptions {
     /// The index of the first event, or `None` for the next one that the service emits.
     pub start_index: Option<EventIndex>,
-    /// The [`CertifiedEvent::service_id`] to which `start_index` refers, so that a later service of the same name is
-    /// noticed.
+    /// The [`CertifiedEvent::service_id`] to which `start_index` refers, so that a later service of the same name or a
+    /// restore is noticed.
     pub service_id: Option<u64>,
     /// The CBOR argument of `authorize_subscription`, or `None` for no parameters.
     pub argument: Option<Bytes>,
@@ -38,7 +38,7 @@ pub struct SubscriptionOptions {
 pub struct CertifiedEvent {
     /// Its index among the events of the service.
     pub index: EventIndex,
-    /// Differs between a deleted service and a later one of the same name.
+    /// Differs between a deleted service and a later one of the same name, and changes with a restore.
     pub service_id: u64,
     /// The time of the block that emitted it.
     pub time: Timestamp,
@@ -59,7 +59,7 @@ pub enum SubscriptionError {
         expected_index: EventIndex,
         /// The index of the next event that it gets.
         next_index: EventIndex,
-        /// Whether the service was deleted and created again.
+        /// Whether the service was created again, imported or restored from a backup.
         is_new_service: bool,
     },
     /// The group certified nothing.
@@ -69,7 +69,9 @@ pub enum SubscriptionError {
 
 fn describe_gap(expected_index: EventIndex, next_index: EventIndex, is_new_service: bool) -> String {
     match (is_new_service, next_index > expected_index) {
-        (true, _) => format!("the service was deleted and created again; its events start at index {next_index}"),
+        (true, _) => format!(
+            "the service was created again, imported or restored from a backup; its events start at index {next_index}"
+        ),
         (false, true) => format!("events {expected_index} to {} are no longer retained", next_index - 1),
         (false, false) => format!("the service has not reached index {expected_index}; its next event is {next_index}"),
     }

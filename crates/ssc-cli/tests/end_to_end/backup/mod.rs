@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use ssc_client::{PreparedRequest, build_call, verify_replies};
+use ssc_client::{PreparedRequest, SubscriptionError, SubscriptionOptions, build_call, verify_replies};
 use ssc_types::{
     BackupCommand, Certificate, GroupId, Limits, MoveOrder, MoveScope, ReplicaId, RequestOutcome, UnknownReason, codec,
 };
@@ -250,4 +250,37 @@ fn pin_keeps_its_checkpoint_and_its_log_until_it_is_released() {
     assert_eq!(reads.map(|read| run_command(read).is_ok()), [true; 2]);
     run_command(BackupCommand::ReleaseCheckpoint(checkpoint)).unwrap();
     wait_until("the files and the log are gone", || reads.iter().all(|read| run_command(*read).is_err()));
+}
+
+#[test]
+fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
+    let old = Cluster::start(1, 1);
+    let service = old.deploy("service", 0, TEST_MODULE);
+    service.call("emit_events", json!(["kept", 1, 2]));
+    let id = create_backup(&old);
+    service.call("emit_events", json!(["lost", 1, 2]));
+    let last_event = old.run_line(&format!("subscribe {} --from 3 --count 1", service.name)).parse_json(0);
+    let mut service_id = last_event["service_id"].as_u64().unwrap();
+    // The second restore of the backup discards the events of the first.
+    for _ in 0..2 {
+        let (mut new, runtime) = (Cluster::prepare(), create_runtime());
+        new.run_line(&(build_restore_line(&old, &id) + " --local .ssc")).parse_json(0);
+        new.start_dev(&[]);
+        let restored = new.open_service("service", 0);
+        restored.call("emit_events", json!(["new", 1, 3]));
+        let output = new.run_line(&format!("subscribe {} --from 4 --service-id {service_id} --count 1", service.name));
+        assert!(output.exit_code == Some(1) && output.stderr.contains("restored from a backup"), "{}", output.stderr);
+
+        let options = SubscriptionOptions { start_index: Some(4), service_id: Some(service_id), argument: None };
+        let mut subscription = new.create_client().subscribe(None, service.name.parse().unwrap(), options);
+        let mut receive_index = || runtime.block_on(subscription.receive_event()).map(|event| event.index);
+        assert_eq!(
+            receive_index(),
+            Err(SubscriptionError::Gap { expected_index: 4, next_index: 0, is_new_service: true })
+        );
+        (0..5).for_each(|index| assert_eq!(receive_index(), Ok(index)));
+        restored.call("emit_events", json!(["live", 1, 1]));
+        assert_eq!(receive_index(), Ok(5));
+        service_id = subscription.get_service_id().unwrap();
+    }
 }

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use ssc_client::{Client, ClientError, ClientSettings};
-use ssc_types::{AdminError, BackupCommand, GroupId, Limits, ReplicaId};
+use ssc_types::{
+    AdminError, BackupCommand, Certificate, CheckpointId, Digest, Domain, GroupId, Limits, PublicKey, Purpose,
+    RegistryRecord, ReplicaId, Scope, Signature, codec,
+};
 
 use super::{build_restore_line, create_backup, create_runtime, get_backup_id, start_cluster};
 use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
@@ -149,4 +152,41 @@ fn blocks_and_tables_that_exceed_one_answer_are_copied_in_parts() {
         updates.join_all().await
     });
     assert_eq!(create_backup(&cluster), get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)));
+}
+
+/// Signs an index with group 0 of the first backup and group 1 of the second, and returns its ID.
+fn combine_backups(cluster: &Cluster, ids: [String; 2]) -> String {
+    type Index = (Vec<RegistryRecord>, Vec<(CheckpointId, Vec<Digest>, Certificate, u64)>);
+    let files = ids.map(|id| fs::read(get_store_path(cluster, &format!("backups/{id}"))).unwrap());
+    let [mut index, second] =
+        files.each_ref().map(|bytes| codec::decode::<(Index, PublicKey, Signature)>(&bytes[8..]).unwrap().0);
+    index.1[1] = second.1[1].clone();
+    let digest = Digest::hash_value(Domain::Backup, &index);
+    let key = ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap();
+    let scope = Scope { cluster: cluster.load_registry().cluster, ..Scope::default() };
+    let content =
+        codec::encode(&(index, key.get_public_key(), key.sign(&scope.build_statement(Purpose::Backup, &digest))));
+    let id = digest.to_string()[..16].to_owned();
+    fs::write(get_store_path(cluster, &format!("backups/{id}")), [&files[0][..8], &content].concat()).unwrap();
+    id
+}
+
+#[test]
+fn restore_refuses_a_cut_with_a_credit_but_not_its_debit() {
+    let (cluster, target) = (start_cluster(&[1, 1]), Cluster::prepare());
+    let counters = [0, 1].map(|group| cluster.deploy("counter", group, COUNTER_MODULE));
+    counters[0].call("add", json!([10]));
+    let first_id = create_backup(&cluster);
+    counters[0].call("move_to", json!([counters[1].name, 10]));
+    let id = combine_backups(&cluster, [first_id, create_backup(&cluster)]);
+    let restore_line = build_restore_line(&cluster, &id) + " --local .ssc";
+    cluster.run_line(&format!("backup verify {id} --store store")).assert_error(1, "the cut is not consistent");
+    (0..2).for_each(|_| target.run_line(&restore_line).assert_error(1, "the cut is not consistent"));
+
+    // The marker leaves only group 1 to restore, as on a host without a member of group 0.
+    fs::create_dir_all(target.get_path("partial/0.0")).unwrap();
+    fs::write(target.get_path(&format!("partial/0.0/restored-{}", target.load_registry().cluster)), "").unwrap();
+    let restore_line = build_restore_line(&cluster, &id) + " --cluster .ssc/cluster.toml --data-dir partial";
+    target.run_line(&restore_line).assert_error(1, "the cut is not consistent");
+    target.run_line(&(restore_line + " --already-verified")).parse_json(0);
 }
