@@ -109,6 +109,20 @@ rate gains little. Both are small because other calls share the stream.
 `scripts/compare_executors.py` compared execution on 4 groups with a build whose checks for holds, forwarding and moves were deleted, in six runs each of `post` and the peak mix.
 With the checks it took between 1.9% less and 1.0% more time. Routing every inducted call, as a group does once a route has changed, took between 1.0% less and 1.0% more.
 
+## Keys and calls in transit
+
+Copied idempotency keys aged in the destination while a certified handoff could not be pulled, so a retry could run twice.
+
+| Option | Verdict |
+|---|---|
+| Rewrite all expiries at the installation | No. The pause would grow with the number of keys |
+| Renew the staged keys periodically | No. One long block interval can still pass an expiry |
+| Stage each key with an unreachable expiry that encodes its lifetime, and convert 2,048 at most per block after the installation | Chosen. A key lasts longer by the duration of its move |
+
+An offer omitted queued calls, and the destination treated the forwarded ones as new, so nearly full disks failed accepted calls. An offer now counts
+queued calls and suspended invocations. That alone is not enough, because the queue can grow and the disks can fill afterwards. So the destination
+also accepts every call from the source until the fence of the arrival has returned.
+
 ## What failed
 
 - Accepting an offer can start a hold, which takes a sequence number. That first happened after the block had written its counters, and replays with restarts diverged.

@@ -10,7 +10,8 @@ use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
-    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, may_send_call, relay_response, take_foreign_request,
+    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, is_handed_off_call, may_send_call, relay_response,
+    take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, Task};
@@ -65,7 +66,9 @@ impl BlockContext<'_> {
                                 continue;
                             }
                         }
-                        if let Err(outcome) = self.check_queued_call(&callee, call.payload.argument.len()) {
+                        if let Err(outcome) = self.check_queued_call(&callee, call.payload.argument.len())
+                            && !is_handed_off_call(self, source, &callee)
+                        {
                             self.send_response(call.origin, outcome)?;
                         } else if self.state.moves.may_divert_calls() {
                             dispatch_call(self, callee, call, None)?;

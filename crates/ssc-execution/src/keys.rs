@@ -121,6 +121,8 @@ pub enum Table {
     IncomingBatch = 0x4b,
     /// Source, batch ID, service ID in the source → the ID and the size of what is staged for that service.
     StagedService = 0x4c,
+    /// Service ID → the next idempotency key of a moved service whose retention has yet to resume.
+    StagedKeyCursor = 0x4d,
 }
 
 impl Table {

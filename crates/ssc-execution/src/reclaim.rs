@@ -15,7 +15,7 @@ use crate::task::InvocationKey;
 /// The size of the entries that one block visits in each of the two stages.
 pub const STAGE_BUDGET_BYTES: u64 = 2 << 20;
 /// What visiting an entry counts beside its size.
-const ENTRY_COST_BYTES: u64 = 1 << 10;
+pub const ENTRY_COST_BYTES: u64 = 1 << 10;
 
 /// The entries that one step visits, with their sizes, and the key at which the next step starts.
 pub struct Page {
@@ -100,7 +100,7 @@ fn erase_events(
 }
 
 /// Returns the first services in the stage `table`, each with its next key.
-fn list_cursors(context: &BlockContext, table: Table) -> Result<Vec<(u64, Key)>, StateError> {
+pub fn list_cursors(context: &BlockContext, table: Table) -> Result<Vec<(u64, Key)>, StateError> {
     let mut cursors = Vec::new();
     scan_records(context.tree, &table.build_key(&[]), &table.get_end_key(), |key, cursor| {
         cursors.push((read_key_number(key, 0), Key::from_slice(cursor)));
@@ -110,7 +110,7 @@ fn list_cursors(context: &BlockContext, table: Table) -> Result<Vec<(u64, Key)>,
 }
 
 /// Stores `next_key`, or removes the service from the stage `table` and returns `true` if there is none.
-fn advance_cursor(context: &mut BlockContext, table: Table, service_id: u64, next_key: Option<Key>) -> bool {
+pub fn advance_cursor(context: &mut BlockContext, table: Table, service_id: u64, next_key: Option<Key>) -> bool {
     let key = table.build_key(&[service_id]);
     match &next_key {
         Some(next_key) => context.tree.put(&key, Bytes::copy_from_slice(next_key)),

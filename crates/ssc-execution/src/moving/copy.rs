@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, StateError, StateRead, Timestamp};
 
+use super::key_expiry::compute_lifetime_ms;
 use super::messages::SourceMessage;
 use super::source::{
     Member, OutgoingMove, Stage, parse_service_key, send_to_destination, store_move, take_moves, write_members,
@@ -157,7 +158,7 @@ fn build_copied_entry(
         suffix: Bytes::copy_from_slice(&key[table.build_prefix(service_id).len()..]),
         // Only the key of a running update has no expiry. It moves with its invocation.
         value: value.filter(|_| table != CopiedTable::Idempotency || expiry.is_some()),
-        lifetime_ms: expiry.map(|expiry| expiry.get_ms_since(context.state.clock.served_time)),
+        lifetime_ms: expiry.map(|expiry| compute_lifetime_ms(context, expiry)),
     }
 }
 

@@ -11,6 +11,7 @@ use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrit
 use super::copy::{CopiedEntry, CopiedTable};
 use super::holds::{find_unfinished_hold, refresh_routes};
 use super::installation::install_batch;
+use super::key_expiry::STAGING_TIME;
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
 use super::orders::{has_permit, write_permit};
 use super::read_records;
@@ -32,6 +33,8 @@ pub struct Offer {
     pub names: HashRanges,
     pub storage_bytes: u64,
     pub idempotency_bytes: u64,
+    /// The queued calls and the suspended invocations, which need disk space but are not storage.
+    pub pending_bytes: u64,
     pub timer_time: Timestamp,
 }
 
@@ -157,7 +160,9 @@ fn check_offer(
     let reserved_bytes =
         moves.incoming.values().map(|other| other.offer.storage_bytes.saturating_sub(other.receipt.bytes));
     let growth_bytes = reserved_bytes.fold(offer.storage_bytes, u64::saturating_add).min(1 << 60);
-    let result = context.check_capacity(growth_bytes as i64, false);
+    let pending_bytes = moves.incoming.values().map(|other| other.offer.pending_bytes).chain([offer.pending_bytes]);
+    let disk_bytes = pending_bytes.fold(growth_bytes, u64::saturating_add).min(1 << 60);
+    let result = context.check_capacity(growth_bytes as i64, false).and(context.check_disk_growth(disk_bytes as i64));
     Ok(result.and(open_key_store(context).check_imported_keys(offer.idempotency_bytes.min(1 << 60))?))
 }
 
@@ -231,6 +236,9 @@ fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[C
         match (value.clone(), lifetime_ms) {
             (None, _) => context.tree.delete(&key),
             (Some(value), None) => context.tree.put(&key, value),
+            (Some(value), Some(ms)) if *table == CopiedTable::Idempotency => {
+                context.tree.put_expiring(&key, value, STAGING_TIME.add_ms(*ms))
+            }
             (Some(value), Some(ms)) => {
                 context.tree.put_expiring(&key, value, context.state.clock.served_time.add_ms(*ms))
             }

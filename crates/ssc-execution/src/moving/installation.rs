@@ -6,6 +6,7 @@ use ssc_types::{HashRange, StateError, StateWrite, Timestamp};
 use super::destination::{IncomingBatch, read_staged_service};
 use super::handoff::{MovedInvocation, MovedService};
 use super::holds::{HoldKind, start_hold};
+use super::key_expiry::schedule_key_expiries;
 use super::relays::{RelayTarget, build_moved_caller_key, insert_foreign_request, write_relay};
 use super::routes::set_routes;
 use crate::context::BlockContext;
@@ -76,6 +77,7 @@ fn install_service(
     context.tree.put_record(&Table::Service.build_name_key(&name), &service, false);
     install_moved_records(context, &name, &service, records, &batch.module_ids)?;
     open_key_store(context).install_key_totals(service.id, key_totals)?;
+    schedule_key_expiries(context, service.id);
     invocations
         .into_iter()
         .for_each(|moved| install_invocation(context, batch, service.id, moved, timer_offset_ms, open_callees));

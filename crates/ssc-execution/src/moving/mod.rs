@@ -11,6 +11,7 @@ mod destination;
 mod handoff;
 mod holds;
 mod installation;
+mod key_expiry;
 mod messages;
 mod orders;
 mod relays;
@@ -28,6 +29,7 @@ use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError,
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
 use self::holds::Hold;
+pub use self::holds::is_handed_off_call;
 use self::messages::take_fragments;
 pub use self::messages::{MOVE_MESSAGE_TAG, induct_move_message};
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
@@ -55,6 +57,8 @@ pub struct Moves {
     outgoing: BTreeMap<u64, OutgoingMove>,
     /// By source and batch ID.
     incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
+    /// Whether [`Table::StagedKeyCursor`] has an entry.
+    has_staged_keys: bool,
     /// The routes along which this block has forwarded the calls of each group.
     redirects: BTreeMap<GroupId, BTreeSet<HashRange>>,
 }
@@ -99,7 +103,13 @@ impl Moves {
         let incoming = read_records::<IncomingBatch>(tree, Table::IncomingBatch, &[])?;
         let holds = read_records(tree, Table::Hold, &[])?;
         let foreign_requests = read_records(tree, Table::ForeignRequest, &[])?;
+        let (mut has_staged_keys, cursors) = (false, Table::StagedKeyCursor);
+        scan_records(tree, &cursors.build_key(&[]), &cursors.get_end_key(), |_, _| {
+            has_staged_keys = true;
+            Ok(false)
+        })?;
         Ok(Self {
+            has_staged_keys,
             routes: routes.into(),
             has_changed_routes,
             holds: holds.into_iter().map(|(key, hold)| (key_by_id(key), hold)).collect(),
@@ -125,8 +135,9 @@ impl Moves {
 
     /// Returns the timer time at which a move needs a block.
     pub fn get_next_work_time(&self) -> Option<Timestamp> {
+        let conversion_time = self.has_staged_keys.then_some(Timestamp(0));
         let fence_times = self.holds.values().map(Hold::get_next_fence_time);
-        self.outgoing.values().map(|outgoing| outgoing.next_work_time).chain(fence_times).min()
+        self.outgoing.values().map(|outgoing| outgoing.next_work_time).chain(fence_times).chain(conversion_time).min()
     }
 }
 

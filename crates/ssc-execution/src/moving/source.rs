@@ -14,6 +14,7 @@ use super::orders::RETENTION_MS;
 use super::copy::copy_page;
 use super::handoff::hand_off_batch;
 use super::holds::{find_unfinished_hold, repeat_fences};
+use super::key_expiry::convert_key_expiries;
 use super::trust::{add_successor, exchange_successors};
 use crate::clock::MAX_BLOCK_INTERVAL_MS;
 use crate::context::BlockContext;
@@ -127,7 +128,7 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
             Err(cause) => abort_move(context, outgoing, cause),
         }
     }
-    Ok(())
+    convert_key_expiries(context)
 }
 
 pub(super) fn take_moves(context: &mut BlockContext, is_selected: impl Fn(&OutgoingMove) -> bool) -> Vec<OutgoingMove> {
@@ -218,10 +219,12 @@ fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepR
     }
     let (range, names) = (outgoing.range, outgoing.batch.names.clone());
     let timer_time = context.state.clock.timer_time;
-    let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, timer_time };
+    let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, pending_bytes: 0, timer_time };
     outgoing.batch.unserved_ms = context.state.clock.compute_unserved_ms();
     for (name, service) in list_live_members(context, &outgoing.batch)? {
         offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
+        offer.pending_bytes +=
+            context.state.scheduler.get_call_bytes(&name) + context.state.invocations.get_suspended_bytes(service.id);
         offer.idempotency_bytes += open_key_store(context).measure_service_keys(service.id)?;
         outgoing.batch.unsent_modules.extend(read_moved_records(context, &name, &service)?.iter_module_ids(&service));
     }
@@ -243,7 +246,7 @@ pub(super) fn send_to_destination(context: &mut BlockContext, outgoing: &mut Out
 fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
     let (destination, time) = (outgoing.status.destination, context.state.clock.timer_time);
     let unserved_ms = context.state.clock.compute_unserved_ms();
-    // During an outage of this group, its idempotency keys and events do not age, but their copies do.
+    // During an outage of this group, its events do not age, but their copies do.
     if unserved_ms > std::mem::replace(&mut outgoing.batch.unserved_ms, unserved_ms) + MAX_BLOCK_INTERVAL_MS {
         send_to_destination(context, outgoing, SourceMessage::Abort);
         outgoing.status.total_bytes = outgoing.status.copied_bytes;

@@ -22,7 +22,7 @@ impl Cluster {
         self.groups[0].replica.executor.compute_disk_capacity_bytes()
     }
 
-    fn set_capacity(&mut self, capacity_bytes: u64) {
+    pub fn set_capacity(&mut self, capacity_bytes: u64) {
         assert_eq!(self.order_report(self.sign_report(capacity_bytes)), capacity_bytes);
     }
 }

@@ -79,3 +79,30 @@ fn copied_idempotency_keys_do_not_expire_during_an_outage_of_the_source() {
     assert_eq!(cluster.wait_for_reply::<u64>(id), 1);
     cluster.finish_move_test(&services);
 }
+
+#[test]
+fn retention_of_idempotency_keys_stops_while_their_handoff_cannot_be_pulled() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    let retention_ms = cluster.registry.limits.idempotency_retention_ms;
+    let call = build_call(&services[0], "append", ("once",));
+    // One block converts the expiries of fewer keys.
+    let key_count = 2500;
+    let count_lines_after = |cluster: &mut Cluster, delay_ms| {
+        cluster.time = cluster.time.add_ms(delay_ms);
+        let ids = Vec::from_iter((0..key_count).map(|index| cluster.submit_with_key(&call, &format!("{index}"))));
+        ids.into_iter().for_each(|id| _ = cluster.wait_for_reply::<u64>(id));
+        // The deployment appends one line.
+        cluster.call_query::<u64>(&services[0], "get_line_count", ()) - 1
+    };
+    assert_eq!(count_lines_after(&mut cluster, 0), key_count);
+    cluster.time = cluster.time.add_ms(retention_ms / 2);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    cluster.wait_for_handoff(&services[0]);
+    cluster.time = cluster.time.add_ms(2 * retention_ms);
+    cluster.run_block(1, Some(Default::default()));
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    assert_eq!(count_lines_after(&mut cluster, 0), key_count);
+    assert_eq!(count_lines_after(&mut cluster, retention_ms * 4 / 10), key_count);
+    assert_eq!(count_lines_after(&mut cluster, retention_ms * 2 / 10), 2 * key_count);
+    cluster.finish_move_test(&services);
+}

@@ -44,6 +44,15 @@ impl Cluster {
         found.unwrap_or_else(|| panic!("the move is stuck: {:?}", self.describe_move(status)))
     }
 
+    /// Runs rounds until the source has certified the handoff of `service`, which the destination has yet to pull.
+    fn wait_for_handoff(&mut self, service: &str) {
+        let is_handed_off = (0..5000).any(|_| {
+            self.run_rounds(1);
+            self.find_host(service).is_none()
+        });
+        assert!(is_handed_off, "service {service} was not handed off");
+    }
+
     #[track_caller]
     fn move_service(&mut self, service: &str, destination: u16) {
         let status = self.start_move(self.route_name(service), build_order(build_scope(service), destination));

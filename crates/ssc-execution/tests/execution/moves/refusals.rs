@@ -114,3 +114,34 @@ fn rollback_of_either_group_at_any_step_leaves_no_call_without_a_response() {
     }
     assert!((13..24).contains(&stayed_count), "the source kept the service in {stayed_count} of 24 runs");
 }
+
+#[test]
+fn queued_calls_count_in_the_offer_and_survive_disks_that_fill_after_it() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let [_, callee, caller] = &services;
+    cluster.set_capacity(8 << 20);
+    cluster.call_command::<()>(callee, Command::Pause);
+    let text = "x".repeat(200_000);
+    let ids = Vec::from_iter((0..45).map(|_| {
+        cluster.run_rounds(2);
+        cluster.submit_update(caller, "forward", (callee, "append_and_fail", (&text, false, false)))
+    }));
+    cluster.run_rounds(10);
+    let order = build_order(build_scope(callee), 0);
+    let status = cluster.start_move(GroupId(1), order.clone());
+    expect_failed_move(&mut cluster, &status, "the disks of the group are full");
+
+    cluster.set_capacity(1 << 30);
+    let status = cluster.start_move(GroupId(1), order);
+    cluster.wait_for_handoff(callee);
+    cluster.set_capacity(8 << 20);
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    cluster.run_rounds(100);
+    cluster.set_capacity(1 << 30);
+    cluster.call_command::<()>(callee, Command::Resume);
+    for id in ids {
+        let result: Result<Result<(), String>, ssc_sdk::CallError> = cluster.wait_for_reply(id);
+        assert_eq!(result.map(|reply| reply.unwrap_err().len()), Ok(text.len()));
+    }
+    cluster.finish_move_test(&services);
+}

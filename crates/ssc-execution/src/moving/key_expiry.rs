@@ -1,0 +1,57 @@
+//! The retention of copied idempotency keys, which stops until their service is installed.
+//!
+//! A handoff can take any time to arrive, and no client can retry meanwhile. So a staged key has an expiry that no clock
+//! reaches, and that encodes its remaining lifetime. After the installation, each block converts one page of those expiries.
+
+use std::ops::ControlFlow;
+
+use ssc_types::{Bytes, StateError, StateWrite, Timestamp};
+
+use crate::context::BlockContext;
+use crate::idempotency::KeyStore;
+use crate::keys::{Key, Table};
+use crate::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, advance_cursor, list_cursors};
+
+/// The expiry of a staged key is this time plus its remaining lifetime.
+pub(super) const STAGING_TIME: Timestamp = Timestamp(1 << 60);
+
+/// Returns the served time until an entry with `expiry` expires, whether it is staged or not.
+pub(super) fn compute_lifetime_ms(context: &BlockContext, expiry: Timestamp) -> u64 {
+    expiry.get_ms_since(if expiry >= STAGING_TIME { STAGING_TIME } else { context.state.clock.served_time })
+}
+
+/// Schedules the conversion for a service that is being installed.
+pub(super) fn schedule_key_expiries(context: &mut BlockContext, service_id: u64) {
+    advance_cursor(context, Table::StagedKeyCursor, service_id, Some(KeyStore::build_exported_key_range(service_id).0));
+    context.state.moves.has_staged_keys = true;
+}
+
+/// Converts the expiries of the next staged keys of installed services.
+pub(super) fn convert_key_expiries(context: &mut BlockContext) -> Result<(), StateError> {
+    if !context.state.moves.has_staged_keys {
+        return Ok(());
+    }
+    let mut budget_bytes = STAGE_BUDGET_BYTES;
+    for (service_id, cursor) in list_cursors(context, Table::StagedKeyCursor)? {
+        let (end, mut entries, mut next_key) = (KeyStore::build_exported_key_range(service_id).1, Vec::new(), None);
+        context.tree.scan_with_expiries(&cursor, &end, |key, value, expiry| {
+            if budget_bytes == 0 {
+                next_key = Some(Key::from_slice(key));
+                return ControlFlow::Break(());
+            }
+            budget_bytes = budget_bytes.saturating_sub(value.len() as u64 + ENTRY_COST_BYTES);
+            if let Some(expiry) = expiry.filter(|expiry| *expiry >= STAGING_TIME) {
+                entries.push((Key::from_slice(key), Bytes::copy_from_slice(value), expiry.get_ms_since(STAGING_TIME)));
+            }
+            ControlFlow::Continue(())
+        })?;
+        for (key, value, lifetime_ms) in entries {
+            context.tree.put_expiring(&key, value, context.state.clock.served_time.add_ms(lifetime_ms));
+        }
+        if !advance_cursor(context, Table::StagedKeyCursor, service_id, next_key) {
+            return Ok(());
+        }
+    }
+    context.state.moves.has_staged_keys = !list_cursors(context, Table::StagedKeyCursor)?.is_empty();
+    Ok(())
+}
