@@ -45,10 +45,9 @@ Another model checked the reviewer's own edits in `a60501f`, and the edit of `ve
 | The full disk takes 32 rows after the deletion of 64 | Stricter than the 16 before it; 64 was never committed. It was still weaker than needed: in seeds 0 to 3, 56 rows always fit, and of 64 only seed 1 refused 4. It now writes 56 |
 | A keyed retry may run on the successor of a deleted service | The rule is right, but the check was too loose. It allowed two further lines for any aborted call, although one that does not suspend commits none, and one that panics at most one. It now allows only those. A new test checks that four retries run exactly once on the successor |
 
-With that bound, the seeds 0 to 45 of the random workload pass; the test runs 0 to 5. Seed 46 is a false alarm that the bound does not cause.
-There a keyed update completes, its service is deleted, and a retry runs on the successor, as documented. The checker recognizes a
-deletion only if it aborted the first run. Accepting this case without a loss of strictness needs the order of all outcomes, which the test
-cluster does not record.
+With that bound, seed 46 of the random workload was a false alarm. There a keyed update completes, its service is deleted, and a retry
+runs on the successor, as documented. The checker recognized a deletion only if it aborted the first run. The test cluster now records
+the order of all outcomes. The checker allows one run between two deletions, and compares the lines with the sum over those runs.
 
 ## Examined without a finding
 

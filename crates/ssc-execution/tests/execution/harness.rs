@@ -151,6 +151,8 @@ pub struct Cluster {
     pub time: Timestamp,
     /// The leaves of each request, oldest first.
     pub outcomes: HashMap<RequestId, Vec<RequestOutcome>>,
+    /// The requests of the leaves of all recorded blocks, in their order.
+    pub answered_ids: Vec<RequestId>,
     pub max_slice_bytes: usize,
     /// Whether blocks are kept for [`Self::verify_replay`].
     pub is_recording: bool,
@@ -189,7 +191,16 @@ impl Cluster {
             blocks: Vec::new(),
         });
         let (groups, time, outcomes) = (groups.collect(), Timestamp(1_000_000), HashMap::new());
-        Self { registry, groups, time, outcomes, max_slice_bytes: usize::MAX, is_recording: true, request_count: 0 }
+        Self {
+            registry,
+            groups,
+            time,
+            outcomes,
+            answered_ids: Vec::new(),
+            max_slice_bytes: usize::MAX,
+            is_recording: true,
+            request_count: 0,
+        }
     }
 
     /// Returns a cluster with one test service in each of `service_groups`, and their names.
@@ -417,6 +428,7 @@ impl Cluster {
         group.statistics = statistics;
         for (id, outcome) in replies {
             self.outcomes.entry(id).or_default().push(outcome);
+            self.answered_ids.extend(self.is_recording.then_some(id));
         }
         if self.is_recording {
             let next_work_time = group.replica.executor.get_next_work_time();

@@ -4,6 +4,7 @@
 //! `SSC_EXECUTION_SEEDS=A..B` selects the seeds.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -53,6 +54,47 @@ struct TracedCall {
     should_panic: bool,
 }
 
+impl TracedCall {
+    fn is_aborted_by_deletion(&self, outcome: &RequestOutcome) -> bool {
+        let text = format!("service {} was deleted", self.call.service);
+        matches!(outcome, RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.message.contains(&text))
+    }
+
+    /// Returns how many lines one run with `outcome` may have appended.
+    fn compute_line_counts(&self, outcome: &RequestOutcome) -> RangeInclusive<u32> {
+        let is_forwarded = self.call.method.as_str() == "forward";
+        let count_lines = |result: Result<(), String>| match result {
+            Err(text) if text == self.text && !self.should_panic => 2 * u32::from(self.should_suspend),
+            // The sleep was refused, so the error discarded the first transaction.
+            _ => 0,
+        };
+        let count = match outcome {
+            RequestOutcome::Completed(CallOutcome::Replied(_)) if is_forwarded => match decode_reply(outcome) {
+                Ok(result) => count_lines(result),
+                Err(CallError::Failed(failure)) => failure.has_committed.into(),
+                Err(_) => 0,
+            },
+            RequestOutcome::Completed(CallOutcome::Replied(_)) => count_lines(decode_reply(outcome)),
+            // The call of a failed run commits one line at its suspension, and another unless it panics.
+            RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.has_committed && is_forwarded => {
+                return 0..=u32::from(self.should_suspend) * (2 - u32::from(self.should_panic));
+            }
+            RequestOutcome::Completed(CallOutcome::Failed(failure)) => failure.has_committed.into(),
+            _ => 0,
+        };
+        count..=count
+    }
+}
+
+fn has_run(outcome: &RequestOutcome) -> bool {
+    match outcome {
+        RequestOutcome::Completed(CallOutcome::Failed(failure)) => {
+            failure.has_committed || failure.reason != FailureReason::StorageFull
+        }
+        outcome => matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))),
+    }
+}
+
 struct Workload {
     cluster: Cluster,
     random: ChaCha8Rng,
@@ -61,6 +103,8 @@ struct Workload {
     names: [String; 6],
     ids: Vec<RequestId>,
     traced_calls: Vec<TracedCall>,
+    /// The commands that delete or replace a service, each with its name.
+    deletions: Vec<(String, RequestId)>,
     /// The queries for suspended invocations that have no answer yet.
     listing_ids: Vec<RequestId>,
 }
@@ -90,7 +134,12 @@ impl Workload {
         let keyed_calls = self.traced_calls.iter_mut().rev().filter(|traced| traced.has_idempotency_key);
         let retried_call = keyed_calls.take(random.random_range(1..6)).last();
         let id = match random.random_range(0..38) {
-            0 => cluster.submit_delete(&names[random.random_range(4..6)]),
+            0 => {
+                let name = &names[random.random_range(4..6)];
+                let id = cluster.submit_delete(name);
+                self.deletions.push((name.clone(), id));
+                id
+            }
             1..3 => {
                 // A custom section gives the same code another digest.
                 let wasm = Bytes::from([self.module, &[0, 2, 1, random.random_range(b'a'..b'd')]].concat());
@@ -181,7 +230,12 @@ impl Workload {
                 let commands =
                     build_import(self.module, cluster.time.add_ms(random.random_range(0..300)), random.random());
                 let commands = commands.into_iter().filter(|_| random.random_bool(0.8));
-                return ids.extend(commands.map(|command| cluster.submit_command(OWNER, service, command)));
+                return ids.extend(commands.map(|command| {
+                    let is_replacement = matches!(command, Command::FinishImport { .. });
+                    let id = cluster.submit_command(OWNER, service, command);
+                    self.deletions.extend(is_replacement.then(|| (service.clone(), id)));
+                    id
+                }));
             }
         };
         // The query cache needs a query that is repeated in several blocks.
@@ -231,48 +285,33 @@ impl Workload {
                 *line_counts.entry(line).or_default() += 1;
             }
         }
+        let answer_indices = HashMap::<_, _>::from_iter(self.cluster.answered_ids.iter().zip(0_usize..));
+        let get_outcome = |id: &RequestId| &self.cluster.outcomes[id][0];
         for call in &self.traced_calls {
+            let deletions = self.deletions.iter().filter(|(name, id)| {
+                name == call.call.service.as_str()
+                    && matches!(get_outcome(id), RequestOutcome::Completed(CallOutcome::Replied(_)))
+            });
+            // A deletion ends the keys of the service, so the call runs at most once between two deletions. The abort
+            // of a run is answered after its deletion.
+            let mut runs = HashMap::<usize, Vec<&RequestOutcome>>::new();
+            for id in call.ids.iter().filter(|id| has_run(get_outcome(id))) {
+                let deletion_count =
+                    deletions.clone().filter(|(_, other)| answer_indices[other] < answer_indices[id]).count();
+                let run_index = deletion_count.checked_sub(call.is_aborted_by_deletion(get_outcome(id)).into());
+                runs.entry(run_index.expect("an abort follows its deletion")).or_default().push(get_outcome(id));
+            }
+            let mut expected_counts = 0..=0;
+            for outcomes in runs.values() {
+                // A full table does not keep a large outcome.
+                let is_repeated =
+                    |other: &&RequestOutcome| *other == outcomes[0] || format!("{other:?}").contains("not kept");
+                assert!(outcomes.iter().all(is_repeated), "{outcomes:?}");
+                let counts = call.compute_line_counts(outcomes[0]);
+                expected_counts = expected_counts.start() + counts.start()..=expected_counts.end() + counts.end();
+            }
             let line_count = line_counts.get(&call.text).copied().unwrap_or(0);
-            let outcomes = Vec::from_iter(call.ids.iter().map(|id| &self.cluster.outcomes[id][0]));
-            let has_run = |outcome: &&RequestOutcome| match outcome {
-                RequestOutcome::Completed(CallOutcome::Failed(failure)) => {
-                    failure.has_committed || failure.reason != FailureReason::StorageFull
-                }
-                outcome => matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))),
-            };
-            let outcome = outcomes.iter().copied().find(has_run).unwrap_or(outcomes[0]);
-            // A deletion ends the keys of the service, so a retry runs once on its successor.
-            let was_deleted = format!("{outcome:?}").contains(&format!("service {} was deleted", call.call.service));
-            let successor_index = outcomes.iter().position(|other| was_deleted && has_run(other) && *other != outcome);
-            let outcome = successor_index.map_or(outcome, |index| outcomes[index]);
-            let outcomes = &outcomes[successor_index.unwrap_or(0)..];
-            // The call of the aborted run commits one line at its suspension, and another unless it panics.
-            let has_aborted_lines = successor_index.is_some() && call.should_suspend;
-            let max_aborted_count = if has_aborted_lines { 2 - u32::from(call.should_panic) } else { 0 };
-            // A full table does not keep a large outcome.
-            let is_repeated = |other: &RequestOutcome| other == outcome || format!("{other:?}").contains("not kept");
-            assert!(outcomes.iter().copied().filter(has_run).all(is_repeated), "{outcomes:?}");
-            let is_forwarded = call.call.method.as_str() == "forward";
-            let count_lines = |result: Result<(), String>| match result {
-                Err(text) if text == call.text && !call.should_panic => 2 * u32::from(call.should_suspend),
-                // The sleep was refused, so the error discarded the first transaction.
-                _ => 0,
-            };
-            let expected_counts =
-                match outcome {
-                    RequestOutcome::Completed(CallOutcome::Replied(_)) if is_forwarded => match decode_reply(outcome) {
-                        Ok(result) => vec![count_lines(result)],
-                        Err(CallError::Failed(failure)) => vec![failure.has_committed.into()],
-                        Err(_) => vec![0],
-                    },
-                    RequestOutcome::Completed(CallOutcome::Replied(_)) => vec![count_lines(decode_reply(outcome))],
-                    RequestOutcome::Completed(CallOutcome::Failed(failure)) if failure.has_committed => {
-                        if is_forwarded { vec![0, 1, 2] } else { vec![1] }
-                    }
-                    _ => vec![0],
-                };
-            let is_expected = |count: u32| (count..=count + max_aborted_count).contains(&line_count);
-            assert!(expected_counts.into_iter().any(is_expected), "{line_count} lines after {outcome:?}");
+            assert!(expected_counts.contains(&line_count), "{line_count} lines after {runs:?}");
         }
     }
 }
@@ -283,8 +322,16 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
     println!("seed {seed}");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let (cluster, names) = Cluster::with_module(draw_limits(&mut random), [0, 0, 1, 2, 0, 1], module);
-    let mut workload =
-        Workload { cluster, random, module, names, ids: Vec::new(), traced_calls: Vec::new(), listing_ids: Vec::new() };
+    let mut workload = Workload {
+        cluster,
+        random,
+        module,
+        names,
+        ids: Vec::new(),
+        traced_calls: Vec::new(),
+        deletions: Vec::new(),
+        listing_ids: Vec::new(),
+    };
     for round in 0..120 {
         workload.submit_diagnostics(round);
         (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
