@@ -1,7 +1,7 @@
 # Review of moves, growth, backups and the execution changes
 
 A model that had written none of the code read the changes from `a565da2` to `e053599` against the promises. Each fixed finding
-has a test that failed before its fix. The other findings come from reading alone.
+has a test, and those of the first three failed before their fixes. The other findings come from reading alone.
 
 ## Findings
 
@@ -10,10 +10,10 @@ has a test that failed before its fix. The other findings come from reading alon
 | High | Copied idempotency keys aged in the destination while the source was down. After an outage of two days during a move, a retry ran twice | Fixed. The source restarts the copy after an outage |
 | Medium | `get_time_ms()` decreased across a move, by the clock skew of two groups or by the lead that wrong clocks had left | Fixed. See below |
 | Medium | A Rust subscription asked the original group of its service for every lease, so it stalled while that group had no quorum. `ssc logs --follow` did the same | Fixed. Only the subscription has a test |
-| Low | Copied keys also age while a certified handoff cannot be pulled. They still last for their retention in wall time | Open |
+| Low | Copied keys also age while a certified handoff cannot be pulled. They still last for their retention in wall time | [Fixed](moving-services.md#keys-and-calls-in-transit) |
 | Low | A group with more than f Byzantine members can send unlimited fragments of a move message, and fences that a hold stores | Open |
-| Low | An offer does not count queued calls. A destination with nearly full disks fails those of a paused service with `StorageFull` | Open |
-| Low | A revoked backup key can sign an index that omits its revocation, and so choose an inconsistent cut. It needs write access to the store. `verify` detects that cut, and `restore` does not | Open |
+| Low | An offer does not count queued calls. A destination with nearly full disks fails those of a paused service with `StorageFull` | [Fixed](moving-services.md#keys-and-calls-in-transit) |
+| Low | A revoked backup key can sign an index that omits its revocation, and so choose an inconsistent cut. It needs write access to the store. `verify` detects that cut, and `restore` does not | [Fixed](backup.md#event-indices-and-the-cut-in-a-restore) |
 | Low | A member whose last block had clocks that were ahead counts as forked if the log is trimmed and the group's last block has an earlier time. It rejoins only once the group certifies without it | Open |
 | Note | A late proof of a forgotten vote no longer always starts a recovery, which [deviates](rollbacks.md) from R4. The rolled-back member then counts as one of the f faults | Accepted |
 
@@ -38,8 +38,8 @@ of `rebalance`, the key generation of growth, the table index and the SDK's macr
 | The nonce tests of consensus, the planted faults, and requests for a wrong group, which now expect `Moved` | As strict |
 | The end of an outcome's retention | 7 ms looser, because expiries are rounded |
 | `refused_devices` | Stricter about leaks. It no longer expects a second device to get the reply of a payment that emptied its account |
-| The checker of the audit | Looser. Any device other than the first signer may get a withheld outcome. Only the identity tests now require its reply |
+| The checker of the audit | It let any second device get a withheld outcome. It now allows that only if the update sleeps or transfers. A one-way transfer counts too, because the audit cannot see whether the trial could send it |
 | The repair after a rollback | It no longer expects a warning about an unreachable member. A new test lets that member rejoin |
-| The simulator | The fixed seeds draw other scenarios. Moved services are exempt from the isolation check, runs that move slots make no exports, and the stream delay is not checked if both services end in one group. Clock steps come only after all moves |
+| The simulator | The fixed seeds draw other scenarios. Moved services were exempt from the isolation check; now only updates of those whose original group or a permitted destination is down are. Runs that move slots made no exports; now they restart a cancelled import. The stream delay is not checked if both services end in one group. Clock steps come only after all moves |
 | The write throttle | It expects 280 ms instead of 320 ms, after a cap of its safety margin |
 | Timers across moves, which is newer than that commit | This review replaced its move back to a group that is a day behind by a move to one that is further ahead |

@@ -81,6 +81,14 @@ function listFinalAnswers(operation: Operation): Answer[] {
   return unexpired.filter(({ outcome }) => outcome !== "Withheld");
 }
 
+/**
+ * Returns whether docs/identity.md permits that a second device does not get the outcome. An error or a trap before the
+ * first await is the same for each device. A transfer may be awaited, or be refused in only one of the two runs.
+ */
+function mayWithholdOutcome({ behavior, transferCount }: Operation & { kind: "Update" }): boolean {
+  return behavior.endsWith("AfterSleep") || (behavior === "Reply" && transferCount > 0);
+}
+
 function getDigest({ initial, log }: Service, length: number): number | undefined {
   return length === initial.position.length
     ? initial.position.digest
@@ -178,7 +186,8 @@ class Checker {
         for (const { source } of operation.answers.filter((it) => it.outcome === "Withheld")) {
           const signer = operation.callers[source === "Retry" ? 1 : 0];
           const isDevice = signer?.length === 16;
-          this.requireRule("Idempotency", isDevice && run?.entry.caller !== signer, operation, run);
+          const isSecondDevice = isDevice && !!run && run.entry.caller !== signer;
+          this.requireRule("Idempotency", isSecondDevice && mayWithholdOutcome(operation), operation, run);
         }
         for (let index = 1; run && index <= operation.transferCount; index++) {
           this.requireRule("Atomicity", !!this.traces.get(operation.id + index)?.sent, operation, { index });

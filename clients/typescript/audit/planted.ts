@@ -219,6 +219,16 @@ const MUTATIONS: Mutation[] = [
       })),
   ],
   [
+    "a second device does not get the outcome of an update without an await",
+    "Idempotency",
+    (it) =>
+      it.changeFields(it.findUpdate(true), ({ answers }) => ({
+        transferCount: 0,
+        callers: [it.findStart(true)!.caller!, "0".repeat(16)],
+        answers: [answers[0]!, { timeMs: Infinity, outcome: "Withheld" as const, source: "Retry" as const }],
+      })),
+  ],
+  [
     "a key is accepted with another argument",
     "Idempotency",
     (it) => it.changeFields(it.findOperation("KeyReuse")?.answers[0], () => ({ reason: "NoSuchMethod" })),

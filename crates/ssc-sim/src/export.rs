@@ -2,7 +2,6 @@
 //!
 //! The copy stays paused until it is deleted, so its timers never reach the permanent services.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use ssc_types::{
@@ -53,7 +52,8 @@ pub struct Export {
     snapshot_id: u64,
     pages: Vec<Bytes>,
     /// The steps after the last page, each of which starts when the previous one is answered.
-    steps: VecDeque<ExportStep>,
+    steps: Vec<ExportStep>,
+    next_step_index: usize,
 }
 
 pub fn decode_cbor<T: serde::de::DeserializeOwned>(reply: &[u8]) -> T {
@@ -63,7 +63,9 @@ pub fn decode_cbor<T: serde::de::DeserializeOwned>(reply: &[u8]) -> T {
 impl Simulation {
     pub fn start_export(&mut self, export: usize, source: ServiceIndex, reply: &[u8]) {
         let snapshot_id = decode_cbor::<SnapshotDescription>(reply).id;
-        self.workload.exports.insert(export, Export { source, snapshot_id, pages: Vec::new(), steps: VecDeque::new() });
+        self.workload
+            .exports
+            .insert(export, Export { source, snapshot_id, pages: Vec::new(), steps: Vec::new(), next_step_index: 0 });
         self.schedule_page(export, Bytes::new());
     }
 
@@ -77,7 +79,18 @@ impl Simulation {
                 None => self.plan_import(step.export),
             }
         }
-        if let Some(next_step) = self.get_export(step.export).steps.pop_front() {
+        let is_unfinished =
+            reply.is_none() && matches!(step.action, Action::Manage { command: Command::ForceImport { .. }, .. });
+        // A move of the slot of the copy cancels its import, which must then start again.
+        let must_restart = is_unfinished && self.scenario.moves.moves_slots;
+        let export = self.get_export(step.export);
+        if must_restart {
+            let is_start =
+                |step: &ExportStep| matches!(step.action, Action::Manage { command: Command::StartImport(_), .. });
+            export.next_step_index = export.steps.iter().position(is_start).expect("an import has a start");
+        }
+        if let Some(next_step) = export.steps.get(export.next_step_index).cloned() {
+            export.next_step_index += 1;
             self.schedule_operation(Duration::ZERO, Operation::ExportStep(Box::new(next_step)));
         }
     }

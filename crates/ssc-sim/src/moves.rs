@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ssc_types::{Action, GroupId, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, RejectionReason};
+use ssc_types::{
+    Action, GroupId, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, RejectionReason, ServiceName,
+};
 
 use crate::checker::{Property, Violation, require};
 use crate::client::Record;
@@ -20,7 +22,9 @@ use crate::workload::Operation;
 pub struct MovePlan {
     /// The services that are moved by name.
     pub services: BTreeSet<ServiceIndex>,
-    /// Moves of slots would cancel the imports that exports start.
+    /// Each such service with the groups that have permitted its move so far.
+    pub destinations: BTreeSet<(ServiceName, GroupId)>,
+    /// Whether ranges of slots move too, and so any name.
     pub moves_slots: bool,
 }
 
@@ -102,6 +106,9 @@ impl Simulation {
     /// Starts the step after the answered `step`, until the move has ended.
     pub fn continue_move(&mut self, step: &MoveStep, record: &Record) {
         if let Some((group, order)) = step.order.clone() {
+            if let MoveScope::Service(name) = &order.scope {
+                self.scenario.moves.destinations.insert((name.clone(), order.destination));
+            }
             let action = Action::StartMove(order);
             return self.schedule_move_step(Duration::ZERO, MoveStep { group, action, order: None, phase: None });
         }

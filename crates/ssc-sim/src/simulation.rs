@@ -9,7 +9,7 @@ use ssc_types::{GroupId, ReplicaPhase};
 
 use crate::byzantine::Behaviour;
 use crate::checker::{History, Property, ReplicaChecker, Violation, check_history, require};
-use crate::client::Clients;
+use crate::client::{Clients, Record};
 use crate::event::{Event, EventQueue};
 use crate::guest::{EntryKind, decode_entries};
 use crate::membership::Operator;
@@ -219,11 +219,16 @@ impl Simulation {
         }
         let outage_time = self.queue.get_time();
         self.run_for(self.scenario.fault_phase_duration)?;
+        // The client of a waiting move polls its status without end.
+        let end_time = self.queue.get_time();
+        let is_later_poll =
+            |record: &Record| matches!(record.operation, Operation::MoveStep(_)) && record.first_start_time > end_time;
         self.wait_until(Property::Isolation, "the operations that avoid the group without quorum", |simulation| {
-            simulation
-                .clients
-                .iter_unanswered()
-                .all(|record| record.operation.involves_group(&simulation.scenario, group))
+            simulation.clients.iter_unanswered().all(|record| {
+                record.group == group
+                    || is_later_poll(record)
+                    || record.operation.involves_group(&simulation.scenario, group)
+            })
         })?;
         let answered = self
             .clients

@@ -106,23 +106,14 @@ impl Operation {
         matches!(self, Self::Update { must_run: false, .. })
     }
 
-    /// Returns whether the operation may involve a service of `group`.
+    /// Returns whether the operation may run or call a service whose route has led to `group` at some time.
     pub fn involves_group(&self, scenario: &Scenario, group: GroupId) -> bool {
         fn involves_group(invocation: &Invocation, scenario: &Scenario, group: GroupId) -> bool {
             scenario.get_service_group(invocation.service) == group
-                || scenario.moves.services.contains(&invocation.service)
+                || scenario.moves.destinations.contains(&(scenario.services[invocation.service].clone(), group))
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
-        match self.get_invocation() {
-            Some(invocation) => involves_group(invocation, scenario, group),
-            None => {
-                let action = self.build_action(scenario);
-                let is_moved = |service: &ServiceIndex| action.get_service() == Some(&scenario.services[*service]);
-                self.get_group(scenario) == group
-                    || scenario.moves.services.iter().any(is_moved)
-                    || matches!(self, Self::MoveStep(_))
-            }
-        }
+        self.get_invocation().is_some_and(|invocation| involves_group(invocation, scenario, group))
     }
 
     pub fn build_action(&self, scenario: &Scenario) -> Action {
@@ -187,9 +178,7 @@ impl Workload {
             5..30 => Operation::Delete(service),
             30..65 if is_transient => Operation::Deploy { service, version },
             100..102 => Operation::Pause(service),
-            102..104 if !scenario.moves.moves_slots => {
-                Operation::StartExport { service, allows_incomplete: random.draw_bool(0.5) }
-            }
+            102..104 => Operation::StartExport { service, allows_incomplete: random.draw_bool(0.5) },
             104.. => {
                 let start_index = random.draw_bool(0.8).then(|| random.draw_scaled(1, 256) - 1);
                 Operation::Subscribe { service, start_index }
