@@ -52,8 +52,9 @@ at the top of a value, but serde passes nested values as `?Sized`.
   write; `ambiguity.rs` describes it. Only values whose decoding calls `deserialize_any` are probed. The first variant is
   refused too, because it cannot be told from the second.
 
-This relies on serde's messages, which a test pins. It misses an enum with `#[serde(expecting)]`, and variants with different
-validations that overlap. It refuses two differently validated integers of one width, although they may be disjoint.
+This relies on serde's messages, which a test pins. The message of `#[serde(expecting)]` names no enum, so it is attributed to an
+item only if a probe of the parent item does not cause it too. The check misses variants with different validations that
+overlap, and variants with the same serde name. It refuses two differently validated integers of one width, although they may be disjoint.
 
 ## Unknown fields in large values
 

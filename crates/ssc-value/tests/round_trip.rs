@@ -144,6 +144,25 @@ fn variants_with_the_same_encoding_are_refused_in_any_position() {
 }
 
 #[test]
+fn enum_with_a_custom_error_message_is_refused_only_for_equal_variants() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged, expecting = "a contact")]
+    enum Described<A, B> {
+        First(A),
+        Second(B),
+    }
+    let (build, expected) = (|| Described::<String, String>::Second("1".into()), "two variants of the untagged enum");
+    assert_refusal(Some(build()), expected);
+    assert_refusal(vec![(1, build()), (2, build())], expected);
+    assert_refusal(Tagged::Only { content: build() }, expected);
+    assert_refusal(Flattened { id: 1, others: [("a".into(), build())].into() }, expected);
+    assert_round_trip(vec![Described::First(1u8), Described::Second("1".to_string())]);
+    // Both variants start with an item of one type, and differ after it.
+    assert_round_trip([Described::<_, (Transparent, bool)>::First((Transparent(Some(1)), 2u8))]);
+    assert_round_trip([Described::<(Transparent, u8), _>::Second((Transparent(Some(1)), true))]);
+}
+
+#[test]
 fn equal_unit_tuple_and_struct_variants_are_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]

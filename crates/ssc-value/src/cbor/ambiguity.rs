@@ -120,7 +120,8 @@ impl<'a> Probe<'a> {
             let messages = self.reject_item(range);
             let is_end =
                 |message: &String| message.strip_prefix(NO_VARIANT_PREFIX).map(str::as_bytes) == Some(identifier);
-            let Some(end) = messages.iter().position(is_end) else { continue };
+            let end = messages.iter().position(is_end).or_else(|| self.find_custom_end(&messages, range));
+            let Some(end) = end else { continue };
             if list_duplicates(&messages[..end]).any(|message| self.confirm_duplicate(message, range)) {
                 return Err(Error::new(format_args!(
                     "it could decode as a different value, because two variants of the untagged enum in `{type_name}` \
@@ -129,6 +130,34 @@ impl<'a> Probe<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the index of the message that `#[serde(expecting)]` sets, if the item at `range` is such an enum.
+    ///
+    /// That message does not name its enum. It belongs to an enclosing one if rejecting the parent item also causes it.
+    fn find_custom_end(&self, messages: &[String], range: &Range<usize>) -> Option<usize> {
+        let end = messages.iter().position(|message| !message.starts_with("invalid type: "))?;
+        let is_own_message = end > 1
+            && !messages[end].starts_with(NO_VARIANT_PREFIX)
+            && self.find_parent(range).is_none_or(|parent| !self.reject_item(&parent).contains(&messages[end]));
+        is_own_message.then_some(end)
+    }
+
+    /// Returns the range of the innermost item that encloses the item at `range`.
+    fn find_parent(&self, range: &Range<usize>) -> Option<Range<usize>> {
+        let (mut start, mut parent) = (0, None);
+        while start < range.start {
+            let mut reader = Reader::new(&self.encoded[start..]);
+            let end = start + Reader::new(reader.input).read_item().ok()?.len();
+            if end <= range.start {
+                start = end;
+            } else {
+                parent = Some(start..end);
+                reader.read_head().ok()?;
+                start = self.encoded.len() - reader.input.len();
+            }
+        }
+        parent
     }
 
     /// Looks further into two variants that have both failed with `message`, if different types share that message.
