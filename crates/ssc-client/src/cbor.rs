@@ -39,9 +39,34 @@ pub fn build_call<T: Serialize + ?Sized>(
     })
 }
 
+/// Like [`build_call`], but fails unless `arguments` decodes to itself, which a variant of an untagged enum may not.
+pub fn build_checked_call<T: Serialize + Deserialize<'static>>(
+    service: &str,
+    method: &str,
+    arguments: &T,
+) -> Result<MethodCall, ClientError> {
+    ssc_value::cbor::encode_checked(arguments, ssc_value::cbor::MAX_DEPTH)
+        .map_err(|error| ClientError::Invalid(format!("cannot encode the arguments of `{method}`: {error}")))?;
+    build_call(service, method, arguments)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn checked_call_refuses_an_argument_that_would_change() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Number {
+            Small(u8),
+            Large(u64),
+        }
+        let error = build_checked_call("dev/a", "add", &(Number::Large(5), "x")).unwrap_err();
+        assert!(error.to_string().contains("would decode as a different value"), "{error}");
+        let call = build_checked_call("dev/a", "add", &(Number::Small(5), "x")).unwrap();
+        assert_eq!(call.argument, &b"\x82\x05\x61x"[..]);
+    }
 
     #[test]
     fn tuples_are_arrays_and_trailing_bytes_are_refused() {
