@@ -155,6 +155,15 @@ mod tests {
     }
 
     #[test]
+    fn clients_are_spread_over_all_flows_except_that_of_the_gateway() {
+        let table = ClientTable::new();
+        let addresses = (0..=u16::MAX).map(|index| IpAddr::from([0x2001, 0xdb8, index, 0, 0, 0, 0, 1]));
+        let flows = std::collections::BTreeSet::from_iter(addresses.map(|address| table.compute_flow(address)));
+        assert!(flows.into_iter().eq(1..=FlowIndex::MAX));
+        assert_eq!(table.compute_flow(parse_address("2001:db8::1")), table.compute_flow(parse_address("2001:db8::2")));
+    }
+
+    #[test]
     fn a_closed_connection_frees_its_permit() {
         let (table, address) = (Arc::new(ClientTable::new()), parse_address("192.0.2.1"));
         let permit = table.admit_connection(address, 1);

@@ -39,11 +39,19 @@ fn crate_that_is_no_service_or_does_not_compile_is_not_deployed() {
     fs::create_dir(directory.path().join("src")).unwrap();
     let manifest = "\u{feff}[package]\r\nname = 'library'\r\nedition = '2024'\r\n[workspace]\r\n";
     fs::write(directory.path().join("Cargo.toml"), manifest).unwrap();
-    for (source, expected_error) in [("", "has no impl block with #[ssc_sdk::service]"), ("fn", "src/lib.rs:1")] {
+    let unknown_import = r#"#[link(wasm_import_module = "other")] unsafe extern "C" { safe fn read_file(); }
+        #[unsafe(no_mangle)] extern "C" fn ssc_update_run() { read_file() }"#;
+    for (source, expected_error) in [
+        ("", "has no impl block with #[ssc_sdk::service]"),
+        ("fn", "src/lib.rs:1"),
+        (unknown_import, "a group would reject"),
+    ] {
         fs::write(directory.path().join("src/lib.rs"), source).unwrap();
-        let mut deploy = build_command(SSC, directory.path());
-        deploy.args(["deploy", "dev/a", "."]).env_remove("CARGO_TARGET_DIR");
-        Output::from(deploy.output().unwrap()).assert_error(1, expected_error);
+        for arguments in [&["deploy", "dev/a", "."][..], &["build"]] {
+            let mut command = build_command(SSC, directory.path());
+            command.args(arguments).env_remove("CARGO_TARGET_DIR");
+            Output::from(command.output().unwrap()).assert_error(1, expected_error);
+        }
     }
 }
 

@@ -172,8 +172,30 @@ fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
 }
 
 #[test]
+fn slow_sync_converges_under_a_lease_and_fast_sync_follows() {
+    for (responses_per_tick, is_following_expected) in [(1, false), (40, true)] {
+        let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
+        let (mut sync, mut network) = (start_sync(&file_system, &source), Network::new(&[Behavior::Honest; 6], 0));
+        let first_target = sync.get_target();
+        network.responses_per_tick = responses_per_tick;
+        while !sync.is_complete() {
+            assert!(network.now < Duration::from_secs(60), "stuck at {:?}", sync.get_progress());
+            overwrite_keys(&mut source, 5000, if is_following_expected { 8 } else { 4 });
+            sync.set_target(source.tree.get_durable_checkpoint());
+            network.run_tick(&mut sync, &mut source).unwrap();
+        }
+        assert!(!is_following_expected || sync.get_target() > first_target);
+        assert!(is_following_expected || source.tree.get_durable_checkpoint().height > sync.get_target().height + 100);
+        assert!(sync.get_fetched_bytes() < 2 * sync.get_progress().total_bytes);
+        assert!(source.tree.get_log_retention_height(network.now) <= sync.get_target().height);
+        assert!(file_system.get_used_bytes() < sync.get_progress().total_bytes * 11 / 10);
+        assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), sync.get_target());
+    }
+}
+
+#[test]
 fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay_bounded() {
-    for (bytes_per_s, max_fetched_percent) in [(25_000, 250), (40_000, 150), (400_000, 110)] {
+    for (bytes_per_s, max_fetched_percent) in [(25_000, 230), (40_000, 135), (400_000, 110)] {
         let (mut source, file_system) = (create_bounded_source(5000), MemoryFileSystem::new());
         let max_used_bytes = source.tree.get_statistics().table_bytes * 16 / 10 + 3 * LEASE_BYTES;
         let (mut sync, mut network) =
