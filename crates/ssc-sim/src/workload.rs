@@ -262,6 +262,11 @@ impl Simulation {
                 None => self.count_occurrence("export_refused"),
             },
             Operation::MoveStep(step) => self.continue_move(step, &record),
+            // An added group has only the modules of the services that have moved to it.
+            Operation::ExportStep(_) if record.is_rejected_for(ssc_types::RejectionReason::NoSuchModule) => {
+                self.schedule_operation(Duration::ZERO, Operation::UploadModule { group: record.group, version: 0 });
+                self.schedule_operation(Duration::from_secs(1), record.operation.clone());
+            }
             Operation::ExportStep(step) => {
                 match step.purpose {
                     Purpose::Retry(_) if record.get_reply().is_some() => self.count_occurrence("imported_key"),

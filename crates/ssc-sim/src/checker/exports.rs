@@ -53,10 +53,20 @@ pub fn check_exports(history: &History) -> Result<Vec<(&Record, ServiceIndex, us
                 );
             }
             (Purpose::Retry(invocation), _) => check_retry(record, invocation, &state.journal, allows_incomplete)?,
+            (Purpose::ManageCopy, _) if precedes_upload(history, record) => {}
             _ => require!(is_expected, Property::Exports, "a step of export {export} has the outcome {outcome:?}"),
         }
     }
     Ok(snapshots)
+}
+
+/// Returns whether `record` was rejected for a module whose upload its group had yet to answer.
+fn precedes_upload(history: &History, record: &Record) -> bool {
+    let is_earlier_upload = |other: &Record| {
+        matches!(other.operation, Operation::UploadModule { group, version: 0 } if group == record.group)
+            && other.completion.as_ref().is_some_and(|(_, time)| *time < record.first_start_time)
+    };
+    record.is_rejected_for(RejectionReason::NoSuchModule) && !history.records.iter().any(is_earlier_upload)
 }
 
 fn list_timers(page: &SnapshotPage) -> Vec<InvocationId> {
