@@ -1,7 +1,7 @@
 # Review of moves, growth, backups and the execution changes
 
 A model that had written none of the code read the changes from `a565da2` to `e053599` against the promises. Each fixed finding
-has a test, and those of the first three failed before their fixes. The other findings come from reading alone.
+has a test that fails without its fix. The other findings come from reading alone.
 
 ## Findings
 
