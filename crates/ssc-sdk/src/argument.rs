@@ -177,7 +177,7 @@ pub fn read_each_parameter<T>(
 /// Decodes and drops the next parameter of a call or timer.
 pub type CheckParameter = fn(&mut ArgumentReader) -> Result<(), Error>;
 
-/// The [`CheckParameter`] of `T`.
+/// The `CheckParameter` of `T`.
 pub fn check_parameter<T: DeserializeOwned>(reader: &mut ArgumentReader) -> Result<(), Error> {
     reader.try_read_parameter::<T>(|_| None, || false).map(drop)
 }
