@@ -52,12 +52,19 @@ impl ClusterDirectory {
         base_port: u16,
         limits: Limits,
     ) -> Result<Self, ClusterError> {
-        Self::create_from_origin(path.as_ref(), group_sizes, base_port, limits, None)
+        Self::create_from_origin(path.as_ref(), group_sizes, base_port, limits, None, &SigningKey::generate())
     }
 
     /// Deals the keys of a cluster that inherits from the registry of a backup, unless `path` has a cluster. The result is
-    /// also a [`crate::HostDirectory`] that awaits its restore. The new developer key becomes an owner of all namespaces.
-    pub fn prepare_restore(path: &Path, origin: &Registry, group_size: Option<u8>) -> Result<Self, ClusterError> {
+    /// also a [`crate::HostDirectory`] that awaits its restore. The developer key becomes an owner of all namespaces.
+    ///
+    /// It is the one beside the cluster file `source_path` if that exists, because idempotency keys belong to their sender.
+    pub fn prepare_restore(
+        path: &Path,
+        origin: &Registry,
+        source_path: &Path,
+        group_size: Option<u8>,
+    ) -> Result<Self, ClusterError> {
         if Self::contains_cluster(path) {
             return Self::open(path);
         }
@@ -69,7 +76,9 @@ impl ClusterDirectory {
         }
         let group_sizes =
             Vec::from_iter(origin.groups.iter().map(|group| group_size.map_or(group.members.len(), usize::from)));
-        Self::create_from_origin(path, &group_sizes, 0, origin.limits.clone(), Some(origin))
+        let key_path = source_path.with_file_name(DEVELOPER_KEY_FILE);
+        let developer_key = if key_path.exists() { load_signing_key(key_path)? } else { SigningKey::generate() };
+        Self::create_from_origin(path, &group_sizes, 0, origin.limits.clone(), Some(origin), &developer_key)
     }
 
     fn create_from_origin(
@@ -78,6 +87,7 @@ impl ClusterDirectory {
         base_port: u16,
         limits: Limits,
         origin: Option<&Registry>,
+        developer_key: &SigningKey,
     ) -> Result<Self, ClusterError> {
         let path = convert_to_absolute(path)?;
         validate_group_sizes(group_sizes)?;
@@ -94,7 +104,6 @@ impl ClusterDirectory {
             format!("127.0.0.1:{}", ports[index])
         };
         let (mut registry, keys) = deal_cluster(group_sizes, get_address, rand::random());
-        let developer_key = SigningKey::generate();
         registry.namespaces =
             DEVELOPER_NAMESPACES.map(|name| (name.into(), vec![developer_key.get_public_key()])).into();
         let operator_key = SigningKey::generate();
@@ -118,7 +127,7 @@ impl ClusterDirectory {
             let result = DirBuilder::new().recursive(true).mode(mode).create(&path);
             result.map_err(|error| FileError::new(&path, format_args!("cannot create the directory: {error}")))?;
         }
-        save_signing_key(directory.get_developer_key_path(), &developer_key)?;
+        save_signing_key(directory.get_developer_key_path(), developer_key)?;
         save_signing_key(directory.path.join(OPERATOR_KEY_FILE), &operator_key)?;
         if origin.is_some() {
             crate::host_directory::create_permit(&directory.path)?;

@@ -160,7 +160,7 @@ pub async fn run_restore(arguments: RestoreArguments, printer: Printer) -> Resul
     let origin = restore.backup.build_origin();
     let local_cluster = arguments
         .local
-        .map(|path| ClusterDirectory::prepare_restore(&path, &origin, arguments.replicas))
+        .map(|path| ClusterDirectory::prepare_restore(&path, &origin, &arguments.source, arguments.replicas))
         .transpose()?;
     let cluster_path = local_cluster.as_ref().map(ClusterDirectory::get_cluster_path).or(arguments.cluster);
     let cluster_path = cluster_path.context("--cluster or --local is required")?;

@@ -109,8 +109,6 @@ fn backup_under_load_restores_money_and_unfinished_work_under_a_new_identity() {
         exit_code.inspect(|code| assert_eq!(*code, 0)).is_some()
     });
     new.start_dev(&[]);
-    // Idempotency keys belong to the account.
-    std::fs::copy(old.get_path(".ssc/developer.key"), new.get_path(".ssc/developer.key")).unwrap();
     let counters = [0, 1, 2].map(|group| new.open_service("counter", group));
     let [caller, callee] = [0, 1].map(|group| new.open_service("service", group));
     new.run_line(&format!("service resume {}", callee.name)).parse_json(0);
