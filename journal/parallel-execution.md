@@ -91,5 +91,41 @@ The later build also has faster guests and a faster memtable. Some runs on four 
 | Its µs per operation | 9.7, 9.3, 8.5 | 7.4, 6.2, 7.5 |
 
 Four cores still give 1.56 times the goodput of one. The premise was wrong for a group of 4: no thread is the limit, and a replica uses about two cores.
-Every run has about 20 blocks per second of 3,000 operations, which is about what `max_block_fuel` covers. An untested explanation is that a
-larger block leaves 64 services with a backlog, which shrinks the admission window to one block, so that verification and execution alternate.
+Every run has about 20 blocks per second of 3,000 operations, which is about what `max_block_fuel` covers.
+
+## Keeping the executing thread busy
+
+A trace showed what idles it. The leader waited for a certificate, and then put the windows of all members into one block, of up to 96 ms of
+estimated cost, while the fuel covers about 45 ms. Nothing was left to verify during its execution, and its backlog shrank the windows.
+
+The table has one group of 4 with four cores per replica, offered 150,000 operations/s, with thin LTO. Each run counts the requests that
+entered batches in 3.5 s. That overstates the goodput where the backlog rule is off and blocks are unlimited, because their queues can grow.
+Other tenants disturbed the host, most during the first run.
+
+| Variant | Thousands of requests/s | Time with a block executing | Blocks with a backlog |
+|---|---|---|---|
+| None | 38.0, 70.9, 69.3 | 46 to 67% | 31 to 65% |
+| Windows of six batches (W) | 67.3, 64.5, 61.9 | 51 to 69% | 36 to 52% |
+| A backlog does not shrink the window (B) | 57.0, 61.6, 74.6 | 62 to 66% | 68 to 100% |
+| B, and a proposal once 10 ms of batches wait (P) | 84.8, 78.8, 58.6 | 62 to 70% | 78 to 80% |
+| B, P, W, and 100 ms more target delay | 66.9, 81.6, 90.8 | 93 to 98% | 100% |
+| **P, and blocks of at most 30 ms (L)** | 90.7, 88.5, 88.9 | 74 to 88% | 0% |
+| B, P, W and L | 93.4, 94.2, 94.1 | 75 to 90% | 0% |
+
+The guess that the backlog rule alone was the cause was wrong: without it, blocks only grew. P and L are kept for leaders with several
+threads, and the limit follows the measured fuel per cost instead of being fixed. L was not measured without P. W would add 5%, but it changes
+the overload control of every group, and its cost there was not measured.
+
+The final code, with four cores per replica, without LTO and on tmpfs, in alternating runs of 4 s at a time when the host was faster:
+
+| Offered per second | Figure | Before | After |
+|---|---|---|---|
+| 112,500, which both complete | p99 of the worst of the last three seconds, in ms | 67, 289, 152 | 58, 62, 96 |
+| 180,000 | Goodput in those seconds, in thousands | 75.6, 57.2 | 132.3, 112.8, 114.7 |
+
+The earlier build also wrote the trace. At 180,000, its two runs had a send lag of 15 and 35 ms, and the time limit of the series ended the third.
+
+With two cores per replica, a block already executed for 83 to 95% of the time, and P and L changed little: 72.7, 67.5, 69.7 → 78.3, 72.6, 67.5.
+
+On one core, a saturated replica uses 84 to 87% of it, and 0 to 7% of the blocks have a backlog. The backlog rule is not the cause of the
+unused part: B gave the same utilization, and 46.3, 45.5, 53.0 → 45.1, 46.3, 42.7.

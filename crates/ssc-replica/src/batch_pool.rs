@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime};
 
 use crate::admission::MAX_UNCERTIFIED_REQUEST_BYTES;
-use crate::batch::{Batch, BatchReference, MAX_BATCH_BYTES, MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_COST_US};
+use crate::batch::{Batch, BatchReference, MAX_BATCH_BYTES, MAX_BLOCK_BATCH_COUNT};
 
 /// How many own batches with slices may be uncertified.
 const MAX_OWN_SLICE_BATCH_COUNT: usize = 6;
@@ -178,7 +178,12 @@ impl BatchPool {
 
     /// Selects the batches of the next block among those not in `proposed`, one per lane in turn, so that no lane
     /// delays another. Each sender has two lanes, which stay in order: its batches with slices, and those without.
-    pub fn select_batches(&mut self, proposed: &[Digest], max_block_bytes: u64) -> Vec<BatchReference> {
+    pub fn select_batches(
+        &mut self,
+        proposed: &[Digest],
+        max_block_bytes: u64,
+        max_cost_us: u64,
+    ) -> Vec<BatchReference> {
         self.first_sender = (self.first_sender + 1) % self.queues.len();
         let (tail, head) = self.queues.split_at(self.first_sender);
         let mut candidates: Vec<(usize, (usize, bool), &Batch)> = Vec::new();
@@ -195,7 +200,7 @@ impl BatchPool {
         let (mut references, mut size, mut cost_us, mut closed_lanes) = (Vec::new(), 0, 0, Vec::new());
         for (_, lane, batch) in candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT) {
             let (new_size, new_cost_us) = (size + batch.encoded.len() as u64, cost_us + batch.cost_us);
-            let fits = references.is_empty() || (new_size <= max_block_bytes && new_cost_us <= MAX_BLOCK_COST_US);
+            let fits = references.is_empty() || (new_size <= max_block_bytes && new_cost_us <= max_cost_us);
             if fits && !closed_lanes.contains(&lane) {
                 (size, cost_us) = (new_size, new_cost_us);
                 references.push(batch.get_reference());
@@ -226,7 +231,7 @@ mod tests {
         let late = build_batch(100);
         pool.insert(Duration::ZERO, 3, late.clone());
         assert_eq!(pool.iter_sender(1).count(), QUOTA_BATCH_COUNT);
-        let selected = pool.select_batches(&[], 2 * late.encoded.len() as u64);
+        let selected = pool.select_batches(&[], 2 * late.encoded.len() as u64, u64::MAX);
         assert_eq!(selected, [build_batch(0).get_reference(), late.get_reference()]);
     }
 

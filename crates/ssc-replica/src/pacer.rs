@@ -9,10 +9,15 @@
 //!
 //! Replicas that share cores would fill them with blocks, and then wait for a core at every message. Their leader
 //! therefore adds a *pause* between the certificate and the batches, of up to the time that a certificate takes.
+//!
+//! A replica with several cores verifies one block while it executes another. A block that exceeds `max_block_fuel` would
+//! shrink the admission windows until one block holds them all, so such a leader limits its blocks to what the fuel covers.
 
 use std::time::Duration;
 
 use ssc_types::{GROUP_SIZES, Height, MemberIndex, MonotonicTime, MovingAverage};
+
+use crate::batch::MAX_BLOCK_COST_US;
 
 /// How long a batch or a proposal waits for the previous block without a pause. Across distant sites, several blocks are
 /// therefore in progress at once.
@@ -29,6 +34,10 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
 /// The fuel that guests use in about a microsecond.
 const FUEL_PER_US: u64 = 2000;
+/// The part of `max_block_fuel` that a limited block is expected to use. The rest covers the variation among blocks.
+const TARGET_FUEL_FRACTION: f64 = 2.0 / 3.0;
+/// The lowest limit. Expensive guests and queued work use up the fuel whatever a block contains.
+const MIN_BLOCK_COST_LIMIT_US: u64 = MAX_BLOCK_COST_US / 4;
 
 #[derive(Default)]
 struct NewestBlock {
@@ -55,6 +64,8 @@ pub(crate) struct Pacer {
     block_cost: MovingAverage,
     /// The same for its guests.
     guest_cost: MovingAverage,
+    /// The same for its transactions alone, which `max_block_fuel` limits.
+    transaction_cost: MovingAverage,
     cpu_contention: f64,
     pause: Duration,
 }
@@ -124,6 +135,23 @@ impl Pacer {
     pub fn observe_execution(&mut self, fuel: u64, has_backlog: bool) {
         let cost = if has_backlog { 2 * UNPAUSED_BLOCK_COST } else { Duration::ZERO };
         self.guest_cost.add_sample(cost.max(Duration::from_micros(fuel / FUEL_PER_US)));
+    }
+
+    /// Records the fuel of the transactions of an applied block.
+    pub fn observe_transaction_fuel(&mut self, fuel: u64) {
+        self.transaction_cost.add_sample(Duration::from_micros(fuel / FUEL_PER_US));
+    }
+
+    /// Returns the cost of the batches whose transactions are expected to fit `max_block_fuel`. If the network or the
+    /// disks limit the block rate, smaller blocks would lose throughput, and this is the cost of the largest valid block.
+    pub fn compute_block_cost_limit_us(&self, max_block_fuel: u64) -> u64 {
+        let transaction_cost = self.transaction_cost.get_mean();
+        if transaction_cost.is_zero() || self.get_prepare_latency() >= MAX_WAIT {
+            return MAX_BLOCK_COST_US;
+        }
+        let target_us = TARGET_FUEL_FRACTION * (max_block_fuel / FUEL_PER_US) as f64;
+        let cost_us = target_us * self.block_cost.get_mean().div_duration_f64(transaction_cost);
+        (cost_us as u64).clamp(MIN_BLOCK_COST_LIMIT_US, MAX_BLOCK_COST_US)
     }
 
     /// Records that `member` has sent its batch, if it has one, for the block after `height`.
@@ -281,6 +309,21 @@ mod tests {
                 pacer.update_pause();
             }
             assert_eq!(pacer.get_pause().as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn block_cost_limit_follows_the_fuel_unless_the_network_limits_the_block_rate() {
+        for (fuel, prepare_latency_ms, expected_ms) in
+            [(0, 1, 100), (1_000_000, 1, 100), (50_000_000, 1, 40), (100_000_000, 1, 25), (50_000_000, 60, 100)]
+        {
+            let prepare_latency = MovingAverage::new(Duration::from_millis(prepare_latency_ms));
+            let mut pacer = Pacer { prepare_latency, ..Pacer::default() };
+            for _ in 0..200 {
+                pacer.observe_block_cost(30_000);
+                pacer.observe_transaction_fuel(fuel);
+            }
+            assert_eq!((pacer.compute_block_cost_limit_us(100_000_000) + 500) / 1000, expected_ms, "{fuel} fuel");
         }
     }
 }

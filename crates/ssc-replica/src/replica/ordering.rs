@@ -25,6 +25,8 @@ const MAX_WINDOW_BLOCK_COUNT: Height = 64;
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// If all senders have a batch of this cost, the leader proposes without waiting for the previous certificate.
 const LARGE_BATCH_COST_US: u64 = 5000;
+/// A leader with several cores also does so once their batches together have this cost.
+const MIN_OVERLAPPING_BLOCK_COST_US: u64 = 10_000;
 
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
@@ -208,7 +210,20 @@ impl Replica {
         if senders.clone().all(|sender| self.pool.iter_sender(sender).any(|pooled| is_large(&pooled.batch))) {
             return MonotonicTime::ZERO;
         }
+        let batches = senders.clone().flat_map(|sender| self.pool.iter_sender(sender)).map(|pooled| &pooled.batch);
+        let costs_us = batches.filter(|batch| !proposed.contains(&batch.digest)).map(|batch| batch.cost_us);
+        if self.thread_count > 1 && costs_us.sum::<u64>() >= MIN_OVERLAPPING_BLOCK_COST_US {
+            return MonotonicTime::ZERO;
+        }
         self.pacer.get_next_proposal_time(senders, self.config.get_group().get_fault_tolerance())
+    }
+
+    /// Returns the cost at which a proposal is full. On one core, blocks cannot overlap, so large ones are the cheapest.
+    fn compute_full_block_cost_us(&self) -> u64 {
+        let status = self.state.get_executor_status().filter(|_| self.thread_count > 1);
+        status.map_or(MAX_BLOCK_COST_US, |status| {
+            self.pacer.compute_block_cost_limit_us(status.history.get_registry().limits.max_block_fuel)
+        })
     }
 
     fn detect_clock_step(&mut self, now: Now) -> bool {
@@ -243,8 +258,8 @@ impl Replica {
                 return;
             }
             let max_bytes = self.write_throttle.find_max_block_bytes().unwrap_or(u64::MAX);
-            list.batches =
-                self.pool.select_batches(&proposed, max_bytes.min(self.write_throttle.compute_full_block_bytes()));
+            let max_bytes = max_bytes.min(self.write_throttle.compute_full_block_bytes());
+            list.batches = self.pool.select_batches(&proposed, max_bytes, self.compute_full_block_cost_us());
         }
         self.consensus.propose(now, list.encode());
     }

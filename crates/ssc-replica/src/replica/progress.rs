@@ -159,6 +159,7 @@ impl Replica {
     fn release_results(&mut self, now: Now, mut block: ExecutedBlock, certificate: Option<Certificate>) {
         let fuel = block.statistics.fuel_used + block.statistics.query_fuel_used;
         self.pacer.observe_execution(fuel, block.statistics.backlogged_service_count > 0);
+        self.pacer.observe_transaction_fuel(block.statistics.fuel_used);
         // A replay or a catch-up would show as a burst of load.
         if self.availability.is_serving {
             self.counters.inducted_message_count += block.statistics.inducted_message_count;
