@@ -124,6 +124,8 @@ The final code, with four cores per replica, without LTO and on tmpfs, in altern
 | 180,000 | Goodput in those seconds, in thousands | 75.6, 57.2 | 132.3, 112.8, 114.7 |
 
 The earlier build also wrote the trace. At 180,000, its two runs had a send lag of 15 and 35 ms, and the time limit of the series ended the third.
+A minute later, one core per replica completed 40.2, 43.5 and 42.6 thousand of 82,500 per second. The ratio of the medians is 2.7, but those
+runs did not alternate with the others, and one core has also reached 53.
 
 With two cores per replica, a block already executed for 83 to 95% of the time, and P and L changed little: 72.7, 67.5, 69.7 → 78.3, 72.6, 67.5.
 
