@@ -43,3 +43,14 @@ of `rebalance`, the key generation of growth, the table index and the SDK's macr
 | The simulator | The fixed seeds draw other scenarios. Moved services were exempt from the isolation check; now only updates of those whose original group or a permitted destination is down are. Runs that move slots made no exports; now they restart a cancelled import. The stream delay is not checked if both services end in one group. Clock steps come only after all moves |
 | The write throttle | It expects 280 ms instead of 320 ms, after a cap of its safety margin |
 | Timers across moves, which is newer than that commit | This review replaced its move back to a group that is a day behind by a move to one that is further ahead |
+
+## Second reading
+
+Another model compared these edits with the tests of `8abe893`.
+
+| Edit | Verdict |
+|---|---|
+| The network of the sync tests | As strict. Without a disk rate, each job still ends in its own tick |
+| The test of a slow sync under a lease was replaced | Looser without cause, so it is restored. It passes unchanged, and fetches 102% and 104% of the state against its bound of 200% |
+| A fetch bound of 250% on the slowest link | Justified. That case is new, and flushes take 19 of its 25 kB/s. It fetches 221%, so the bound is now 230%; at 40 kB/s it fetches 127%, with a bound of 135% |
+| An adversary of the simulator may stop with `AbandonedHistory` | Justified. The exit needs 2f + 1 forked members, and remains a violation for an honest replica |
