@@ -121,6 +121,23 @@ fn every_alert_has_a_runbook_and_a_test() {
 }
 
 #[test]
+fn replayed_transactions_do_not_count_as_load() {
+    let cluster = Cluster::start(1, 1);
+    let text = r#"(module (memory (export "memory") 1) (func (export "ssc_update_run") unreachable))"#;
+    fs::write(cluster.get_path("module.wasm"), wat::parse_str(text).unwrap()).unwrap();
+    let service = cluster.deploy("a", 0, "module.wasm");
+    let run_update = || service.run("call", "run", json!([])).assert_error(5, "unreachable");
+    (0..20).for_each(|_| run_update());
+    kill_process(cluster.replica_pids[0], Signal::KILL).unwrap();
+    let node = MonitoredNode::start(&cluster, ".ssc/cluster.toml", "0.0");
+    node.wait_for_phase("serving");
+    run_update();
+    // Up to 3 blocks from before the kill may be certified again.
+    let transaction_count = node.find_value("ssc_transactions_total", "").unwrap();
+    assert!((1.0..=4.0).contains(&transaction_count), "transaction_count = {transaction_count}");
+}
+
+#[test]
 fn lost_quorum_shows_in_metrics_status_and_streams() {
     let cluster = Cluster::start_with_limits(&[1, 4], Limits { acknowledgement_timeout_ms: 1500, ..Limits::default() });
     kill_process(cluster.replica_pids[0], Signal::KILL).unwrap();

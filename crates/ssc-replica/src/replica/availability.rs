@@ -1,7 +1,7 @@
 //! The phase of a replica, which decides whether it accepts requests and carries streams.
 
 use ssc_consensus::Phase;
-use ssc_types::{MonotonicTime, Now, ReplicaPhase};
+use ssc_types::{Height, MonotonicTime, Now, ReplicaPhase};
 
 use super::Replica;
 
@@ -11,6 +11,8 @@ const MAX_SERVING_LAG_MS: u64 = 1000;
 /// Whether the replica takes work, and the times from which that follows.
 pub(super) struct Availability {
     pub is_serving: bool,
+    /// The highest certified height that the replica knew when `is_serving` last changed.
+    change_height: Height,
     /// Set during a drain: when the admitted requests are given back to their clients.
     pub drain_deadline: Option<MonotonicTime>,
     /// When a block was last applied, or there was last no work.
@@ -19,7 +21,12 @@ pub(super) struct Availability {
 
 impl Availability {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { is_serving: false, drain_deadline: None, last_progress_time: now }
+        Self { is_serving: false, change_height: 0, drain_deadline: None, last_progress_time: now }
+    }
+
+    /// Returns whether the block at `height` is part of a replay or a catch-up, which ends only after serving starts.
+    pub fn is_replayed(&self, height: Height) -> bool {
+        !self.is_serving || height <= self.change_height
     }
 
     pub fn is_draining(&self) -> bool {
@@ -33,7 +40,7 @@ impl Replica {
     }
 
     /// Returns whether execution trails the certificates by more than `block_count` blocks and `duration_ms` of block time.
-    pub(super) fn exceeds_lag(&self, block_count: ssc_types::Height, duration_ms: u64) -> bool {
+    pub(super) fn exceeds_lag(&self, block_count: Height, duration_ms: u64) -> bool {
         let Some(applied) = self.get_applied_header() else { return true };
         // In an idle group the time of the applied block is old, so a lag of a few blocks says nothing.
         self.consensus.get_highest_certificate().is_some_and(|certificate| {
@@ -68,6 +75,8 @@ impl Replica {
         let phase = self.get_phase(now);
         if self.availability.is_serving != (phase == ReplicaPhase::Serving) {
             self.availability.is_serving = !self.availability.is_serving;
+            self.availability.change_height =
+                self.consensus.get_highest_certificate().map_or(0, |certificate| certificate.header.height);
             tracing::info!(?phase, height = self.log.get_certified_height(), "availability changed");
             self.exchange.set_active(now, self.availability.is_serving);
             if !self.availability.is_serving {

@@ -161,7 +161,7 @@ impl Replica {
         self.pacer.observe_execution(fuel, block.statistics.backlogged_service_count > 0);
         self.pacer.observe_transaction_fuel(block.statistics.fuel_used);
         // A replay or a catch-up would show as a burst of load.
-        if self.availability.is_serving {
+        if !self.availability.is_replayed(block.header.height) {
             self.counters.inducted_message_count += block.statistics.inducted_message_count;
             self.counters.refused_call_count += block.statistics.refused_call_count;
             self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
