@@ -74,7 +74,7 @@ export class Cluster {
     await context.runCommand([...command, "--deal", root]);
     const clusterPath = join(root, "hosts/new/cluster.toml");
     const startReplica = async () => {
-      await context.runCommand(["node", "grow", "--cluster", clusterPath]);
+      await context.runCommand(["node", "grow", "--cluster", clusterPath, "--data-dir", join(root, "hosts/new/data")]);
       new Replica(context, { group, member: 0, clusterPath, port, metricsPort: port + 1 }).startServer();
     };
     this.hasGrown = true;

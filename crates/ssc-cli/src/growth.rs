@@ -117,7 +117,7 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
     client.merge_history(&ssc_client::load_history(&cluster_path)?.1);
     let (key, registry) = (key.context("moves need --operator-key")?, client.fetch_registry().await);
     if inventory.is_none() {
-        StagedKeys::new(&cluster_path).install_replicas(&client, None).await?;
+        StagedKeys::new(&cluster_path).install_replicas(&client, &cluster_path.with_file_name("data")).await?;
     }
 
     let first_group = find_newest_growth(&client.get_history());

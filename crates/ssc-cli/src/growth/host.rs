@@ -15,9 +15,9 @@ pub struct NodeGrowArguments {
     /// The cluster file in the directory of this host
     #[arg(long, env = "SSC_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
-    /// The parent of the data directories [default: data beside the cluster file]
+    /// The parent of the data directories that `ssc node run` uses. New replicas can be initialized only once
     #[arg(long, value_name = "DIRECTORY")]
-    data_dir: Option<PathBuf>,
+    data_dir: PathBuf,
     /// Generate the keys with the other hosts of this inventory [default: use dealt keys]
     #[arg(long, value_name = "FILE", requires = "coordinator")]
     inventory: Option<PathBuf>,
@@ -37,7 +37,7 @@ pub async fn run_node_grow(arguments: NodeGrowArguments, printer: Printer) -> Re
         }
     }
     print_diagnostic("waiting until the registry has the groups of the staged keys");
-    let results = staged_keys.install_replicas(&client, arguments.data_dir.as_deref()).await?;
+    let results = staged_keys.install_replicas(&client, &arguments.data_dir).await?;
     if results.is_empty() {
         printer.print_text("this host has no new replica to initialize");
     }

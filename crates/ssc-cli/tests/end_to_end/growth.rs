@@ -144,7 +144,9 @@ async fn old_and_new_hosts_generate_the_keys_of_a_group_that_the_operators_add()
 
     let start_participant = |host: usize| {
         let path = format!(".ssc/hosts/h{host}/cluster.toml");
-        let arguments = ["node", "grow", "--cluster", &path, "--inventory", "grown.toml", "--coordinator", address];
+        let data_option = format!("--data-dir=.ssc/hosts/h{host}/data");
+        let arguments =
+            ["node", "grow", "--cluster", &path, &data_option, "--inventory", "grown.toml", "--coordinator", address];
         start_command(&hosts, &format!("grow{host}.log"), &arguments)
     };
     let mut participants = Vec::from_iter((1..5).map(start_participant));
@@ -187,7 +189,9 @@ fn dealt_groups_are_added() {
     let mut command = crate::harness::build_command("cp", &cluster.get_path(""));
     assert!(command.args(["-pR", "added/hosts", ".ssc"]).status().unwrap().success());
     let coordinator = start_command(&hosts, "coordinator.log", &["cluster", "grow", "grown.toml", "--dealt=added"]);
-    (1..5).for_each(|host| drop(hosts.run_on_host(host, &["node", "grow"]).parse_json(0)));
+    (1..5).for_each(|host| {
+        drop(hosts.run_on_host(host, &["node", "grow", &format!("--data-dir=.ssc/hosts/h{host}/data")]).parse_json(0))
+    });
     processes.push(hosts.start_host(4));
     assert_eq!(coordinator.wait_for_exit().parse_json(0)["group_count"], 3);
     assert_eq!(cluster.run_line(&format!("service create dev/a {COUNTER_MODULE} --group 2")).parse_json(0)["group"], 2);

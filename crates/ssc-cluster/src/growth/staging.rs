@@ -80,11 +80,11 @@ impl StagedKeys {
     }
 
     /// Waits until the registry has gained groups, initializes the replicas whose keys it lists, and deletes all staged
-    /// keys. `data_path` holds the data directories, and defaults to `data` beside the cluster file.
+    /// keys. `data_path` holds the data directories.
     pub async fn install_replicas(
         &self,
         client: &Client,
-        data_path: Option<&Path>,
+        data_path: &Path,
     ) -> Result<BTreeMap<ReplicaId, Initialization>, ClusterError> {
         let (path, mut results) = (self.host_path.join(DIRECTORY), BTreeMap::new());
         if !path.exists() {
@@ -97,8 +97,7 @@ impl StagedKeys {
         while client.fetch_registry().await.groups.len() <= old_count {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        let (history, data_path) =
-            (client.get_history(), data_path.map_or_else(|| self.host_path.join("data"), Path::to_owned));
+        let history = client.get_history();
         for (_, plan_path) in plans {
             let key_directory = plan_path.join("keys");
             for id in list_key_files(&key_directory).map_err(|error| FileError::new(&key_directory, error))? {
@@ -109,7 +108,7 @@ impl StagedKeys {
                 let key_path = build_key_path(&self.host_path, id);
                 let Some(registry) = genesis.filter(|_| !key_path.exists()) else { continue };
                 let config = ReplicaConfig { registry, id, keys, settings: Default::default() };
-                [&data_path, &self.host_path.join("keys")].iter().try_for_each(|path| create_directory(path, 0o700))?;
+                [data_path, &self.host_path.join("keys")].iter().try_for_each(|path| create_directory(path, 0o700))?;
                 // A copy of the staged key may have voted on another machine.
                 let result = match fetch_heights(client, &[id]).await.get(&id.group) > Some(&0) {
                     true => Initialization::Recovers,
