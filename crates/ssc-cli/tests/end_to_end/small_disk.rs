@@ -67,6 +67,11 @@ fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
     wait_until("writes resume", || small.run("call", "append", json!(["first"])).exit_code == Some(0));
 
     drop(replicas);
+    // A start deletes unlisted files. With these links that frees no space, so the disk stays full.
+    for member in 0..4 {
+        let arguments = format!("-al .ssc/data/0.{member} .ssc/data/links{member}");
+        assert_eq!(fixture.spawn_process("cp", &arguments).wait_for_exit().exit_code, Some(0));
+    }
     fixture.spawn_process("dd", "if=/dev/zero of=.ssc/data/other bs=64k status=none").wait_for_exit();
     let _replicas = fixture.start_replicas();
     fixture.wait_for_phase("disk_full");
