@@ -31,7 +31,11 @@ async function openApp(context: TestContext, eventProxy?: string): Promise<Page>
     assert.deepEqual(errors, []);
   });
   page.setDefaultTimeout(120_000);
-  if (eventProxy) await page.route("**/v1/subscriptions", (route) => route.continue({ url: eventProxy }));
+  if (eventProxy) {
+    await page.route("**/v1/subscriptions*", (route) =>
+      route.continue({ url: route.request().url().replace(cluster.ready.gateway, eventProxy) }),
+    );
+  }
   await page.goto(cluster.ready.app);
   await waitForText(page, "#balance", "1,000");
   return page;

@@ -127,7 +127,7 @@ export function startEventProxy(context: TestContext, gateway: string, handleFra
     const exchange = new Exchange(undefined);
     response.on("close", () => exchange.close());
     const relayFrames = async () => {
-      await exchange.postRequest(gateway, "/v1/subscriptions", await buffer(request));
+      await exchange.postRequest(gateway, request.url!, await buffer(request));
       response.writeHead(200, { "Access-Control-Allow-Origin": "*", "Content-Type": "application/octet-stream" });
       for (let index = 0, frame; (frame = await exchange.readFrame()); index++) {
         const frames = await handleFrame(Buffer.from(frame), index);
