@@ -54,7 +54,12 @@ at the top of a value, but serde passes nested values as `?Sized`.
 
 This relies on serde's messages, which a test pins. The message of `#[serde(expecting)]` names no enum, so it is attributed to an
 item only if a probe of the parent item does not cause it too. The check misses variants with different validations that
-overlap, and variants with the same serde name. It refuses two differently validated integers of one width, although they may be disjoint.
+overlap. It refuses two differently validated integers of one width, although they may be disjoint.
+
+Two variants with one serde name differ in the index that the serializer gets, so the fingerprint includes it. The fast path gives up
+if the name occurs twice in serde's list of variants. An internally tagged enum passes neither, so its tag is replaced by an unknown one,
+whose error lists the names. That misses an enum with `#[serde(other)]`, and the fast path misses `rename(serialize)`, which the list lacks.
+A probe for each write ran out of fuel within 5,000 writes, so the result is cached by type.
 
 ## Unknown fields in large values
 
@@ -71,6 +76,10 @@ encoding of the result shows that, so this case needs `Serialize`.
 
 A bound `Deserialize` on `call` would break callers that pass references, so `#[service]` inserts the check at each call site, as for
 events. A timer's argument is also decoded with the parameter types of its method, which needs no trait and no call site.
+
+Other call sites are unchecked, so the receiver of an argument or a reply probes for variants with the same encoding too. Without
+`Serialize`, which only a parameter may offer, it sees no enum within a tagged, untagged or flattened type. It cannot see that `Small(5u8)`
+was sent as `Large(5u64)`. Reads of storage do not probe, so stored values stay readable. Beryl's modules grew by 5 to 6%.
 
 Method resolution ignores lifetimes. So `&str` selected the check for `DeserializeOwned` types and then failed to compile, in replies
 and events too. The bound is now `Deserialize<'static>`.

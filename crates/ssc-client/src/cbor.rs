@@ -20,9 +20,10 @@ pub fn encode_cbor<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, CborError>
         .map_err(|error| CborError { action: "encode", cause: error.into_message() })
 }
 
-/// Decodes one CBOR value that spans all of `bytes`.
+/// Decodes one CBOR value that spans all of `bytes`. An untagged enum with two variants of one type is an error.
 pub fn decode_cbor<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CborError> {
-    ssc_value::cbor::decode(bytes).map_err(|error| CborError { action: "decode", cause: error.into_message() })
+    ssc_value::cbor::decode_unambiguously(bytes)
+        .map_err(|error| CborError { action: "decode", cause: error.into_message() })
 }
 
 /// Returns the call of `method` on `service`. `arguments` is a tuple of the parameters, or a struct with their names.

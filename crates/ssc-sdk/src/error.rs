@@ -180,7 +180,9 @@ impl From<Refusal> for CallError {
 /// Decodes the result of a call as `take_result` returns it.
 pub(crate) fn decode_call_result<T: DeserializeOwned>(result: &[u8]) -> Result<T, CallError> {
     match result {
-        [0, value @ ..] => cbor::decode(value).map_err(|error| CallError::InvalidReply(error.into_message())),
+        [0, value @ ..] => {
+            cbor::decode_unambiguously(value).map_err(|error| CallError::InvalidReply(error.into_message()))
+        }
         _ => Err(CallError::decode(result)),
     }
 }

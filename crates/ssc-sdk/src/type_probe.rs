@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 
 use serde::Serialize;
 
-use crate::cbor::{self, Error, Fingerprint, RoundTrip};
+use crate::cbor::{self, Encodable, Error, Fingerprint, RoundTrip};
 
 /// The checks of a type that implements both `Serialize` and `Deserialize`.
 pub struct TypeProbe<T>(PhantomData<T>);
@@ -20,9 +20,9 @@ impl<T> TypeProbe<T> {
 }
 
 impl<T: RoundTrip> TypeProbe<T> {
-    /// Returns the encoding of a decoded parameter.
-    pub fn reencode_parameter(value: &T) -> Option<Vec<u8>> {
-        cbor::try_encode(value).ok()
+    /// Returns a decoded parameter, so that it can be encoded again.
+    pub fn reencode_parameter(value: &T) -> Option<&dyn Encodable> {
+        Some(value)
     }
 
     /// Decodes an encoded parameter.
@@ -45,7 +45,7 @@ impl<T: RoundTrip> TypeProbe<T> {
 /// The fallback of [`TypeProbe`].
 pub trait OneDirection<T> {
     /// Returns `None`.
-    fn reencode_parameter(_: &T) -> Option<Vec<u8>> {
+    fn reencode_parameter(_: &T) -> Option<&dyn Encodable> {
         None
     }
 

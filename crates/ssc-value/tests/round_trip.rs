@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use ssc_value::Bytes;
 use ssc_value::cbor::{
-    MAX_DEPTH, Reader, check_decoding, decode, encode, encode_checked, encode_query_reply, try_encode,
+    Error, MAX_DEPTH, Reader, check_decoding, decode, decode_unambiguously, encode, encode_checked, encode_query_reply,
+    try_encode,
 };
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +43,8 @@ struct Chain(Option<Box<Chain>>);
 #[track_caller]
 fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
     assert_eq!(encode_query_reply(&value), try_encode(&value));
+    assert_eq!(decode_unambiguously::<T>(&encode(&value)).as_ref(), Ok(&value));
+    assert_eq!(read_parameter::<T>(&encode(&value)).as_ref(), Ok(&value));
     assert_eq!(decode(&encode_checked(&value, MAX_DEPTH).unwrap().into_bytes()), Ok(value));
 }
 
@@ -50,6 +53,52 @@ fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
     let message = encode_checked(&value, MAX_DEPTH).map(drop).unwrap_err().into_message();
     assert!(message.contains(expected), "{message}");
     assert_eq!(encode_query_reply(&value).unwrap_err().into_message(), message);
+}
+
+fn read_parameter<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
+    Reader::new(encoded).read_value_strictly(|value| Some(value), || false)
+}
+
+#[track_caller]
+fn assert_receiver_refusal<T: Serialize + DeserializeOwned>(value: T, requires_serialize: bool) {
+    let is_refused = |result: Result<T, Error>| result.is_err_and(|error| error.to_string().contains("two variants"));
+    assert!(is_refused(read_parameter(&encode(&value))));
+    assert!(requires_serialize || is_refused(decode_unambiguously(&encode(&value))));
+}
+
+#[test]
+#[expect(unreachable_patterns, reason = "the derived decoders match a name twice")]
+fn variant_with_the_serde_name_of_an_earlier_one_is_refused() {
+    macro_rules! assert_second_variants_refused {
+        ($($representation:meta),*) => {{
+            #[derive(Serialize, Deserialize)]
+            #[serde($($representation),*)]
+            enum Short {
+                First,
+                #[serde(rename = "First")]
+                Second,
+            }
+            #[derive(Debug, PartialEq, Serialize, Deserialize)]
+            #[serde($($representation),*)]
+            enum Long {
+                #[serde(alias = "Debit", alias = "a", alias = "b", alias = "c", alias = "d")]
+                Credit { amount: u8 },
+                Debit { amount: u8 },
+                Add(BTreeMap<String, u8>),
+                #[serde(rename = "Add")]
+                Remove(BTreeMap<String, u8>),
+            }
+            assert_refusal(Short::Second, "same serde name");
+            assert_refusal(vec![Short::First, Short::Second], "same serde name");
+            assert_refusal(Tagged::Only { content: Short::Second }, "same serde name");
+            assert_refusal(Some(Long::Debit { amount: 1 }), "same serde name");
+            assert_refusal([Long::Remove(BTreeMap::new())], "same serde name");
+            [Long::Credit { amount: 1 }, Long::Add(BTreeMap::new())]
+        }};
+    }
+    assert_round_trip(assert_second_variants_refused!());
+    assert_round_trip(assert_second_variants_refused!(tag = "kind", content = "content"));
+    assert_second_variants_refused!(tag = "kind");
 }
 
 #[test]
@@ -129,6 +178,11 @@ fn variants_with_the_same_encoding_are_refused_in_any_position() {
         assert_refusal(Flattened { id: 1, others: [("a".into(), build())].into() }, expected);
         assert_refusal([Untagged::<bool, _>::Second(build())], expected);
         assert!(check_decoding::<Untagged<T, T>>(&encode(&build())).is_err());
+        assert_receiver_refusal(build(), false);
+        assert_receiver_refusal(Newtype(Some(Box::new(build()))), false);
+        assert_receiver_refusal(Ok::<_, ()>(vec![(Untagged::<u8, bool>::First(1), Some(build()))]), false);
+        assert_receiver_refusal(Tagged::Only { content: build() }, true);
+        assert_receiver_refusal(Flattened { id: 1, others: [("a".into(), build())].into() }, true);
     }
     assert_ambiguity(|| "a".to_string());
     assert_ambiguity(|| 5u64);
@@ -199,6 +253,14 @@ fn variants_that_differ_in_their_content_round_trip() {
         Circle { name: String, parts: Vec<Shape>, radius: u8 },
         Square { name: String, parts: Vec<Shape>, side: u8 },
     }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Lookup {
+        Id { id: u8 },
+        Version { name: String, version: u8 },
+        Latest { name: String },
+    }
+    assert_round_trip([Lookup::Id { id: 1 }]);
     let build_square = |parts| Shape::Square { name: "a".into(), parts, side: 1 };
     assert_round_trip([build_square(vec![build_square(Vec::new()), build_square(Vec::new())])]);
     assert_round_trip([Untagged::<Prefixed<'@'>, Prefixed<'+'>>::Second(Prefixed("+1".into()))]);

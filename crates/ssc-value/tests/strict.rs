@@ -45,7 +45,7 @@ fn find_error<T: DeserializeOwned>(input: &[u8], reencode: Reencode<T>) -> Optio
 #[track_caller]
 fn assert_unknown_field<T: Serialize + DeserializeOwned>(input: Value, expected: Option<&str>) {
     let expected = expected.map(|name| format!("unknown field `{name}`"));
-    assert_eq!(find_error::<T>(&encode(&input), |value| Some(encode(value))), expected);
+    assert_eq!(find_error::<T>(&encode(&input), |value| Some(value)), expected);
     assert_eq!(find_error::<T>(&encode(&input), |_| None), expected);
 }
 
@@ -121,7 +121,7 @@ fn field_that_only_a_rejected_variant_reads_is_an_error() {
     #[track_caller]
     fn assert_rejected_field<T: Serialize + DeserializeOwned>(input: Value, name: &str) {
         let expected = format!("no valid variant or flattened option has the field `{name}`");
-        assert_eq!(find_error::<T>(&encode(&input), |value| Some(encode(value))), Some(expected));
+        assert_eq!(find_error::<T>(&encode(&input), |value| Some(value)), Some(expected));
     }
     assert_rejected_field::<Untagged>(json!({"count": 300}), "count");
     assert_rejected_field::<Flattened<Option<Details>>>(json!({"id": 1, "ratio": "x"}), "ratio");
@@ -159,8 +159,5 @@ fn duplicate_keys_and_overflowing_floats_are_errors() {
     let error = find_error::<BTreeMap<u8, u8>>(b"\xa3\x01\x00\x02\x00\x01\x05", |_| None);
     assert_eq!(error.unwrap(), "duplicate key 1");
     let input = encode(&json!({"kind": "Deposit", "details": {"ratio": 1e39}}));
-    assert_eq!(
-        find_error::<Operation>(&input, |value| Some(encode(value))).unwrap(),
-        "a number is out of range for f32"
-    );
+    assert_eq!(find_error::<Operation>(&input, |value| Some(value)).unwrap(), "a number is out of range for f32");
 }

@@ -58,6 +58,11 @@ impl Source {
     }
 }
 
+/// Outside the `#[service]` block, only the callee can check the argument.
+fn call_with_phone() -> ssc_sdk::Call<bool> {
+    ssc_sdk::call(get_service_name(), "is_phone", (Contact::Phone("1".into()),))
+}
+
 #[ssc_sdk::service]
 pub struct ValueService {
     write_count: Cell<u64>,
@@ -120,6 +125,11 @@ impl ValueService {
             _ => return vec![phone],
         }
         Vec::new()
+    }
+
+    #[update]
+    async fn send_unchecked_phone(&self) -> Result<bool, CallError> {
+        call_with_phone().await
     }
 
     /// Sets a timer whose argument has another type than the parameter of its method.

@@ -179,6 +179,17 @@ fn unreadable_value_fails_its_write_with_the_cause() {
 }
 
 #[test]
+fn callee_refuses_an_ambiguous_argument() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("values", 0, VALUE_MODULE);
+    for outcome in
+        [service.run("call", "send_unchecked_phone", json!([])), service.run("query", "is_phone", json!(["1"]))]
+    {
+        assert!(outcome.stdout.contains("two variants of the untagged enum"), "{outcome:?}");
+    }
+}
+
+#[test]
 fn growing_value_stays_readable_at_the_depth_limit() {
     let cluster = Cluster::start(1, 1);
     let service = cluster.deploy("values", 0, VALUE_MODULE);

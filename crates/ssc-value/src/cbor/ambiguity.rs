@@ -3,8 +3,10 @@
 //! Such variants make the same calls of a serializer, so no comparison of values shows that one has become the other.
 //! But an untagged enum tries each variant in turn, and each failure creates an [`Error`]. So an item is replaced by
 //! one that no variant accepts, and two equal errors mean that two variants expect the same.
+//!
+//! The encoder selects the items. For a type without `Serialize` the decoder does, which sees none within serde's buffer.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use super::{Error, Head, NULL, Reader, SOME_HEAD, TEXT};
@@ -18,6 +20,41 @@ const MAX_PROBED_CHILD_COUNT: usize = 32;
 thread_local! {
     /// The messages of the errors that a probe has created so far.
     static MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+    /// The latest types whose tag has passed its probe, so that repeated writes need only one.
+    static CHECKED_TAGS: RefCell<[(&'static str, Option<&'static str>); 4]> = const { RefCell::new([("", None); 4]) };
+    /// The type of the item that is being decoded, unless that is serde's buffer or a JSON value.
+    static ITEM_TYPE: Cell<Option<&'static str>> = const { Cell::new(None) };
+    /// The type and the remaining input length of each untyped item that [`check_untyped_items`] has decoded so far.
+    static UNTYPED_ITEMS: RefCell<Option<Vec<(&'static str, usize)>>> = const { RefCell::new(None) };
+}
+
+#[inline]
+pub fn record_item_type(type_name: Option<&'static str>) {
+    ITEM_TYPE.set(type_name);
+}
+
+#[inline]
+pub fn record_untyped_item(remaining_length: usize) {
+    if let Some(type_name) = ITEM_TYPE.take() {
+        UNTYPED_ITEMS.with_borrow_mut(|items| items.as_mut().map(|items| items.push((type_name, remaining_length))));
+    }
+}
+
+/// Fails if `decode`, which decodes the type `type_name`, reads an ambiguous untagged enum from `encoded`.
+#[cold]
+#[inline(never)]
+pub fn check_untyped_items(encoded: &[u8], type_name: &'static str, decode: fn(&[u8]) -> bool) -> Result<(), Error> {
+    record_item_type(Some(type_name));
+    UNTYPED_ITEMS.set(Some(Vec::new()));
+    let probe = Probe::new(encoded, decode);
+    let mut samples = Samples { is_from_decoder: true, ..Samples::default() };
+    for (type_name, remaining_length) in UNTYPED_ITEMS.take().unwrap_or_default() {
+        // A `Deserialize` implementation may have decoded another input.
+        let Some(start) = encoded.len().checked_sub(remaining_length) else { continue };
+        let Ok(item) = Reader::new(&encoded[start..]).read_item() else { continue };
+        samples.add_item(type_name, &encoded[..start + item.len()], start);
+    }
+    probe.check_samples(&samples)
 }
 
 pub fn record_error(message: &str) {
@@ -34,28 +71,55 @@ pub fn record_error(message: &str) {
 #[derive(Default)]
 pub struct Samples {
     items: Vec<(&'static str, Range<usize>)>,
-    /// The name and the start of the struct whose first field comes next.
-    pub new_struct: Option<(&'static str, usize)>,
-    /// The last such struct that was an internally tagged enum, which needs no probe.
-    tagged_enum: Option<(&'static str, usize)>,
+    /// The name and the start of the struct whose first field comes next. A map has no name.
+    pub new_struct: Option<(Option<&'static str>, usize)>,
+    /// The start of the map whose first key comes next.
+    pub new_map: Option<usize>,
+    /// The start and the tag of each internally tagged enum that has not ended.
+    open_tags: Vec<(usize, Tag)>,
+    /// One tag for each Rust type and struct name.
+    tags: Vec<(&'static str, Tag)>,
+    /// Whether no item is within another untagged enum. Its type may then be a wrapper, such as an `Option`.
+    is_from_decoder: bool,
+}
+
+/// The variant name of an internally tagged enum, whose index the serializer does not get.
+struct Tag {
+    struct_name: Option<&'static str>,
+    range: Range<usize>,
 }
 
 impl Samples {
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.items.is_empty() && self.tags.is_empty()
     }
 
     /// Adds the item from `start` to the end of `output`, unless a similar one is present.
     #[inline(never)]
     pub fn add_item(&mut self, type_name: &'static str, output: &[u8], start: usize) {
-        let new_struct = self.new_struct.take();
+        let (new_struct, new_map) = (self.new_struct.take(), self.new_map.take());
         // Only a tag is a field without a size.
         if type_name == "str" {
-            self.tagged_enum = new_struct;
+            if let Some(map_start) = new_map {
+                self.new_struct = Some((None, map_start));
+            } else if let Some((struct_name, struct_start)) = new_struct {
+                self.open_tags.push((struct_start, Tag { struct_name, range: start..output.len() }));
+            }
             return;
         }
-        if self.tagged_enum.is_some_and(|(name, other_start)| other_start == start && type_name.ends_with(name)) {
-            return;
+        if let Some((_, tag)) = self.open_tags.pop_if(|(struct_start, _)| *struct_start == start) {
+            let is_tagged_enum = tag.struct_name.is_some_and(|name| type_name.ends_with(name));
+            let is_checked = CHECKED_TAGS.with_borrow(|tags| {
+                tags.iter().any(|(name, struct_name)| std::ptr::eq(*name, type_name) && *struct_name == tag.struct_name)
+            });
+            if !is_checked
+                && !self.tags.iter().any(|(name, other)| *name == type_name && other.struct_name == tag.struct_name)
+            {
+                self.tags.push((type_name, tag));
+            }
+            if is_tagged_enum {
+                return;
+            }
         }
         // Primitive types have short names.
         if type_name.len() <= "u128".len() || type_name == "alloc::string::String" {
@@ -82,8 +146,8 @@ fn collect_messages(decode: fn(&[u8]) -> bool, input: &[u8]) -> (bool, Vec<Strin
     (decode(input), MESSAGES.take().unwrap_or_default())
 }
 
-fn list_duplicates(messages: &[String]) -> impl Iterator<Item = &String> {
-    messages.iter().enumerate().filter(|(index, message)| messages[..*index].contains(message)).map(|entry| entry.1)
+fn list_duplicates<T: PartialEq>(elements: &[T]) -> impl Iterator<Item = &T> {
+    elements.iter().enumerate().filter(|(index, element)| elements[..*index].contains(element)).map(|entry| entry.1)
 }
 
 /// Unlike `str::contains`, it adds little code to a module.
@@ -113,15 +177,22 @@ impl<'a> Probe<'a> {
         Self { encoded, decode, original_messages: collect_messages(decode, encoded).1 }
     }
 
-    /// Fails if one of `samples` is an untagged enum with two variants that expect the same.
+    /// Fails if one of `samples` is an enum with two variants that expect the same.
     pub fn check_samples(&self, samples: &Samples) -> Result<(), Error> {
+        samples.tags.iter().try_for_each(|(type_name, tag)| self.check_tag(type_name, tag))?;
         for (type_name, range) in &samples.items {
-            let Some(identifier) = extract_identifier(type_name) else { continue };
+            let identifier = extract_identifier(type_name);
+            if identifier.is_none() && !samples.is_from_decoder {
+                continue;
+            }
             let messages = self.reject_item(range);
-            let is_end =
-                |message: &String| message.strip_prefix(NO_VARIANT_PREFIX).map(str::as_bytes) == Some(identifier);
-            let end = messages.iter().position(is_end).or_else(|| self.find_custom_end(&messages, range));
-            let Some(end) = end else { continue };
+            let mut enum_names = messages.iter().map(|message| message.strip_prefix(NO_VARIANT_PREFIX));
+            let end = if samples.is_from_decoder {
+                enum_names.rposition(|name| name.is_some())
+            } else {
+                enum_names.position(|name| name.map(str::as_bytes) == identifier)
+            };
+            let Some(end) = end.or_else(|| self.find_custom_end(&messages, range)) else { continue };
             if list_duplicates(&messages[..end]).any(|message| self.confirm_duplicate(message, range)) {
                 return Err(Error::new(format_args!(
                     "it could decode as a different value, because two variants of the untagged enum in `{type_name}` \
@@ -129,6 +200,22 @@ impl<'a> Probe<'a> {
                 )));
             }
         }
+        Ok(())
+    }
+
+    /// Fails if the error for an unknown value of `tag` lists a variant name twice.
+    fn check_tag(&self, type_name: &'static str, tag: &Tag) -> Result<(), Error> {
+        let messages = self.replace_item(&tag.range, &[TEXT]).1;
+        for list in messages.iter().filter_map(|message| message.strip_prefix("unknown variant ``")) {
+            let names = Vec::from_iter(list.as_bytes().split(|byte| *byte == b'`').skip(1).step_by(2));
+            if list_duplicates(&names).next().is_some() {
+                return Err(Error::new(format_args!(
+                    "it could decode as a different value, because two variants of the tagged enum in `{type_name}` \
+                     have the same serde name"
+                )));
+            }
+        }
+        CHECKED_TAGS.with_borrow_mut(|tags| *tags = [(type_name, tag.struct_name), tags[0], tags[1], tags[2]]);
         Ok(())
     }
 
@@ -172,7 +259,10 @@ impl<'a> Probe<'a> {
         let container_expectations =
             ["expected a sequence", "expected a map", "expected a tuple", "expected an array", " variant"];
         if container_expectations.iter().any(|expectation| contains_text(message, expectation)) {
-            let has_duplicate = |child: &Range<usize>| list_duplicates(&self.reject_item(child)).next().is_some();
+            // Two variants that both miss or refuse a field do not match the original item either.
+            let has_duplicate = |child: &Range<usize>| {
+                list_duplicates(&self.reject_item(child)).any(|message| !contains_text(message, " field `"))
+            };
             let children = self.list_children(range, is_struct || message.ends_with("a map"));
             return children.is_some_and(|children| children.iter().all(has_duplicate));
         }

@@ -5,6 +5,7 @@ use std::any::type_name;
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor};
 
+use super::ambiguity::{record_item_type, record_untyped_item};
 use super::{
     ARRAY, BYTES, Error, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, Reader, SOME_HEAD, SOME_TAG, TEXT,
     UNSIGNED, describe_f32_overflow, overflows_f32,
@@ -43,6 +44,12 @@ struct Container<'a, 'de> {
 }
 
 impl<'de> Reader<'de> {
+    #[inline]
+    fn read_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value, Error> {
+        record_item_type(if is_limited_to_64_bits::<T::Value>() { None } else { Some(type_name::<T::Value>()) });
+        seed.deserialize(self)
+    }
+
     /// Runs `visit` on the container whose head was just read, and checks that it consumes all of it.
     #[inline]
     fn visit_container<T>(
@@ -172,6 +179,7 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.observations.has_untyped_item = true;
+        record_untyped_item(self.input.len());
         match self.read_head()? {
             Head::Negative(value) if value <= i64::MAX as u64 => visitor.visit_i64(!(value as i64)),
             Head::Tag(SOME_TAG) => self.read_nested(|reader| visitor.visit_some(reader)),
@@ -338,7 +346,7 @@ impl<'de> de::SeqAccess<'de> for Container<'_, 'de> {
     type Error = Error;
 
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
-        self.reader.has_next(&mut self.remaining_count).then(|| seed.deserialize(&mut *self.reader)).transpose()
+        self.reader.has_next(&mut self.remaining_count).then(|| self.reader.read_seed(seed)).transpose()
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -355,7 +363,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
             return Ok(None);
         }
         if !self.is_struct {
-            return seed.deserialize(&mut *self.reader).map(Some);
+            return self.reader.read_seed(seed).map(Some);
         }
         match self.reader.read_head()? {
             Head::Text(name) => seed.deserialize(FieldName(name)).map(Some),
@@ -364,7 +372,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        seed.deserialize(&mut *self.reader)
+        self.reader.read_seed(seed)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -414,7 +422,7 @@ impl<'de> de::VariantAccess<'de> for &mut Reader<'de> {
     }
 
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Error> {
-        seed.deserialize(self)
+        self.read_seed(seed)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {

@@ -179,6 +179,23 @@ impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
         if self.peek_byte()? == initial_byte { self.read_argument(SIMPLE) } else { Err(Inexact) }
     }
 
+    /// Returns whether the name of the next variant may occur twice in `variants`, which includes aliases.
+    #[inline(always)]
+    fn may_share_variant_name(mut self, variants: &[Name]) -> Result<bool> {
+        // Without a loop, the compiler reduces the comparisons to a constant.
+        macro_rules! has_duplicate {
+            () => { false };
+            ($index:literal $($later:literal)*) => {
+                $(($later < variants.len() && variants[$index] == variants[$later]) ||)* has_duplicate!($($later)*)
+            };
+        }
+        if variants.len() <= 8 {
+            return Ok(has_duplicate!(0 1 2 3 4 5 6 7));
+        }
+        self.skip_byte(MAP | 1);
+        Ok(is_listed_twice(variants, self.read_string(TEXT)?))
+    }
+
     #[inline(always)]
     fn visit_container<T>(
         &mut self,
@@ -198,6 +215,11 @@ impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
         self.has_failed |= container.remaining_count != 0;
         result
     }
+}
+
+#[inline(never)]
+fn is_listed_twice(names: &[Name], name: &[u8]) -> bool {
+    names.iter().filter(|other| other.as_bytes() == name).count() > 1
 }
 
 /// Defines each of the methods before an arrow with the body after it.
@@ -254,7 +276,9 @@ impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C,
         },
         deserialize_struct(_: Name, fields: &'static [Name]) =>
             input.visit_container(MAP, Some(fields.len()), |entries| visitor.visit_map(entries)),
-        deserialize_enum(_: Name, _: &'static [Name]) => if input.skip_byte(MAP | 1) {
+        deserialize_enum(_: Name, variants: &'static [Name]) => if C && input.may_share_variant_name(variants)? {
+            Err(Inexact)
+        } else if input.skip_byte(MAP | 1) {
             let mut content = input.copy_one_level_deeper()?;
             let result = visitor.visit_enum(&mut content);
             input.continue_after(&content);

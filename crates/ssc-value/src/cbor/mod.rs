@@ -22,10 +22,12 @@ pub use digest::compute_digest;
 pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;
 pub use reader::{Head, Reader};
-pub use round_trip::{Fingerprint, RoundTrip, check_decoding, encode_checked, encode_query_reply};
+pub use round_trip::{
+    Fingerprint, RoundTrip, check_decoding, decode_unambiguously, encode_checked, encode_query_reply,
+};
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};
-pub use strict::Reencode;
+pub use strict::{Encodable, Reencode};
 pub use writer::Writer;
 
 /// The encoding of `()` and `None`.

@@ -8,9 +8,9 @@ use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
 
-use super::ambiguity::{Probe, Samples};
+use super::ambiguity::{Probe, Samples, check_untyped_items};
 use super::exact::is_decoded_exactly;
-use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest};
+use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest, decode_exactly, decode_inexactly};
 
 /// A type whose round trip can be checked.
 ///
@@ -39,7 +39,7 @@ pub struct Fingerprint {
 impl Fingerprint {
     #[cold]
     #[inline(never)]
-    fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
+    pub(super) fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
         Self::record_output(is_sampled, &|writer| writer.write_item(value))
     }
 
@@ -90,8 +90,9 @@ fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
 #[cold]
 fn describe_change() -> Error {
     Error::new(format_args!(
-        "it would decode as a different value; look for an earlier variant of an untagged enum that also matches, a key \
-         that two flattened fields share, or a skipped field that differs from its default"
+        "it would decode as a different value; look for an earlier variant of an untagged enum that also matches, two \
+         variants with the same serde name, a key that two flattened fields share, or a skipped field that differs from \
+         its default"
     ))
 }
 
@@ -132,6 +133,39 @@ fn decode_fingerprint<T: RoundTrip>(encoded: &[u8], original: Option<&T>) -> Res
         return Err(describe_change());
     }
     Fingerprint::new(&decoded, is_buffered)?.check_samples(|input| decode_again::<T>(input).is_ok())
+}
+
+/// Fails if a `T` that was decoded from `encoded` may be another variant than the sender's. `sampled` is its fingerprint.
+#[inline]
+pub(super) fn check_ambiguity<'a, T: Deserialize<'a>>(
+    encoded: &[u8],
+    sampled: Option<Fingerprint>,
+) -> Result<(), Error> {
+    // SAFETY: The value is dropped at once.
+    let decode = |input: &[u8]| decode_inexactly::<T>(unsafe { erase_lifetime(input) }).is_ok();
+    match sampled {
+        Some(fingerprint) => fingerprint.check_samples(decode).map(drop),
+        None => check_untyped_items(encoded, type_name::<T>(), decode),
+    }
+}
+
+/// Like [`decode`](super::decode), for a value that its sender may not have checked. It refuses an untagged enum with two
+/// variants of the same encoding. As for [`RoundTrip`], `T` must keep no borrow outside the returned value.
+#[inline]
+pub fn decode_unambiguously<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T, Error> {
+    decode_exactly(encoded, true).map_or_else(|| decode_and_probe(encoded), Ok)
+}
+
+#[cold]
+#[inline(never)]
+fn decode_and_probe<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T, Error> {
+    let mut reader = Reader::new(encoded);
+    let value = reader.read_value()?;
+    reader.check_end()?;
+    if reader.observations.has_untyped_item {
+        check_ambiguity::<T>(encoded, None)?;
+    }
+    Ok(value)
 }
 
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.

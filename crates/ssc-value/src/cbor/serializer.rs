@@ -32,8 +32,8 @@ impl<const R: bool> Writer<R> {
         Ok(Container { writer: self, is_indefinite: count.is_none(), is_variant: false })
     }
 
-    fn start_variant(&mut self, name: &str, variant: &str) -> Status {
-        self.record_type(name);
+    fn start_variant(&mut self, name: &str, index: u32, variant: &str) -> Status {
+        self.record_variant(name, index);
         self.has_map = true;
         self.write_byte(MAP | 1);
         self.write_string(TEXT, variant.as_bytes());
@@ -158,8 +158,9 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     }
 
     #[inline]
-    fn serialize_unit_variant(self, name: &'static str, _: u32, variant: &'static str) -> Status {
-        self.serialize_newtype_struct(name, variant)
+    fn serialize_unit_variant(self, name: &'static str, index: u32, variant: &'static str) -> Status {
+        self.record_variant(name, index);
+        self.serialize_str(variant)
     }
 
     #[inline]
@@ -172,11 +173,11 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
         name: &'static str,
-        _: u32,
+        index: u32,
         variant: &'static str,
         content: &T,
     ) -> Status {
-        self.start_variant(name, variant)?;
+        self.start_variant(name, index, variant)?;
         self.write_item(content).map(|()| self.leave_container())
     }
 
@@ -200,16 +201,19 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     fn serialize_tuple_variant(
         self,
         name: &'static str,
-        _: u32,
+        index: u32,
         variant: &'static str,
         count: usize,
     ) -> Result<Container<'a, R>, Error> {
-        self.start_variant(name, variant)?;
+        self.start_variant(name, index, variant)?;
         Ok(Container { is_variant: true, ..self.start_container(ARRAY, Some(count))? })
     }
 
     #[inline]
     fn serialize_map(self, count: Option<usize>) -> Result<Container<'a, R>, Error> {
+        if R && let Some(samples) = &mut *self.samples {
+            samples.new_map = Some(self.output.len());
+        }
         self.start_container(MAP, count)
     }
 
@@ -217,7 +221,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     fn serialize_struct(self, name: &'static str, count: usize) -> Result<Container<'a, R>, Error> {
         self.record_type(name);
         if R && let Some(samples) = &mut *self.samples {
-            samples.new_struct = Some((name, self.output.len()));
+            samples.new_struct = Some((Some(name), self.output.len()));
         }
         self.start_container(MAP, Some(count))
     }
@@ -226,11 +230,11 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     fn serialize_struct_variant(
         self,
         name: &'static str,
-        _: u32,
+        index: u32,
         variant: &'static str,
         count: usize,
     ) -> Result<Container<'a, R>, Error> {
-        self.start_variant(name, variant)?;
+        self.start_variant(name, index, variant)?;
         Ok(Container { is_variant: true, ..self.start_container(MAP, Some(count))? })
     }
 

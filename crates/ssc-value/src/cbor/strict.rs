@@ -6,17 +6,39 @@
 
 use std::collections::BinaryHeap;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::digest::{hash_bytes, hash_integer};
+use super::round_trip::{Fingerprint, check_ambiguity};
 use super::unread_fields::{Decode, find_unread_field};
-use super::{Error, Head, Observations, Reader, always_round_trips, describe_f32_overflow, overflows_f32};
+use super::{Error, Head, Observations, Reader, always_round_trips, describe_f32_overflow, overflows_f32, try_encode};
 
-/// Returns the encoding of a decoded value, or `None` if its type has none.
-pub type Reencode<T> = fn(&T) -> Option<Vec<u8>>;
+/// Returns its argument, or `None` if `T` does not implement `Serialize`.
+pub type Reencode<T> = fn(&T) -> Option<&dyn Encodable>;
+
+/// `Serialize` as a trait object.
+pub trait Encodable {
+    /// Returns the encoding of the value.
+    fn encode_value(&self) -> Option<Vec<u8>>;
+
+    /// Returns the fingerprint of the value, with a sample of each of its types.
+    fn sample_value(&self) -> Option<Fingerprint>;
+}
+
+impl<T: Serialize> Encodable for T {
+    fn encode_value(&self) -> Option<Vec<u8>> {
+        try_encode(self).ok()
+    }
+
+    fn sample_value(&self) -> Option<Fingerprint> {
+        Fingerprint::new(self, true).ok()
+    }
+}
 
 impl<'a> Reader<'a> {
     /// Decodes the next item. If `T` may have discarded a part of it, and `is_strict` returns true, that is an error.
+    /// An enum with two variants of the same encoding always is.
     #[inline]
     pub fn read_value_strictly<T: DeserializeOwned>(
         &mut self,
@@ -29,9 +51,13 @@ impl<'a> Reader<'a> {
         if !always_round_trips::<T>() && observations.may_discard_input() && is_strict() {
             let decode = |input: &[u8], is_encoded: bool| {
                 let value = Reader::new(input).read_value::<T>().ok()?;
-                Some(if is_encoded { reencode(&value)? } else { Vec::new() })
+                Some(if is_encoded { reencode(&value)?.encode_value()? } else { Vec::new() })
             };
-            check_input(input, observations, &|| reencode(&value), &decode)?;
+            check_input(input, observations, &|| reencode(&value)?.encode_value(), &decode)?;
+        }
+        if !always_round_trips::<T>() && observations.has_untyped_item {
+            let sampled = reencode(&value).and_then(Encodable::sample_value);
+            check_ambiguity::<T>(&input[..input.len() - self.input.len()], sampled)?;
         }
         Ok(value)
     }

@@ -172,8 +172,14 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
 
     #[inline]
     pub(super) fn record_type(&mut self, name: &str) {
+        self.record_variant(name, 0);
+    }
+
+    /// Only `index` distinguishes two variants of the enum `name` that have the same serde name.
+    #[inline]
+    pub(super) fn record_variant(&mut self, name: &str, index: u32) {
         if RECORDS_TYPES {
-            self.type_digest = self.type_digest.wrapping_add(hash_bytes(0, name.as_bytes()));
+            self.type_digest = self.type_digest.wrapping_add(hash_bytes(index.into(), name.as_bytes()));
         }
     }
 
