@@ -271,6 +271,13 @@ fn variants_that_differ_in_their_content_round_trip() {
 }
 
 #[test]
+fn optional_newtype_after_untagged_enums_round_trips() {
+    type Number = Untagged<u8, Untagged<u64, f64>>;
+    let numbers = [Untagged::Second(1.5), Untagged::Second(2.5), Untagged::First(256)].map(Number::Second);
+    assert_round_trip((numbers, Some(Transparent(None))));
+}
+
+#[test]
 fn hash_tables_and_nan_are_not_mistaken_for_changes() {
     let content = (HashSet::<u32>::from_iter(0..50), HashMap::<u8, u8>::from_iter((0..50).zip(1..)));
     assert_round_trip(Tagged::Only { content });

@@ -20,12 +20,21 @@ const MAX_PROBED_CHILD_COUNT: usize = 32;
 thread_local! {
     /// The messages of the errors that a probe has created so far.
     static MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+    /// The length of the input from the rejected item of the current probe on, or 0.
+    static REJECTED_POSITION: Cell<usize> = const { Cell::new(0) };
     /// The latest types whose tag has passed its probe, so that repeated writes need only one.
     static CHECKED_TAGS: RefCell<[(&'static str, Option<&'static str>); 4]> = const { RefCell::new([("", None); 4]) };
     /// The type of the item that is being decoded, unless that is serde's buffer or a JSON value.
     static ITEM_TYPE: Cell<Option<&'static str>> = const { Cell::new(None) };
     /// The type and the remaining input length of each untyped item that [`check_untyped_items`] has decoded so far.
     static UNTYPED_ITEMS: RefCell<Option<Vec<(&'static str, usize)>>> = const { RefCell::new(None) };
+}
+
+/// Returns whether a decoder with `remaining_length` unread bytes has reached the rejected item of a probe. It must then not
+/// start over, because that would repeat the errors of all earlier items.
+#[cold]
+pub fn has_read_rejected_item(remaining_length: usize) -> bool {
+    remaining_length < REJECTED_POSITION.get()
 }
 
 #[inline]
@@ -292,7 +301,11 @@ impl<'a> Probe<'a> {
     }
 
     fn reject_item(&self, range: &Range<usize>) -> Vec<String> {
-        self.replace_item(range, &[[SOME_HEAD; REJECTED_ITEM_DEPTH].as_flattened(), NULL].concat()).1
+        let item = [[SOME_HEAD; REJECTED_ITEM_DEPTH].as_flattened(), NULL].concat();
+        REJECTED_POSITION.set(item.len() + self.encoded.len() - range.end);
+        let messages = self.replace_item(range, &item).1;
+        REJECTED_POSITION.set(0);
+        messages
     }
 
     /// Returns whether the value decodes with `item` at `range`, and the errors that this change causes.

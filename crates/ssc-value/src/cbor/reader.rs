@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 
+use super::ambiguity::has_read_rejected_item;
 use super::{BREAK, Error, MAX_DEPTH, describe_excess_depth};
 
 /// The start of an item. A count of `None` means that a break ends the container.
@@ -142,7 +143,7 @@ impl<'a> Reader<'a> {
             let type_count = self.flat_option_types.len();
             self.input = input;
             match T::deserialize(&mut *self) {
-                Err(_) if self.flat_option_types.len() > type_count => {}
+                Err(_) if self.flat_option_types.len() > type_count && !has_read_rejected_item(self.input.len()) => {}
                 result => return result,
             }
         }
