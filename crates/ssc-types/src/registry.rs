@@ -411,7 +411,7 @@ mod tests {
 
     #[test]
     fn validation_names_the_cause() {
-        let mut registry = build_registry(2);
+        let mut registry = build_registry(3);
         assert_eq!(registry.validate(), Ok(()));
         registry.groups[1].members[0].key = PublicKey([0; 32]);
         assert_eq!(registry.validate(), Err(RegistryError::DuplicateKey(ReplicaId { group: GroupId(1), member: 0 })));
