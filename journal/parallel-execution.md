@@ -131,3 +131,34 @@ With two cores per replica, a block already executed for 83 to 95% of the time, 
 
 On one core, a saturated replica uses 84 to 87% of it, and 0 to 7% of the blocks have a backlog. The backlog rule is not the cause of the
 unused part: B gave the same utilization, and 46.3, 45.5, 53.0 → 45.1, 46.3, 42.7.
+
+### Other workloads
+
+P and L were switched on and off in one build, in alternating runs of 3 s, with 4 replicas on 8 cores. No difference exceeds the variation
+among runs. The p99 is that of the first class of the workload.
+
+| Workload | Figure | Without | With |
+|---|---|---|---|
+| `peer_mix`, 55,000/s | p99 in ms | 118, 91, 89 | 103, 116, 86 |
+| `peer_mix`, 95,000/s, with a send lag of 10 to 285 ms | Goodput in thousands | 90.2, 90.5, 70.1, 77.9, 83.7 | 87.9, 67.7, 92.1, 86.3, 90.5 |
+| `large_arguments`, 6,500/s | Goodput in thousands | 4.1, 3.0, 3.8 | 3.6, 4.0, 3.7 |
+| `reads`, 81,000/s | p99 in ms | 26, 20, 44 | 23, 18, 29 |
+| `beryl_peak`, 90,000/s, two groups with two threads per replica on the same cores, one run | Goodput in thousands | 57.1 | 56.4 |
+
+### Early proposals on one core
+
+In one sample of 2 s with 7 saturated replicas on 7 cores, six cores were idle for 8 to 12% of the time, and one for 23%. The hypervisor took
+2 to 3%. The log writes are not the cause: on tmpfs, the replicas used the same 6.2 cores. Four replicas with `beryl_peak` use 3.6 to 3.7 cores.
+
+Neither P nor sending each batch once the share has left (E) fills that time, so neither is kept. The runs last 4 s.
+
+| Workload | Figure | Unchanged | P | E |
+|---|---|---|---|---|
+| `peer_mix`, 7 replicas, 62,500/s | Goodput in thousands | 44.4, 59.6, 53.8 | 51.2, 58.8, 62.8 | |
+| The same, 72,500/s | Goodput in thousands | 56.5, 56.0, 54.7, 51.6 | 53.2, 59.4, 54.6, 53.1 | |
+| The same, 45,000/s | p99 in ms | 225, 101, 86 | 258, 90, 182 | 222, 115, 88 |
+| `beryl_peak`, 4 replicas, 57,000/s | Goodput in thousands | 42.6, 45.9, 46.2, 47.0, 40.1, 40.5 | 46.3, 47.0, 49.0, 43.9, 37.7, 42.0 | |
+| The same, 36,000/s | p99 in ms | 114, 75 | 113, 87 | 137, 182 |
+
+Smaller blocks had one run each, beside the first run of the table: 45.9 with a limit of 45 ms, and 45.6 with P and 30 ms. Clients on the
+leader were not tried.
