@@ -244,7 +244,8 @@ impl Simulation {
     /// Returns whether `target` may become faulty without exceeding the f faults of its group.
     pub fn has_fault_budget(&self, target: ProcessIndex) -> bool {
         let id = self.processes[target].config.id;
-        let processes = self.list_group_processes(id.group).into_iter().map(|index| &self.processes[index]);
+        let indices = self.list_group_processes(id.group).into_iter().chain(self.operator.iter_candidates(id.group));
+        let processes = indices.map(|index| &self.processes[index]);
         let faulty = processes.filter(|process| process.is_faulty() || process.disk_damage != DiskDamage::None);
         let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain([id.member]).collect();
         members.len() <= self.operator.get_group(id.group).get_fault_tolerance()

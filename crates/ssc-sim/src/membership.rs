@@ -27,11 +27,20 @@ pub struct Operator {
     /// All records that the operator has signed or seen.
     pub history: RegistryHistory,
     is_polling: bool,
+    /// Each process that a replacement has named, with the group and the epoch of that replacement.
+    candidates: Vec<(ProcessIndex, (GroupId, Epoch))>,
 }
 
 impl Operator {
     pub fn new(history: RegistryHistory) -> Self {
-        Self { history, is_polling: false }
+        Self { history, is_polling: false, candidates: Vec::new() }
+    }
+
+    /// Iterates over the processes that the next handover of `group` can make members. They include those of a cancelled
+    /// or superseded replacement, because the group may certify its handover before it orders the later update.
+    pub fn iter_candidates(&self, group: GroupId) -> impl Iterator<Item = ProcessIndex> {
+        let current_scope = (group, self.get_group(group).epoch);
+        self.candidates.iter().filter_map(move |&(index, scope)| (scope == current_scope).then_some(index))
     }
 
     /// Returns the registry with which a client that follows the handovers verifies the replies of `group` in `epoch`.
@@ -114,6 +123,7 @@ impl Simulation {
     fn replace_members(&mut self, group: GroupId, members: &[MemberIndex]) {
         tracing::info!(time = ?self.queue.get_time(), %group, ?members, "the operator replaces members");
         let (entry, mut replacements) = (self.operator.get_group(group).clone(), Vec::new());
+        let first_process = self.processes.len();
         for &index in members {
             let old_process = self.find_process(&entry.members[usize::from(index)]);
             let may_fail = self.is_fault_phase && self.has_fault_budget(old_process);
@@ -146,6 +156,8 @@ impl Simulation {
                 self.queue.schedule_after(delay, Event::Repair(Repair::Restart(self.processes.len() - 1)));
             }
         }
+        let candidates = (first_process..self.processes.len()).map(|index| (index, (group, entry.epoch)));
+        self.operator.candidates.extend(candidates);
         self.sign_change(RegistryChange::ReplaceMembers { group, epoch: entry.epoch, replacements });
     }
 
@@ -336,5 +348,25 @@ impl Simulation {
         self.wait_until(Property::Membership, "the last replacements", |simulation| {
             !simulation.operator.has_open_replacement()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_joiner_of_a_cancelled_replacement_uses_the_fault_budget() {
+        let group = GroupId(0);
+        let has_four_members = |simulation: &Simulation| simulation.operator.get_group(group).members.len() == 4;
+        let mut simulations = (0..100).map(Simulation::new).filter(has_four_members);
+        let mut simulation = simulations.find(|simulation| simulation.list_faulty_members(group).is_empty()).unwrap();
+        let target = simulation.list_group_processes(group)[3];
+        simulation.is_fault_phase = false;
+        simulation.replace_members(group, &[2]);
+        simulation.sign_change(RegistryChange::CancelReplacement { group, epoch: 0 });
+        assert!(simulation.has_fault_budget(target));
+        simulation.processes.last_mut().unwrap().is_destroyed = true;
+        assert!(!simulation.has_fault_budget(target));
     }
 }
