@@ -99,6 +99,16 @@ export class ValueServiceCalls {
     };
   }
 
+  sendUncheckedPhone(): ssc.Call<"update", ssc.Result<boolean, CallError>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "send_unchecked_phone",
+      argument: [],
+      reply: ssc.codec.defineResult(ssc.codec.bool, CallErrorCodec),
+    };
+  }
+
   /** Sets a timer whose argument has another type than the parameter of its method. */
   setMismatchedTimer(): ssc.Call<"update", null> {
     return {
