@@ -127,6 +127,73 @@ Commit `895db31`, in this order; [docs/fleet.md](../docs/fleet.md) has the metho
 Both fault runs missed the objective in every window, also before the fault. They followed the run at 10x on the same
 cluster; whether its state or the machines caused that is not known.
 
+## Version 2, all cases
+
+[docs/fleet.md](../docs/fleet.md) has the method. No merged history has a violation or an unanswered operation, and no collected log
+shows a replica that exited by itself.
+
+### 60 and 142 groups
+
+Commit `c51dce9`, in this order, with a least round trip of 2 ms. Only the run at 16x is invalid.
+
+| Run | `transfer` p50 / p99 | View changes | Target |
+|---|---|---|---|
+| 1x | 147 / 220 | 19 | Objective: met. 190 ms: missed |
+| 1x | 136 / 213 | 5 | The same. The windows around one second miss the objective |
+| 1x | 140 / 207 | 7 | Objective: met. 190 ms: missed |
+| 2.5x | 188 / 280 | 3 | 250 ms: missed |
+| 2x | 183 / 262 | 3 | Objective: missed |
+| 1.5x | 171 / 249 | 6 | Objective: met, so this is the capacity. 2.5x: missed |
+| `hot_room.toml` | 173 / 252 | 6 | Objective: missed. Nothing refused: met |
+| Every leader and its successor paused for 18 s, and killed for the last 12 s | 183 / 473 | 275 | Objective within 5 s: missed in every window while they are down. Commits within 300 ms of a pause: not timed directly, but the p99 of the first three seconds is 1,155, 762 and 545 ms |
+| Power loss on all hosts | 164 / refused | 120 | Nothing lost: met. Objective within 30 s: met, after 19 s. All replicas served after 4.3 s |
+| 23 random faults in 300 s | 187 / refused | 1,508 | No violation: met, also in the audit's 61,144 operations |
+| 5x | 286 / 427 | 7 | 350 ms: missed |
+| 10x | 724 / 1,208 | 6 | Nothing refused: met |
+| 16x | 1,253 / refused | 0 | The roofline: 420,000 updates/s, or 14x, at 0.59 cores per replica. The send lag is 27 ms |
+| 0.7 GB per group, on a fresh cluster | 163 / 238 | 6 | Objective: met |
+| The same again | 149 / 218 | 13 | Objective: met |
+| 142 groups, 30,000 updates/s | 150 / 227 | 48 | Objective: met |
+| 142 groups, 71,000 updates/s | 189 / 281 | 18 | Rate: carried with nothing refused. Objective: missed |
+
+The random faults were 4 power losses of all hosts and 3 of one, 5 partitions (2 without a quorum), and 4 pauses and 7 deleted data
+directories of one member of every group. Healthy runs still change views, which misses the target of none; their causes were not recorded.
+In the runs up to 2.5x, `chat` stays below 200 ms, so `transfer` sets the capacity.
+
+### Few groups
+
+Commit `4843fb7` without link-time optimization, with a least round trip of 4 ms.
+
+| Run | Result | Target |
+|---|---|---|
+| 7 hosts with 7 replicas each | `transfer` 127 / 212 | Objective: met |
+| The same, and one host loses power | 124 / 201; recovery in 0.5 s | 5 s: met |
+| Three sites, without and with 1% loss, 60 s each | 345 / 676 and 424 / 851. No view change in either run; one group changed its view outside them | Stable: met |
+| A leader's disk limited to 100 operations/s | 65 / 147, no view change. The write latency under that limit was not measured | Stable: met |
+| Sync of 0.84, 7.9 and 15.8 GB | 5.5, 50 and 89 s, or 153 to 179 MB/s. Six plain downloads together reach 147 and 169 MB/s, one 55 MB/s, and the disk 248 MB/s | Linear, 70% of the limit, and 70 GB in 20 minutes (7, extrapolated): met. 20 GB do not fit in 24 GB of free disk |
+| The objective during those syncs | Each run meets it as a whole. At 7.9 GB the windows at the start and the end of the sync miss it, and at 15.8 GB those at the kill | Met per run, not per window |
+| Away for a scaled hour | The replica replays blocks and fetches no state file. It receives 2% of the state | A tenth: met |
+| Growth from 4 to 8 groups at 1x | 6.4 s; `transfer` 106 / 162, and no window misses | No violation, and the objective: met |
+| Capacity afterwards | 2.0 times the better deployment of 4 groups, in the table below. Goodput is 1.83 times at 22x, and 1.77 times at 30x | 1.8x: met |
+
+Each cell is a run of 15 s, with updates/s and the p99 of `transfer`. The second deployment is the one that grew.
+
+| `--rate-scale` | 4 groups | 4 groups, second deployment | 8 groups |
+|---|---|---|---|
+| 2 | 3,970; 251 | | 7,958; 195 |
+| 3 | | 5,974; 239 | 11,925; 216 |
+| 4 | | 7,964; 219 | 15,920; 218 |
+| 4.5 | | | 17,919; 227 |
+| 5 | 9,942; 255 | 9,936; 246 | 19,888; 246 |
+| 8 | 15,898; 306 | | 31,830; 322 |
+| 12 | 23,795; 524 | | 47,506; 563 |
+| 16 | 31,560; 874 | | 62,456; 1,198 |
+| 22 | 40,330; refused | | 73,676; refused |
+| 30 | 42,630; refused | | 75,463; refused, invalid |
+
+On those 8 groups at 1x, killing every leader and its successor missed no window. Pausing them gave a p99 over all classes of 963 and
+1,065 ms for two seconds.
+
 ## Version 1
 
 Beryl ran on up to 142 groups of 7, set up as in [deployment.md](../docs/deployment.md).
