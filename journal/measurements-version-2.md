@@ -71,3 +71,29 @@ Ratios are of medians. The targets ask for runs of 30 s, and these phases are mu
 The rates were chosen for a machine about twice as fast, so most phases were past capacity. Set-up, drain and check took 12 to 20 s
 per case instead of 4 to 10 s. A limit of 152 s per run, since removed, therefore cut off 20 groups in two of three runs, and the leader
 faults, reads and large arguments in all.
+
+## Runs of 30 s, and the other workloads
+
+`measure.py cores reads large_arguments large_state viral_room leader` ran three times on an otherwise idle machine, and the
+versions alternated. No run had a violation or an unanswered operation. Rates are in thousands per second.
+
+| `beryl_peak`, 1 group of 4, 30 s, `6090365` without LTO | Goodput |
+|---|---|
+| One core per replica | 51.0, which was all that was offered; 54.8; 44.5 |
+| Four cores per replica | 126.7, 126.5, 111.6 |
+
+The ratio is 2.3 to 2.5, against a target of 3. The other cases last 10 s, or 38 s for the leader faults, with release builds.
+
+| Case | `8abe893` | `c51dce9` |
+|---|---|---|
+| 100,000 reads/s, p50 / p99 | 15 / 41, 13 / 41, 25 / 58 | 11 / 23, 10 / 42, 23 / 46 |
+| `large_arguments`, p50 / p99 | 11 / 96, 14 / 310, 43 / 166 | 10 / 103, 11 / 88, 26 / 132 |
+| The same, CPU µs per operation | 2,700, 2,688, 2,940 | 2,832, 2,812, 3,036 |
+| `large_state`, goodput | 31.0, 35.7, 28.8 | 47.4, 43.2, 38.8 with a send lag of 15 ms |
+| `viral_room`, p50 / p99 | 46 / 75, 52 / 86, 65 / 105 | 52 / 81, 48 / 78, 87 / 151 |
+| Commits resume after a leader is killed, ms | 34, 41, 45 | 47, 40, 36 |
+| After it is paused | 1,077, 1,049, 1,048 | 220, 219, 246 |
+| After it is cut off | 1,053, 1,063, 1,049 | 229, 226, 219 |
+
+Large arguments take 3 to 5% more CPU time. The viral room was slower in two of three pairs, within the drift of the machine.
+The times of a restart and of a lost quorum were not compared.
