@@ -72,7 +72,25 @@ The rates were chosen for a machine about twice as fast, so most phases were pas
 per case instead of 4 to 10 s. A limit of 152 s per run, since removed, therefore cut off 20 groups in two of three runs, and the leader
 faults, reads and large arguments in all.
 
-## Runs of 30 s, and the other workloads
+## Capacity in runs of 30 s
+
+`measure.py peer_mix beryl low_load 20_groups` ran alternately on release builds. No run had a violation or an unanswered operation.
+The virtual CPUs waited for their host for 7, 350 and 11 s in the runs of version 1, and for 114, 54 and 2,997 s in those of version 2,
+so the last run mostly measures the host. A capacity is the highest of three bisected rates that met the objective.
+
+| Case | `8abe893` | `cf6377f` | Ratio of medians | Target |
+|---|---|---|---|---|
+| `peer_mix`, capacity | 13.4, 13.3, 15.5 | 28.1, 28.1, 25.8 | 2.1 | 2.5 |
+| At 70% of it, p99 of the worst / median second | 204/59, 137/62, 142/68 | 141/91, 148/108, refusals | | At most 2 |
+| Median at 2,000 updates/s | 7.2, 8.2, 7.1 | 5.1, 5.2, 12.7 | 0.72 | 0.5 |
+| There, p99 of the worst second | 16, 20, 18 | 87, 87, 209 | | |
+| `beryl_peak` on 4 groups, goodput | 77.5, 54.9\*, 80.0 | 110.5, 118.0, 28.7\* | 1.43 | 2 |
+| Its capacity | 49.4, 25.4, 44.0 | 51.1, 64.9, none | 1.16 | 2 |
+| 20 groups at 1x, p99 | 838, 845, 593 | 393, 434, 964 | 0.52 | 250 ms |
+
+The worst second at low load is a regression. Its cause was not examined.
+
+## Cores, and the other workloads
 
 `measure.py cores reads large_arguments large_state viral_room leader` ran three times on an otherwise idle machine, and the
 versions alternated. No run had a violation or an unanswered operation. Rates are in thousands per second.
