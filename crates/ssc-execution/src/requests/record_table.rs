@@ -214,7 +214,8 @@ impl RecordTable {
         for entries in order.chunk_by(|left, right| round_expiry(left.0) == round_expiry(right.0)) {
             let name = round_expiry(entries[0].0);
             let retention_end = compute_retention_end(name);
-            let mut has_room = name >= self.confirmed_time && self.load_bucket(state, name)?.bytes < FULL_BUCKET_BYTES;
+            let mut has_capacity =
+                name >= self.confirmed_time && self.load_bucket(state, name)?.bytes < FULL_BUCKET_BYTES;
             for history in entries.chunk_by(|left, right| (left.0, &left.2.1) == (right.0, &right.2.1)) {
                 let (expiry, id, change) = history[history.len() - 1].2;
                 let has_key = !matches!(history[0].2.2, Change::Insert(_));
@@ -222,7 +223,7 @@ impl RecordTable {
                 let mut record = None;
                 match change {
                     Change::Insert(range) => state.put_slice(&build_key(), &bytes[range.clone()], !has_key),
-                    Change::Finish(range) if has_room => record = Some(&bytes[range.clone()]),
+                    Change::Finish(range) if has_capacity => record = Some(&bytes[range.clone()]),
                     Change::Finish(range) => {
                         state.put_expiring_slice(&build_key(), &bytes[range.clone()], retention_end)
                     }
@@ -232,7 +233,7 @@ impl RecordTable {
                 if has_key && (is_removed || record.is_some()) {
                     state.delete(&build_key());
                 }
-                if has_room && !is_removed {
+                if has_capacity && !is_removed {
                     chunk.extend_from_slice(&id.0);
                     chunk.extend_from_slice(
                         &record.map_or(REFERENCE_LENGTH, |record| record.len() as u16).to_le_bytes(),
@@ -240,7 +241,7 @@ impl RecordTable {
                     chunk.extend_from_slice(record.unwrap_or_default());
                 }
                 if chunk.len() >= FULL_CHUNK_BYTES {
-                    has_room = self.write_chunk(state, name, &mut chunk, retention_end)?;
+                    has_capacity = self.write_chunk(state, name, &mut chunk, retention_end)?;
                 }
             }
             if !chunk.is_empty() {
@@ -261,12 +262,12 @@ impl RecordTable {
         let bucket = self.load_bucket(state, name)?;
         let (index, previous_count) = (bucket.chunk_count, bucket.entries.len());
         bucket.add_chunk(index, chunk);
-        let (has_room, entry_count) = (bucket.bytes < FULL_BUCKET_BYTES, bucket.entries.len() - previous_count);
+        let (has_capacity, entry_count) = (bucket.bytes < FULL_BUCKET_BYTES, bucket.entries.len() - previous_count);
         self.cached_entry_count += entry_count;
         self.last_bucket = self.last_bucket.max(Some(name));
         state.put_expiring_slice(&self.chunk_table.build_key(&[name.0, index.into()]), chunk, retention_end);
         chunk.clear();
-        Ok(has_room)
+        Ok(has_capacity)
     }
 }
 
