@@ -14,8 +14,10 @@ use ssc_types::{
 
 use crate::BackupStore;
 
-/// Names the format of the index and of the parts of logs.
-const MAGIC: &[u8] = b"sscbak01";
+/// Names the format of the index and of the parts of logs, and the execution rules of their blocks.
+const MAGIC: &[u8] = b"sscbak03";
+/// Protocol version 2 has the same formats, and other execution rules.
+const VERSION_2_MAGIC: &[u8] = b"sscbak01";
 
 /// Names a backup by the prefix of the digest of its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +87,7 @@ pub struct Backup {
     pub(crate) digest: Digest,
     pub(crate) history: RegistryHistory,
     pub(crate) groups: Vec<GroupIndex>,
+    is_version_2: bool,
 }
 
 fn build_statement(cluster: ClusterId, digest: &Digest) -> Statement {
@@ -93,7 +96,9 @@ fn build_statement(cluster: ClusterId, digest: &Digest) -> Statement {
 
 impl Backup {
     fn verify_index(genesis: &Arc<Registry>, bytes: &[u8]) -> Result<Self> {
-        let content = bytes.strip_prefix(MAGIC).context("it has a format that this build does not know")?;
+        let is_version_2 = bytes.starts_with(VERSION_2_MAGIC);
+        let magic = if is_version_2 { VERSION_2_MAGIC } else { MAGIC };
+        let content = bytes.strip_prefix(magic).context("it has a format that this build does not know")?;
         let (index, key, signature): (Index, PublicKey, Signature) = codec::decode(content)?;
         let digest = Digest::hash_value(Domain::Backup, &index);
         let statement = build_statement(genesis.cluster, &digest);
@@ -112,7 +117,18 @@ impl Backup {
         );
         let keys = GroupKeys::new(genesis, &history);
         (0..).zip(&index.groups).try_for_each(|(id, group)| keys.verify_certificate(GroupId(id), &group.cut))?;
-        Ok(Self { digest, history, groups: index.groups })
+        Ok(Self { digest, history, groups: index.groups, is_version_2 })
+    }
+
+    /// Fails unless this build has the execution rules of its blocks.
+    pub fn check_protocol_version(&self) -> Result<()> {
+        ensure!(
+            !self.is_version_2,
+            "backup {} has protocol version 2, whose blocks this build cannot execute; verify or restore it with the \
+             `ssc` of version 2, and then run `ssc migrate` on the restored cluster",
+            self.get_id()
+        );
+        Ok(())
     }
 
     /// Returns its name in the store.

@@ -95,6 +95,7 @@ impl GroupRestore<'_> {
     }
 
     fn replay_to_cut(&self) -> Result<Executor> {
+        self.backup.check_protocol_version()?;
         let (mut executor, cut) = (self.open_checkpoint()?, &self.get_index().cut.header);
         for &digest in &self.get_index().log_parts {
             let bytes = self.store.read_file_blocking(digest)?;

@@ -39,7 +39,7 @@ pub enum TransportError {
     /// The remote side uses another version of the protocol.
     #[error(
         "the remote side uses protocol version {0}; expected version {PROTOCOL_VERSION}; run one release on both sides, \
-         and upgrade a cluster of version 1 with `ssc migrate`"
+         and upgrade an older cluster with `ssc migrate`"
     )]
     VersionMismatch(u16),
     /// The remote replica would compute other headers.

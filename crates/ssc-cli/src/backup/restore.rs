@@ -94,7 +94,9 @@ struct Restore {
 impl Restore {
     async fn open(location: &str, source_path: &Path, id: BackupId) -> Result<Self> {
         let store = BackupStore::open(location, load_registry(source_path)?.into(), false)?;
-        Ok(Self { backup: store.load_backup(id).await?, store, progress: Progress::default() })
+        let backup = store.load_backup(id).await?;
+        backup.check_protocol_version()?;
+        Ok(Self { backup, store, progress: Progress::default() })
     }
 
     fn select_group(&self, group: GroupId, file_system: Arc<dyn FileSystem>) -> GroupRestore<'_> {

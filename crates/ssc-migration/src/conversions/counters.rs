@@ -26,5 +26,5 @@ struct Counters {
 }
 
 pub fn convert_counters(tree: &mut StateTree, _: &Registry) -> Result<()> {
-    convert_table(tree, COUNTERS_TABLE, |(_, counters): (u32, Counters)| (2u32, counters))
+    convert_table(tree, COUNTERS_TABLE, |(_, counters): (u32, Counters)| (3u32, counters))
 }

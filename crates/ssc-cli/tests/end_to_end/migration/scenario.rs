@@ -193,7 +193,7 @@ pub fn check_scenario(cluster: &Cluster) {
     // The stored formats admit an upgrade, and the members can still generate a key.
     cluster.deploy("caller", 0, TEST_MODULE);
     run("registry rotate-key 0".into()).parse_json(0);
-    let is_current = |status: &Value| status["epoch"] == 2 && status["protocol_version"] == 2;
+    let is_current = |status: &Value| status["epoch"] == 2 && status["protocol_version"] == 3;
     wait_until("all members enter the epoch", || cluster.fetch_statuses(0).iter().all(is_current));
     assert_eq!(counters[1].call("move_to", json!([counters[0].name, 9])), json!({ "Ok": 80 }));
 }
