@@ -65,6 +65,8 @@ pub enum Table {
     AbortingService = 0x37,
     /// Service ID → the next key of a deleted service to delete.
     ErasingService = 0x38,
+    /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
+    StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
     MethodTimer = 0x3f,
     /// Service ID as LEB128, key → value.
