@@ -14,8 +14,8 @@
 //! A long turn moves the clock past the other backlogged queues. They keep that *lag*, and run in every wave until they have
 //! reached the clock, so all get the same fuel.
 //!
-//! Within a queue, suspended invocations resume first. The other lanes take turns: one per source group, one for
-//! timers and one for requests. Each lane is a FIFO.
+//! Within a queue, suspended invocations resume first, except while the other lanes use their [`StartShare`]. Those take
+//! turns: one per source group, one for timers and one for requests. Each lane is a FIFO.
 //!
 //! The queue of a paused service runs only its resumptions and requests. While it has neither, it counts as empty and
 //! costs a block nothing, however many calls and timers wait in it.
@@ -24,6 +24,7 @@
 
 mod lending;
 mod moving;
+mod start_share;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -36,6 +37,7 @@ use smallvec::SmallVec;
 use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
 
 pub use self::lending::LentTasks;
+use self::start_share::StartShare;
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 use crate::lane::{Lane, PREFETCH_DISTANCE, SpareBuffers};
@@ -89,6 +91,7 @@ struct Queue {
     service: ServiceName,
     name_hash: u64,
     record: QueueRecord,
+    start_share: StartShare,
     status: Status,
     is_stored: bool,
     is_changed: bool,
@@ -110,26 +113,30 @@ impl QueueRecord {
         self.lanes.iter().any(|lane| !self.is_paused || matches!(lane.id, LaneId::Resumes | LaneId::Requests))
     }
 
-    /// Returns the lane that follows `last_lane_id`, among those for whose index `has_task` holds.
+    /// Selects the resumptions or the lane that follows `last_lane_id`, among those for whose index `has_task` holds.
+    /// Returns its index, and whether both were runnable, in which case `prefers_starts` has decided.
     #[inline]
     fn select_lane(
         &self,
         last_lane_id: LaneId,
+        prefers_starts: bool,
         is_blocked: impl Fn(GroupId) -> bool,
         mut has_task: impl FnMut(usize) -> bool,
-    ) -> Option<usize> {
-        if self.lanes.first()?.id == LaneId::Resumes && has_task(0) {
-            return Some(0);
-        }
+    ) -> Option<(usize, bool)> {
+        let has_resumption = self.lanes.first()?.id == LaneId::Resumes && has_task(0);
         let ends_sealed = |lanes: &[Lane]| lanes.last().is_some_and(|lane| lane.id.is_sealed());
         let is_runnable = |&index: &usize| match self.lanes[index].id {
             LaneId::Calls(group) => !self.is_paused && !is_blocked(group) && !ends_sealed(&self.lanes),
             LaneId::SealedCalls(_) => !self.is_paused && !ends_sealed(&self.lanes[..index]),
             LaneId::Timers => !self.is_paused,
-            LaneId::Resumes | LaneId::Requests => true,
+            LaneId::Requests => true,
+            LaneId::Resumes => false,
         };
         let start = self.lanes.partition_point(|lane| lane.id <= last_lane_id);
-        (start..self.lanes.len()).chain(0..start).filter(is_runnable).find(|&index| has_task(index))
+        match (start..self.lanes.len()).chain(0..start).filter(is_runnable).find(|&index| has_task(index)) {
+            Some(index) if prefers_starts || !has_resumption => Some((index, has_resumption)),
+            other_index => has_resumption.then_some((0, other_index.is_some())),
+        }
     }
 }
 
@@ -175,6 +182,8 @@ impl Scheduler {
             let index = scheduler.open_queue(&service);
             let queue = &mut scheduler.queues[index];
             queue.record = decode_record(key, value)?;
+            let balance_fuel = read_record(state, &Table::StartShare.build_name_key(&service))?;
+            queue.start_share = StartShare::new(balance_fuel.unwrap_or(0));
             queue.is_stored = true;
             scheduler.request_bytes += queue.record.request_bytes;
             scheduler.paused_count += u64::from(queue.record.is_paused);
@@ -249,7 +258,7 @@ impl Scheduler {
     /// Returns whether the next block can run a task.
     pub fn has_runnable_task(&self, is_blocked: impl Fn(GroupId) -> bool) -> bool {
         let mut records = self.heap.iter().map(|Reverse((.., index))| &self.queues[*index].record);
-        records.any(|record| record.select_lane(record.last_lane_id, &is_blocked, |_| true).is_some())
+        records.any(|record| record.select_lane(record.last_lane_id, false, &is_blocked, |_| true).is_some())
     }
 
     /// Returns the service for which a task in a stored segment is still queued.
@@ -379,18 +388,20 @@ impl Scheduler {
         lanes.iter_mut().try_for_each(|lane| lane.decode_tasks(state, lane_task_count))
     }
 
-    /// Iterates over the tasks in memory that the turn of queue `index` would take with unlimited fuel. Each has the
-    /// index and the ID of its lane.
+    /// Iterates over the tasks in memory that the turn of queue `index` would take if they used no fuel. Each has
+    /// the index and the ID of its lane.
     pub fn iter_turn_tasks(
         &self,
         index: QueueIndex,
         is_blocked: impl Fn(GroupId) -> bool,
     ) -> impl Iterator<Item = (usize, LaneId, &Task)> {
-        let record = &self.queues[index].record;
+        let Queue { record, start_share, .. } = &self.queues[index];
         let mut lanes: SmallVec<[_; 2]> = record.lanes.iter().map(|lane| lane.iter_wave_tasks().peekable()).collect();
         let mut last_lane_id = record.last_lane_id;
         std::iter::from_fn(move || {
-            let lane_index = record.select_lane(last_lane_id, &is_blocked, |index| lanes[index].peek().is_some())?;
+            let has_task = |index: usize| lanes[index].peek().is_some();
+            let (lane_index, _) =
+                record.select_lane(last_lane_id, start_share.has_priority(), &is_blocked, has_task)?;
             if record.lanes[lane_index].id != LaneId::Resumes {
                 last_lane_id = record.lanes[lane_index].id;
             }
@@ -416,8 +427,10 @@ impl Scheduler {
         }
         let record = &mut queue.record;
         let has_task = |index: usize| record.lanes[index].has_wave_task();
-        let Some(lane_index) = record.select_lane(record.last_lane_id, is_blocked, has_task) else { return Ok(None) };
+        let selection = record.select_lane(record.last_lane_id, queue.start_share.has_priority(), is_blocked, has_task);
+        let Some((lane_index, is_contended)) = selection else { return Ok(None) };
         let lane = &mut record.lanes[lane_index];
+        queue.start_share.begin_task(lane.id == LaneId::Resumes, is_contended);
         let task = lane.pop_task(state)?;
         lane.iter_tail().skip(1).take(1).for_each(prefetch_value);
         if lane.id != LaneId::Resumes {
@@ -444,6 +457,7 @@ impl Scheduler {
         let queue = &mut self.queues[index];
         *if queue.is_heavy(max_block_fuel) { &mut self.heavy_fuel } else { &mut self.light_fuel } += fuel;
         queue.block_fuel += fuel;
+        queue.start_share.charge_fuel(fuel, max_block_fuel);
         queue.has_run_long_task = fuel > max_block_fuel / LONG_TASK_DIVISOR;
     }
 
@@ -515,6 +529,11 @@ impl Scheduler {
         let queue = &mut self.queues[index];
         let key = Table::Queue.build_name_key(&queue.service);
         queue.is_stored = is_kept;
+        match queue.start_share.finish_block(!queue.record.lanes.is_empty()) {
+            Some(0) => state.delete(&Table::StartShare.build_name_key(&queue.service)),
+            Some(fuel) => state.put_record(&Table::StartShare.build_name_key(&queue.service), &fuel, false),
+            None => {}
+        }
         if !is_kept {
             return state.delete(&key);
         }
@@ -560,6 +579,7 @@ impl Scheduler {
             name_hash,
             service: service.clone(),
             record: QueueRecord::default(),
+            start_share: StartShare::default(),
             status: Status::Empty,
             is_stored: false,
             is_changed: false,

@@ -1,7 +1,13 @@
-use ssc_types::MemoryState;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_types::{Bytes, Caller, MemoryState};
 
 use super::*;
-use crate::task::InvocationKey;
+use crate::cost::MIN_DEBT_DIVISOR;
+use crate::task::{CallOrigin, CallPayload, InvocationKey, Operation, QueuedCall, QueuedRequest, RequestOrigin};
 use crate::waits::TimerKey;
 
 const MAX_BLOCK_FUEL: u64 = 1000 * HEAVY_QUEUE_DIVISOR;
@@ -49,4 +55,123 @@ fn backlogged_queues_get_equal_fuel_whatever_the_length_of_their_turns() {
     }
     assert!(total_fuels[0] > 900_000, "{total_fuels:?}");
     assert!(total_fuels.iter().all(|fuel| fuel.abs_diff(total_fuels[0]) <= 2 * turn_fuels[2]), "{total_fuels:?}");
+}
+
+/// Returns a task of `lane_id` from which [`get_task_number`] recovers `number`.
+fn build_lane_task(lane_id: LaneId, number: u64) -> Task {
+    let invocation = InvocationKey { service_id: 1, invocation_id: number };
+    match lane_id {
+        LaneId::Resumes => Task::Resume(invocation),
+        LaneId::Timers => Task::Timer(1, TimerKey { due_time: Timestamp(0), sequence: number }),
+        LaneId::Calls(group) => Task::Call(QueuedCall {
+            origin: CallOrigin { group, invocation, handle: 1, is_one_way: false, generation: 0 },
+            caller: "a/caller".parse().unwrap(),
+            depth: 1,
+            payload: CallPayload { method: "run".parse().unwrap(), argument: Bytes::new(), start_deadline: None },
+        }),
+        LaneId::Requests => Task::Request(QueuedRequest {
+            origin: RequestOrigin {
+                id: Default::default(),
+                nonce: Default::default(),
+                expiry: Timestamp(0),
+                holds_idempotency_key: false,
+            },
+            caller: Caller::Anonymous,
+            accepted_time: Timestamp(number),
+            operation: Operation::Delete,
+            argument: Bytes::new(),
+        }),
+        LaneId::SealedCalls(_) => unreachable!("no task is pushed to a sealed lane"),
+    }
+}
+
+fn get_task_number(task: &Task) -> u64 {
+    match task {
+        Task::Resume(key) => key.invocation_id,
+        Task::Timer(_, key) => key.sequence,
+        Task::Call(call) => call.origin.invocation.invocation_id,
+        Task::Request(request) => request.accepted_time.0,
+    }
+}
+
+/// Runs the tasks of one block, and returns them with their services.
+fn run_block(
+    scheduler: &mut Scheduler,
+    state: &mut MemoryState,
+    get_fuel: impl Fn(&ServiceName, LaneId) -> u64,
+) -> Vec<(ServiceName, Task)> {
+    let (mut tasks, mut wave, mut block_fuel) = (Vec::new(), vec![0], 0);
+    while block_fuel < MAX_BLOCK_FUEL && !wave.is_empty() {
+        scheduler.begin_wave(MAX_BLOCK_FUEL, &mut wave);
+        for &index in &wave {
+            let (max_turn_fuel, mut turn_fuel) = (scheduler.get_turn_fuel(index), 0);
+            while turn_fuel < max_turn_fuel
+                && block_fuel + turn_fuel < MAX_BLOCK_FUEL
+                && let Some(task) = scheduler.pop_task(index, state, MAX_BLOCK_FUEL, |_| false).unwrap()
+            {
+                let fuel = get_fuel(scheduler.get_service(index), task.get_lane_id());
+                scheduler.charge_fuel(index, fuel, MAX_BLOCK_FUEL);
+                turn_fuel += fuel;
+                tasks.push((scheduler.get_service(index).clone(), task));
+            }
+            scheduler.end_turn(index, turn_fuel);
+            block_fuel += turn_fuel;
+        }
+    }
+    scheduler.finish_block(state, MAX_BLOCK_FUEL / MIN_DEBT_DIVISOR);
+    tasks
+}
+
+/// A lane that is refilled to `length` tasks of `fuel` before each block.
+struct LaneLoad {
+    fuel: u64,
+    length: u64,
+    queued_numbers: Range<u64>,
+    last_height: u64,
+}
+
+#[test]
+fn every_lane_runs_in_order_within_a_bounded_number_of_blocks() {
+    const FUELS: [u64; 6] = [200, 3_000, 20_000, MAX_BLOCK_FUEL / 8 + 1, MAX_BLOCK_FUEL / 4, MAX_BLOCK_FUEL / 2];
+    let call_lane_ids = [0, 1].map(|group| LaneId::Calls(GroupId(group)));
+    let lane_ids = [LaneId::Resumes, call_lane_ids[0], call_lane_ids[1], LaneId::Timers, LaneId::Requests];
+    for seed in 0..60 {
+        let (mut random, mut loads) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::new());
+        let service_count: u64 = random.random_range(1..=4);
+        for (index, lane_id) in (0..service_count).flat_map(|index| lane_ids.map(|lane_id| (index, lane_id))) {
+            let (fuel, length) = (FUELS[random.random_range(0..6)], [1, 3, 400][random.random_range(0..3)]);
+            let service: ServiceName = format!("a/{index}").parse().unwrap();
+            loads.insert((service, lane_id), LaneLoad { fuel, length, queued_numbers: 0..0, last_height: 0 });
+        }
+        // A service gets at least this much per block. Each of 4 starts can owe the resumptions one block of fuel.
+        let min_service_fuel = MAX_BLOCK_FUEL / LONG_TASK_DIVISOR.max(HEAVY_BUDGET_DIVISOR * service_count);
+        let max_block_count = 4 * (MAX_BLOCK_FUEL / min_service_fuel + 2);
+        // The second scheduler restarts at random.
+        let mut replicas: [(Scheduler, MemoryState); 2] = Default::default();
+        for height in 1..=2 * max_block_count {
+            for ((service, lane_id), LaneLoad { length, queued_numbers, .. }) in &mut loads {
+                for number in queued_numbers.end..queued_numbers.start + *length {
+                    for (scheduler, _) in &mut replicas {
+                        scheduler.push_task(service, build_lane_task(*lane_id, number));
+                    }
+                }
+                queued_numbers.end = queued_numbers.start + *length;
+            }
+            let [tasks, restarted_tasks] = replicas.each_mut().map(|(scheduler, state)| {
+                run_block(scheduler, state, |service, lane_id| loads[&(service.clone(), lane_id)].fuel)
+            });
+            assert!(tasks == restarted_tasks, "seed {seed}: a restart changed block {height}");
+            for (service, task) in tasks {
+                let load = loads.get_mut(&(service, task.get_lane_id())).unwrap();
+                assert_eq!(load.queued_numbers.next(), Some(get_task_number(&task)), "seed {seed}");
+                load.last_height = height;
+            }
+            for (lane, load) in &loads {
+                assert!(height - load.last_height <= max_block_count, "seed {seed}: {lane:?} starves at {height}");
+            }
+            if random.random_bool(0.3) {
+                replicas[1].0 = Scheduler::load(&replicas[1].1).unwrap();
+            }
+        }
+    }
 }

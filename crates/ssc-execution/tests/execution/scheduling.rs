@@ -119,3 +119,48 @@ fn due_timers_of_many_services_wait_in_the_state_instead_of_in_queues() {
     assert!((16_000..=16_384 + 50).contains(&max_count), "{max_count} services had a queue");
     cluster.drain_work();
 }
+
+/// Returns a module whose `run_job` runs `iteration_count` iterations and `sleep(0)` without end.
+fn build_job_module(iteration_count: u32) -> &'static [u8] {
+    let text = format!(
+        r#"(module
+          (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
+          (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
+          (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+          (memory (export "memory") 1)
+          (func (export "ssc_update_append") (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+          (func $await (export "ssc_update_run_job")
+            (i32.store (i32.const 8) (call $sleep (i64.const 0)))
+            (call $suspend (i32.const 8) (i32.const 1) (i32.const 0)))
+          (func (export "ssc_resume") (local $index i32)
+            (loop (br_if 0 (i32.lt_u
+              (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const {iteration_count}))))
+            (call $await)))"#
+    );
+    wat::parse_str(text).unwrap().leak()
+}
+
+#[test]
+fn jobs_that_sleep_in_a_loop_let_updates_calls_and_commands_run() {
+    for (job_count, iteration_count) in [(1, 20_000), (200, 1)] {
+        let (mut cluster, [caller]) = Cluster::with_services(build_small_limits(), [1]);
+        let service = cluster.find_name(0, "dev/jobs");
+        cluster.deploy_services(std::slice::from_ref(&service), build_job_module(iteration_count), ());
+        let job_ids = Vec::from_iter((0..job_count).map(|_| cluster.submit_update(&service, "run_job", ())));
+        cluster.run_rounds(100);
+        let pause = Action::Manage { service: service.parse().unwrap(), command: Command::Pause };
+        for step in 0..4 {
+            let id = match step {
+                0 => cluster.submit_update(&service, "append", ()),
+                1 => cluster.submit_update(&caller, "append_to_all", ([&service], 20)),
+                2 => cluster.submit_action(GroupId(0), Some(OWNER), pause.clone()),
+                _ => cluster.submit_delete(&service),
+            };
+            assert!(job_ids.iter().all(|id| !cluster.outcomes.contains_key(id)));
+            cluster.run_rounds(8);
+            assert!(cluster.outcomes.contains_key(&id), "step {step} waits behind {job_count} jobs");
+            cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+        }
+        cluster.finish_test();
+    }
+}
