@@ -6,6 +6,7 @@
 #[cfg(target_os = "linux")]
 mod claims;
 mod directory;
+mod lock;
 mod memory;
 mod os;
 mod scratch;
@@ -15,6 +16,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(crate) use directory::{Directory, NamedFile};
+pub use lock::LockedFile;
 pub use memory::{MemoryFileSystem, MemorySnapshot};
 pub use os::OsFileSystem;
 pub use scratch::ScratchFileSystem;

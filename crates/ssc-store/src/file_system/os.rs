@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 #[cfg(target_os = "linux")]
 use super::claims::SpaceClaim;
-use super::{DiskSpace, File, FileSystem};
+use super::{DiskSpace, File, FileSystem, LockedFile};
 
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
@@ -20,7 +20,7 @@ const MAX_SCAN_COUNT: usize = 4;
 #[derive(Debug)]
 pub struct OsFileSystem {
     path: PathBuf,
-    directory: fs::File,
+    directory: LockedFile,
     #[cfg(target_os = "linux")]
     claim: SpaceClaim,
 }
@@ -51,16 +51,15 @@ impl OsFileSystem {
             }
             space.file_count += 1;
         }
-        let disk = rustix::fs::fstatvfs(&self.directory)?;
+        let disk = rustix::fs::fstatvfs(&*self.directory)?;
         space.available_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
         Ok((disk.f_blocks > 0).then_some(space))
     }
 }
 
-pub(super) fn lock_directory(path: &Path) -> io::Result<fs::File> {
-    let directory = fs::File::open(path)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
+pub(super) fn lock_directory(path: &Path) -> io::Result<LockedFile> {
+    match LockedFile::try_lock(fs::File::open(path)?) {
+        Ok(directory) => Ok(directory),
         Err(TryLockError::WouldBlock) => Err(io::Error::new(ErrorKind::WouldBlock, "another process has locked it")),
         Err(TryLockError::Error(error)) => Err(error),
     }
@@ -189,5 +188,15 @@ mod tests {
         assert_eq!(OsFileSystem::open(&path).unwrap_err().kind(), ErrorKind::WouldBlock);
         drop(first);
         OsFileSystem::open(&path).unwrap();
+    }
+
+    #[test]
+    fn descriptor_of_a_forked_child_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = OsFileSystem::open(directory.path()).unwrap();
+        // `fork` and `dup` both share the open file description, which owns the lock.
+        let _inherited_descriptor = first.directory.try_clone().unwrap();
+        drop(first);
+        OsFileSystem::open(directory.path()).unwrap();
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::os::lock_directory;
-use super::{File, FileSystem, OsFileSystem};
+use super::{File, FileSystem, LockedFile, OsFileSystem};
 use crate::blob::BLOB_PREFIX;
 
 /// Holds copies of the log, and symbolic links to the state files, which it opens for reading only.
@@ -14,7 +14,7 @@ pub struct ScratchFileSystem {
     path: PathBuf,
     scratch: OsFileSystem,
     /// Keeps a replica from starting, and so from deleting a state file.
-    _source_lock: fs::File,
+    _source_lock: LockedFile,
 }
 
 impl ScratchFileSystem {
