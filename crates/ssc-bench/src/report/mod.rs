@@ -159,15 +159,19 @@ impl Report {
         })
     }
 
-    /// Fails unless the run is valid and meets the latency objective.
+    /// Fails unless the run is valid and meets the latency objective. The error names every cause.
     pub fn check_objective(&self) -> Result<()> {
-        ensure!(self.is_valid, "the run is invalid: the p99 send lag of a phase exceeds {MAX_SEND_LAG_P99_MS} ms");
-        for (number, phase) in (1..).zip(&self.phases) {
+        let mut causes = Vec::new();
+        if !self.is_valid {
+            causes.push(format!("the run is invalid: the p99 send lag of a phase exceeds {MAX_SEND_LAG_P99_MS} ms"));
+        }
+        for (number, phase) in (1..).zip(&self.phases).filter(|(_, phase)| !phase.is_objective_met) {
             let missed_classes = phase.operations.iter().filter(|class| !class.is_objective_met);
             let names =
                 Vec::from_iter(missed_classes.map(|class| class.name.clone().unwrap_or(class.kind.to_string())));
-            ensure!(phase.is_objective_met, "phase {number} misses the latency objective for {}", names.join(", "));
+            causes.push(format!("phase {number} misses the latency objective for {}", names.join(", ")));
         }
+        ensure!(causes.is_empty(), "{}", causes.join("; "));
         Ok(())
     }
 }

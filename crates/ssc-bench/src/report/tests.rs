@@ -55,6 +55,13 @@ fn refused_operations_count_as_infinite_latency() {
 }
 
 #[test]
+fn invalid_run_also_names_its_missed_objective() {
+    let history = build_history(|operation| (operation.send_lag_us, operation.latency_us) = (35_000, 900_000));
+    let error = Report::build(&[history]).unwrap().check_objective().unwrap_err().to_string();
+    assert!(error.contains("the run is invalid") && error.contains("misses the latency objective"), "{error}");
+}
+
+#[test]
 fn shards_merge_and_one_lagging_generator_invalidates_the_run() {
     let mut histories = [build_history(|_| {}), build_history(|operation| operation.send_lag_us = 11_000)];
     for (index, history) in histories.iter_mut().enumerate() {
