@@ -10,7 +10,7 @@ use ssc_types::{
 
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
-use super::routes::{dispatch_call, set_routes};
+use super::routes::{RoutedCall, route_call, set_routes};
 use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_destination};
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
@@ -223,7 +223,10 @@ fn forward_queue(context: &mut BlockContext, name: ServiceName) -> Result<(), St
     let route = context.state.moves.routes.find_route(name.compute_hash());
     for task in context.state.scheduler.take_tasks(&name, context.tree)? {
         match task {
-            Task::Call(call) => dispatch_call(context, name.clone(), call, None)?,
+            Task::Call(call) => {
+                let routed = RoutedCall { callee: name.clone(), call, expected_group: None };
+                route_call(context, name.compute_hash(), routed, 0)?;
+            }
             // Only a migrated request holds its key before it starts.
             Task::Request(request) if request.origin.holds_idempotency_key => {
                 let message = format!("service {name} has moved to group {}", route.group);

@@ -132,6 +132,10 @@ pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &
     for hold in context.state.moves.holds.values().filter(|hold| hold.kind == HoldKind::Refresh) {
         callees.take_intersection(&hold.callees);
     }
+    // The fence could return behind the handoff, and would then wait in its own hold.
+    for batch in context.state.moves.incoming.values().filter(|batch| batch.source == peer) {
+        callees.take_intersection(&batch.offer.names);
+    }
     start_hold(context, HoldKind::Refresh, peer, callees);
 }
 
@@ -167,9 +171,13 @@ pub(super) fn hold_call(context: &mut BlockContext, callee_hash: u64, routed: Ro
 pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, fence: Fence) -> Result<(), StateError> {
     let is_trusted = source == fence.owner
         || [&fence.callers, &fence.callees].iter().any(|names| may_speak_for(context, source, names.get_ranges()));
-    if is_trusted { dispatch_fence(context, source, fence) } else { Ok(()) }
+    // In the previous host of its callers, a fence follows the calls of that group, and not those of its sender.
+    let is_in_previous_host = !fence.callers.is_empty() && fence.hop_count == 0;
+    let call_source = if is_in_previous_host { context.group } else { source };
+    if is_trusted { dispatch_fence(context, call_source, fence) } else { Ok(()) }
 }
 
+/// Holds, forwards or answers a fence that follows the calls from `source`.
 fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
     for (id, hold) in context.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
         let callees = fence.callees.take_intersection(&hold.callees);

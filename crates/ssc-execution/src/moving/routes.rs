@@ -42,14 +42,21 @@ pub fn dispatch_call(
     expected_group: Option<GroupId>,
 ) -> Result<(), StateError> {
     let hash = callee.compute_hash();
-    let Some(RoutedCall { callee, mut call, .. }) =
-        hold_call(context, hash, RoutedCall { callee, call, expected_group })
-    else {
-        return Ok(());
-    };
+    let Some(routed) = hold_call(context, hash, RoutedCall { callee, call, expected_group }) else { return Ok(()) };
+    let hop_count = count_hops(routed.call.origin);
+    route_call(context, hash, routed, hop_count)
+}
+
+/// Queues or sends a call that has been forwarded `hop_count` times since it left its caller or a queue of its callee.
+pub(super) fn route_call(
+    context: &mut BlockContext,
+    hash: u64,
+    RoutedCall { callee, mut call, expected_group }: RoutedCall,
+    hop_count: u32,
+) -> Result<(), StateError> {
     let (group, origin) = (context.state.moves.routes.route_hash(hash), call.origin);
     if group != expected_group.unwrap_or(context.group) {
-        if count_hops(origin) >= MAX_HOP_COUNT {
+        if hop_count >= MAX_HOP_COUNT {
             let message = format!("no group hosts {callee}; a group was rolled back across its move");
             return context
                 .send_outcome(Origin::Call(origin), build_rejection(RejectionReason::NoSuchService, message));
@@ -61,7 +68,7 @@ pub fn dispatch_call(
             context.state.moves.redirects.entry(origin.group).or_default().insert(range);
             RelayTarget::Origin(Origin::Call(origin))
         };
-        call.origin = create_relay(context, group, &target, count_hops(origin) + 1);
+        call.origin = create_relay(context, group, &target, hop_count + 1);
         call.origin.is_one_way = origin.is_one_way;
     }
     if group == context.group {

@@ -1,6 +1,8 @@
 //! Moves of services and slots between groups.
 
 mod clocks;
+mod fence_model;
+mod queues;
 mod random;
 mod refusals;
 mod state;
