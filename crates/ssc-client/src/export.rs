@@ -19,7 +19,8 @@ const SNAPSHOT_ATTEMPT_COUNT: u32 = 50;
 pub struct ImportOptions {
     /// Whether to delete an existing service of that name, in the same step in which the import takes its place.
     pub may_replace: bool,
-    /// Whether to replace it even if it has unfinished work, or if the export is that of another service.
+    /// Whether to replace it even if it has unfinished work, if it was imported from the same export, or if the export is
+    /// that of another service.
     pub is_forced: bool,
     /// Whether the service starts paused.
     pub is_paused: bool,
@@ -81,9 +82,18 @@ impl Client {
             checksum = extend_export_checksum(&checksum, &entries);
         }
         let SnapshotDescription { module, formats, .. } = header.snapshot.clone();
-        let command = Command::StartImport(ImportPlan { module, formats, initial_checksum, checksum, may_replace });
-        let action = Action::Manage { service: service.clone(), command };
-        let progress = self.submit_with_module(key, &service, header.wasm.clone(), action).await?.decode_reply()?;
+        let plan = ImportPlan { module, formats, initial_checksum, checksum, may_replace };
+        let start_import = |may_replace| {
+            let command = Command::StartImport(ImportPlan { may_replace, ..plan.clone() });
+            let action = Action::Manage { service: service.clone(), command };
+            self.submit_with_module(key, &service, header.wasm.clone(), action)
+        };
+        // Only a plan without `may_replace` is answered with `ImportProgress::Finished`.
+        let mut outcome = start_import(may_replace && is_forced).await?;
+        if may_replace && outcome.is_rejected_for(RejectionReason::Conflict) {
+            outcome = start_import(true).await?;
+        }
+        let progress = outcome.decode_reply()?;
         let ImportProgress::Staged(staged_count) = progress else { return Ok((header, progress)) };
         input.rewind()?;
         let (mut reader, _) = ExportReader::start(&mut input)?;

@@ -257,7 +257,7 @@ pub(super) fn finish_import(
     Ok(SUCCESS)
 }
 
-/// Rejects `import` unless it has created `replaced`, or is the export of a service with its name and type.
+/// Rejects `import` unless it is the export of a service with the name and type of `replaced`, and has not created it.
 fn require_same_service(
     context: &mut BlockContext,
     name: &ServiceName,
@@ -265,7 +265,9 @@ fn require_same_service(
     import: &Import,
 ) -> CommandResult<()> {
     if read_metadata(context.tree, replaced.id)?.import_checksum == Some(import.checksum) {
-        return Ok(());
+        let message =
+            format!("service {name} was already imported from this export; discard its later updates with --force");
+        return Err(build_command_error(RejectionReason::Conflict, message));
     }
     let old_type = find_schema(context, replaced.module_id)?.unwrap_or_default().service_type;
     let new_type = find_schema(context, import.service.module_id)?.unwrap_or_default().service_type;

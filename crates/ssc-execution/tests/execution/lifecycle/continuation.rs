@@ -162,8 +162,8 @@ fn replacement_of_another_service_or_of_unfinished_work_must_be_forced() {
         assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
         assert!(format!("{outcome:?}").contains(expected), "{outcome:?}");
         cluster.call_command::<()>(target, Command::ForceImport { checksum: plan.checksum, is_paused: false });
-        // The file that has created a service may also replace it.
-        import_export(&mut cluster, target, export);
+        stage_export(&mut cluster, target, export);
+        assert!(format!("{:?}", cluster.run_command(target, build_finish(&plan))).contains("already imported"));
     }
     cluster.finish_test();
 }

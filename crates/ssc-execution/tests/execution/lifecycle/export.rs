@@ -252,3 +252,22 @@ fn transaction_that_deletes_many_large_values_ends_the_snapshot_and_not_the_memo
         RejectionReason::Conflict
     );
 }
+
+#[test]
+fn repeated_replacing_import_keeps_later_updates_unless_it_is_forced() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let (snapshot, pages) = export_pages(&mut cluster, &service);
+    let plan = build_plan(&snapshot, &pages, true);
+    let run_import = |cluster: &mut Cluster| {
+        cluster.call_command::<ImportProgress>(&service, Command::StartImport(plan.clone()));
+        (0..pages.len()).for_each(|index| cluster.call_command(&service, build_page(&plan, &pages, index)));
+        cluster.run_command(&service, build_finish(&plan))
+    };
+    decode_reply::<()>(&run_import(&mut cluster));
+    cluster.run_update(&service, "append", ("later",));
+    assert_eq!(expect_rejection(&run_import(&mut cluster)), RejectionReason::Conflict);
+    assert_eq!(cluster.list_lines(&service), ["later"]);
+    cluster.call_command::<()>(&service, Command::ForceImport { checksum: plan.checksum, is_paused: false });
+    assert_eq!(cluster.list_lines(&service), [""; 0]);
+    cluster.finish_test();
+}
