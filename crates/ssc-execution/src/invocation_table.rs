@@ -144,11 +144,16 @@ struct SuspendedBytes {
     invocation_count: u64,
     total: u64,
     by_service: HashMap<u64, u64>,
+    /// The number of invocations by service ID and module ID.
+    counts_by_module: HashMap<(u64, u64), u64>,
 }
 
 impl SuspendedBytes {
     fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
-        self.invocation_count += u64::from(invocation.suspension.is_some());
+        if let Some(suspension) = &invocation.suspension {
+            self.invocation_count += 1;
+            *self.counts_by_module.entry((service_id, suspension.frame.module_id)).or_default() += 1;
+        }
         self.add_bytes(service_id, invocation.get_suspended_bytes());
     }
 
@@ -159,8 +164,13 @@ impl SuspendedBytes {
         }
     }
 
-    fn remove_invocation(&mut self, service_id: u64, bytes: u64) {
+    fn remove_invocation(&mut self, service_id: u64, module_id: u64, bytes: u64) {
         self.invocation_count -= 1;
+        let count = self.counts_by_module.get_mut(&(service_id, module_id)).expect("the invocation is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.counts_by_module.remove(&(service_id, module_id));
+        }
         let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
         *service_bytes -= bytes;
         self.total -= bytes;
@@ -208,6 +218,11 @@ impl InvocationTable {
     /// Returns the size of the suspended invocations of the service `service_id`.
     pub fn get_suspended_bytes(&self, service_id: u64) -> u64 {
         self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
+    }
+
+    /// Iterates over the modules on which invocations of the service `service_id` are suspended, in a local order.
+    pub fn iter_suspended_modules(&self, service_id: u64) -> impl Iterator<Item = u64> {
+        self.suspended_bytes.counts_by_module.keys().filter(move |key| key.0 == service_id).map(|key| key.1)
     }
 
     /// Loads the invocations `keys` into the CPU cache, so that their misses overlap. With a handle, it loads only that slot,
@@ -283,8 +298,8 @@ impl InvocationTable {
         let Some(Invocation { suspension: Some(suspension), .. }) = self.find_invocation(state, key)? else {
             return Ok(None);
         };
-        let bytes = suspension.bytes;
-        self.suspended_bytes.remove_invocation(key.service_id, bytes);
+        let (module_id, bytes) = (suspension.frame.module_id, suspension.bytes);
+        self.suspended_bytes.remove_invocation(key.service_id, module_id, bytes);
         Ok(self.cache.remove(&key))
     }
 

@@ -71,6 +71,30 @@ pub struct Lane {
     deferred_count: usize,
 }
 
+/// Reads the tasks of a lane without taking them.
+pub struct LaneCursor {
+    serial: u64,
+    end_segment: u64,
+    reader: SegmentReader,
+    tail: VecDeque<Task>,
+}
+
+impl LaneCursor {
+    pub fn new(lane: &Lane) -> Self {
+        let reader = SegmentReader { position: (lane.first_segment, lane.offset_bytes), ..SegmentReader::default() };
+        Self { serial: lane.serial, end_segment: lane.end_segment, reader, tail: lane.tail.clone() }
+    }
+
+    pub fn read_task(&mut self, state: &impl StateRead) -> Result<Option<Task>, StateError> {
+        if self.reader.position.0 == self.end_segment {
+            return Ok(self.tail.pop_front());
+        }
+        self.reader.decode_task(state, self.serial)?;
+        self.reader.end_positions.clear();
+        Ok(self.reader.tasks.pop_front())
+    }
+}
+
 /// The empty buffers of earlier lanes.
 #[derive(Debug, Default)]
 pub struct SpareBuffers(Vec<Vec<Task>>);

@@ -11,8 +11,10 @@ mod import;
 mod inspection;
 mod module_store;
 mod moving;
+mod resumption_check;
 mod retention;
 mod schema;
+mod signatures;
 mod slot_usage;
 mod timer_check;
 
@@ -34,6 +36,7 @@ pub use self::moving::{
     MovedModule, MovedRecords, install_moved_records, list_pinned_modules, read_moved_module, read_moved_records,
     store_moved_module,
 };
+pub use self::resumption_check::check_resumed_transaction;
 pub use self::retention::reclaim_unused;
 use crate::ExecutionError;
 use crate::context::BlockContext;

@@ -3,12 +3,12 @@
 //! One service is *active* at a time. The writes of its consecutive transactions stay in a log, and the last value of
 //! each key reaches the row cache and the state tree in one *flush*. Flushes depend on the block alone.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use ssc_runtime::StorageValue;
 use ssc_store::{StateTree, WriteSet};
-use ssc_types::{StateError, StateRead, prefetch_value};
+use ssc_types::{Bytes, StateError, StateRead, prefetch_value};
 
 use crate::keys::{Key, build_storage_key, build_storage_prefix};
 use crate::query_cache::QueryCache;
@@ -248,6 +248,18 @@ impl ServiceStates {
     /// Iterates over the keys that the last transaction wrote, as the service uses them.
     pub fn iter_written_keys(&self, effects: &StorageEffects) -> impl Iterator<Item = &[u8]> {
         self.active.log.iter_keys(effects.write_range.clone())
+    }
+
+    /// Returns the values that the last transaction leaves under the keys that it wrote.
+    pub fn copy_written_values(&self, effects: &StorageEffects) -> BTreeMap<Vec<u8>, Bytes> {
+        let (log, mut values) = (&self.active.log, BTreeMap::new());
+        for index in effects.write_range.clone() {
+            match log.get_value(index) {
+                Some(value) => values.insert(log.get_key(index).into(), value.into_bytes()),
+                None => values.remove(log.get_key(index)),
+            };
+        }
+        values
     }
 
     /// Commits the writes of the last transaction.

@@ -88,6 +88,10 @@ impl TimerEffects {
         self.cancelled.values().map(move |timer| timer.key.build_method_key(service_id))
     }
 
+    pub fn iter_new_timers(&self) -> impl Iterator<Item = &MethodTimer> {
+        self.unnamed.iter().chain(self.named.values()).map(|(_, timer)| timer)
+    }
+
     pub fn iter_new_keys(&mut self) -> impl Iterator<Item = &mut TimerKey> {
         self.unnamed.iter_mut().chain(self.named.values_mut()).map(|(key, _)| key)
     }

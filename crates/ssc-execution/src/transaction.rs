@@ -208,6 +208,12 @@ impl BlockContext<'_> {
         // The new module may admit other subscribers.
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
         let mut verdict = self.compute_verdict(&mut transaction, entry, frame.await_count, end);
+        if frame.module_id != service.module_id
+            && !matches!(verdict, Verdict::Discard(_))
+            && let Some(failure) = crate::management::check_resumed_transaction(self, frame.module_id, &transaction)?
+        {
+            verdict = Verdict::Discard(failure);
+        }
         if let Origin::Request(origin @ RequestOrigin { holds_idempotency_key: true, .. }) = &frame.origin {
             let has_effects = match verdict {
                 Verdict::Commit(_) => !transaction.effects.is_empty(),

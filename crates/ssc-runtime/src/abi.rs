@@ -59,6 +59,15 @@ pub fn iter_method_names(wasm: &[u8]) -> impl Iterator<Item = MethodName> {
     iter_entry_points(wasm).filter_map(parse_method_name)
 }
 
+/// Iterates over the names of the imported functions, without loading the valid `wasm`.
+pub fn iter_import_names(wasm: &[u8]) -> impl Iterator<Item = &str> {
+    let imports = Parser::new(0).parse_all(wasm).find_map(|payload| match payload {
+        Ok(Payload::ImportSection(imports)) => Some(imports.into_imports()),
+        _ => None,
+    });
+    imports.into_iter().flatten().flatten().map(|import| import.name)
+}
+
 fn iter_entry_points(wasm: &[u8]) -> impl Iterator<Item = &str> {
     let exports = Parser::new(0).parse_all(wasm).find_map(|payload| match payload {
         Ok(Payload::ExportSection(exports)) => Some(exports),

@@ -2,7 +2,8 @@
 
 use proc_macro2::TokenStream;
 use quote::quote;
-use syn::{Data, DeriveInput, Error, Result};
+use syn::ext::IdentExt;
+use syn::{Data, DeriveInput, Error, Member, Result};
 
 pub fn expand_key(input: DeriveInput) -> Result<TokenStream> {
     let name = &input.ident;
@@ -12,6 +13,10 @@ pub fn expand_key(input: DeriveInput) -> Result<TokenStream> {
         }
         _ => return Err(Error::new_spanned(name, "#[derive(Key)] expects a struct with at least one field")),
     };
+    let member_names = members.iter().map(|member| match member {
+        Member::Named(identifier) => identifier.unraw().to_string(),
+        Member::Unnamed(_) => name.unraw().to_string(),
+    });
     let (impl_generics, type_generics, where_clause) = input.generics.split_for_impl();
     Ok(quote! {
         impl #impl_generics ::ssc_sdk::Key for #name #type_generics #where_clause {
@@ -25,6 +30,16 @@ pub fn expand_key(input: DeriveInput) -> Result<TokenStream> {
 
             fn describe_key(layout: &mut ::std::string::String) {
                 #(<#types as ::ssc_sdk::Key>::describe_key(layout);)*
+            }
+
+            fn describe_named_key(
+                layout: &mut ::std::string::String,
+                names: &mut ::std::vec::Vec<(::std::string::String, usize)>,
+            ) {
+                #(
+                    ::ssc_sdk::schema::add_key_name(#member_names, layout, names);
+                    <#types as ::ssc_sdk::Key>::describe_named_key(layout, names);
+                )*
             }
         }
     })

@@ -22,6 +22,7 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
     let client = interfaces.is_empty().then(|| generate_client(&parse_quote!(pub), &service, &methods)).transpose()?;
     let exports = methods.iter().map(|method| generate_export(&service, method));
     let timer_check = generate_timer_check(&methods);
+    let parameters_export = generate_parameters_export(&methods);
     let resume_export = (methods.iter().any(|method| method.is_async))
         .then(|| wrap_export("ssc_resume", quote!(::ssc_sdk::macro_support::resume_task();)));
     let marker_traits = methods.iter().filter(|method| method.kind.is_callable()).map(Method::build_marker_trait);
@@ -38,6 +39,7 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
             #(#exports)*
         };
         #resume_export
+        #parameters_export
         #(#[allow(clippy::unused_unit)] impl #marker_traits for #service {})*
         #(#interface_checks)*
         #description
@@ -121,6 +123,24 @@ fn generate_timer_check(methods: &[Method]) -> TokenStream {
             }
         }
     }
+}
+
+/// Returns the query with which a group compares the parameter types of two modules before an upgrade.
+fn generate_parameters_export(methods: &[Method]) -> TokenStream {
+    let branches = methods.iter().filter(|method| method.kind.is_callable()).map(|method| {
+        let (name, parameter_names, parameter_types) =
+            (method.get_name(), method.get_parameter_names(), &method.parameter_types);
+        quote!(#(if method == #name {
+            schema.add_field::<#parameter_types>(#parameter_names, ::std::string::String::new(), ::std::vec::Vec::new());
+        };)*)
+    });
+    wrap_export(
+        "ssc_query___parameters",
+        quote! {
+            ::ssc_sdk::macro_support::begin_invocation();
+            ::ssc_sdk::schema::describe_parameters(|method, schema| { #(#branches)* });
+        },
+    )
 }
 
 fn generate_export(service: &Ident, method: &Method) -> TokenStream {

@@ -1,5 +1,7 @@
 //! A service for the tests of timers, discarded calls and refused upgrades. It has no authorization.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
@@ -16,6 +18,34 @@ pub struct Settings {
     limit: Option<u32>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Invoice {
+    payment: Payment,
+    comment: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Account {
+    points: u64,
+    #[serde(flatten)]
+    counters: BTreeMap<String, u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Recipient {
+    Address(String),
+    UserId(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Refund {
+    amount: u64,
+    item_ids: Vec<u32>,
+}
+
+const DAY_MS: u64 = 86_400_000;
+
 #[ssc_sdk::service]
 pub struct Orders {
     next_id: Cell<u64>,
@@ -23,6 +53,8 @@ pub struct Orders {
     payments: Map<u64, Payment>,
     quantities: Log<u32>,
     expired_ids: Log<u64>,
+    invoice: Cell<Invoice>,
+    account: Cell<Account>,
 }
 
 #[ssc_sdk::service]
@@ -51,6 +83,57 @@ impl Orders {
     fn schedule_method(&self, method: String, id: u64, delay_ms: u64) -> Result<(), Refusal> {
         ssc_sdk::set_timer(&method, (id,), delay_ms)
     }
+
+    #[update]
+    fn create_invoice(&mut self, comment: String) {
+        self.invoice.set(&Invoice { payment: Payment::Cash, comment });
+    }
+
+    #[update]
+    fn set_account(&mut self, account: Account) {
+        self.account.set(&account);
+    }
+
+    /// Writes two values and sets a timer after an await, during which the service may be upgraded.
+    #[update]
+    async fn pay_later(&mut self, payment: Payment, quantity: u32, id: u64, delay_ms: u64) {
+        ssc_sdk::sleep(1000).await.expect("the sleep is accepted");
+        self.payments.overwrite(&id, &payment);
+        self.quantities.append(&quantity);
+        ssc_sdk::set_timer("ship_order", (id,), delay_ms).expect("the timer is accepted");
+    }
+
+    #[update]
+    fn schedule_mails(&self, recipients: Vec<Recipient>, start_id: u64, end_id: u64) {
+        for id in start_id..end_id {
+            OrdersClient::schedule_after_ms(DAY_MS).send_mail(&recipients, id).expect("the timer is accepted");
+        }
+    }
+
+    #[update]
+    fn send_mail(&self, _recipients: Vec<Recipient>, _id: u64) {}
+
+    #[update]
+    fn schedule_refunds(&self, refund_count: u64, item_count: usize) {
+        for amount in 1..=refund_count {
+            let refund = Refund { amount, item_ids: vec![0; item_count] };
+            OrdersClient::schedule_after_ms(DAY_MS).refund_order(refund).expect("the timer is accepted");
+        }
+    }
+
+    /// Uses all its fuel, which the check of an upgrade must not depend on.
+    #[update]
+    fn refund_order(&self, refund: Refund) {
+        while std::hint::black_box(refund.amount) > 0 {}
+    }
+
+    #[update]
+    fn schedule_move(&self) {
+        OrdersClient::schedule_after_ms(DAY_MS).move_order(1u64, 2u64).expect("the timer is accepted");
+    }
+
+    #[update]
+    fn move_order(&self, _source: u64, _target: u64) {}
 
     /// Sets the timeout of each order, or cancels it if the delay is `None`. Returns whether each change succeeded.
     #[update]

@@ -22,7 +22,7 @@ use crate::services::Service;
 const EMPTY_ARGUMENTS: [&[u8]; 4] = [&[], &[0xf6], &[0x80], &[0xa0]];
 /// A page of values ends at this number of entries or at this size.
 const PAGE_ENTRY_COUNT: usize = 64;
-const PAGE_BYTES: u64 = 32 << 10;
+pub(super) const PAGE_BYTES: u64 = 32 << 10;
 
 /// An upgrade that has not taken effect.
 pub struct ModuleChange<'a> {
@@ -33,6 +33,13 @@ pub struct ModuleChange<'a> {
     pub module_id: u64,
     pub old_schema: ModuleSchema,
     pub new_schema: ModuleSchema,
+}
+
+impl ModuleChange<'_> {
+    /// Returns the modules, other than the new one, on which invocations of the service are suspended.
+    pub fn list_suspended_modules(&self, context: &BlockContext) -> BTreeSet<u64> {
+        context.state.invocations.iter_suspended_modules(self.service.id).filter(|id| *id != self.module_id).collect()
+    }
 }
 
 fn require_no_objection(name: &ServiceName, objections: &[String]) -> CommandResult<()> {
@@ -67,11 +74,12 @@ pub(super) fn check_upgrade(
     let &ModuleChange { name, service, module_id, .. } = change;
     let compares_modules = !is_forced && module_id != service.module_id;
     let mut objections = Vec::from_iter(if compares_modules { find_other_service(context, change)? } else { None });
+    let old_history = history.clone();
     if objections.is_empty() {
-        add_formats(context, name, &service, history, change.new_schema.formats.clone(), &upgrade.unchecked_fields)?;
+        add_formats(context, change, history, &upgrade.unchecked_fields)?;
     }
     if compares_modules {
-        objections.extend(list_field_objections(context, change, &upgrade.unchecked_fields)?);
+        objections.extend(list_field_objections(context, change, &old_history, &upgrade.unchecked_fields)?);
         objections.extend(list_timer_objections(context, change)?);
     }
     if !is_forced {
@@ -117,10 +125,15 @@ fn find_other_service(context: &mut BlockContext, change: &ModuleChange) -> Comm
     Ok(Some(format!("the module belongs to another service: {cause}")))
 }
 
-/// Returns the methods of a module, without the reserved ones.
-pub(super) fn list_methods(context: &mut BlockContext, module_id: u64) -> CommandResult<BTreeSet<MethodName>> {
+pub(super) fn read_module_code(context: &mut BlockContext, module_id: u64) -> CommandResult<Bytes> {
     let wasm = read_required(context.tree, &Table::ModuleCode.build_key(&[module_id]))?;
     context.charge_fuel(wasm.len() as u64 * DATA_BYTE_FUEL);
+    Ok(wasm)
+}
+
+/// Returns the methods of a module, without the reserved ones.
+pub(super) fn list_methods(context: &mut BlockContext, module_id: u64) -> CommandResult<BTreeSet<MethodName>> {
+    let wasm = read_module_code(context, module_id)?;
     Ok(ssc_runtime::iter_method_names(&wasm).filter(|method| !method.as_str().starts_with("__")).collect())
 }
 
@@ -154,17 +167,16 @@ pub(super) fn read_value_page(
 pub(super) fn run_without_effects(
     context: &mut BlockContext,
     name: &ServiceName,
+    caller: &Caller,
     module_id: u64,
     method: Method,
     argument: &[u8],
     fuel_limit: u64,
 ) -> CommandResult<End> {
-    let service = Service { module_id, ..Service::default() };
-    let (caller, mut slots) = (Caller::Service(name.clone()), Slots::default());
-    let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
-    let (entry, line_count) = (Entry::Method(Method { kind: MethodKind::Query, ..method }), context.output.logs.len());
-    let result = context.run_guest(module_id, entry, fuel_limit, &mut transaction)?;
-    context.output.logs.truncate(line_count);
+    let (service, mut slots) = (Service { module_id, ..Service::default() }, Slots::default());
+    let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
+    let entry = Entry::Method(Method { kind: MethodKind::Query, ..method });
+    let result = context.run_isolated_guest(entry, fuel_limit, &mut transaction)?;
     context.charge_fuel(result.fuel_used);
     Ok(result.end)
 }

@@ -6,17 +6,23 @@
 
 mod compatibility;
 pub(super) mod field_check;
+mod named_fields;
+mod positions;
 mod values;
 
 use std::collections::BTreeSet;
+use std::slice;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
     Bytes, CallOutcome, Caller, FieldFormat, MethodCall, RejectionReason, ServiceName, StateError, StateWrite, codec,
 };
 use ssc_value::cbor;
-use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, SCHEMA_METHOD, Schema};
+use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, SCHEMA_METHOD, Schema};
 
+pub(super) use self::compatibility::find_moved_name;
+use self::compatibility::{Mismatch, find_mismatch, may_skip_field};
+use super::deployment_checks::ModuleChange;
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
@@ -25,13 +31,14 @@ use crate::reads::run_resident_query;
 use crate::services::Service;
 
 /// The fuel limit of the query that returns a schema.
-const SCHEMA_QUERY_FUEL: u64 = 25_000_000;
+const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
 /// The fuel with which one deployment compares formats and examines stored values.
 const CHECK_FUEL: u64 = 40_000_000;
 /// The maximum size of the formats of a module, and of those of a service.
 const MAX_FORMAT_BYTES: usize = 128 << 10;
 /// The maximum length of a prefix, a key layout and the name of a type, field or variant.
 const MAX_NAME_BYTES: usize = 256;
+const MAX_KEY_NAME_COUNT: usize = 256;
 const MAX_UNCHECKED_FIELD_COUNT: usize = 64;
 
 /// What the schema query of a module returned. It is empty for a module without that query.
@@ -39,6 +46,27 @@ const MAX_UNCHECKED_FIELD_COUNT: usize = 64;
 pub struct ModuleSchema {
     pub service_type: String,
     pub formats: Vec<FieldFormat>,
+}
+
+/// What the formats of two lists of parameters show.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TypeChange {
+    /// The new types read every part of every argument, unless they validate more.
+    Compatible,
+    /// A type is opaque or has no format, and no difference is visible.
+    Opaque,
+    /// The new types may fail on an argument, or skip a part of it.
+    Changed,
+}
+
+/// What the stored values of a field show about a reader.
+enum Evidence {
+    Readable {
+        has_unknown_field: bool,
+    },
+    /// This value lacks these fields, each given by its node and its index.
+    MissingFields(Bytes, Vec<(NodeIndex, usize)>),
+    Unreadable(&'static str),
 }
 
 /// The remaining fuel of a check.
@@ -72,7 +100,11 @@ fn decode_format(format: &FieldFormat) -> Option<FieldSchema> {
         Node::Unsigned(bits) | Node::Signed(bits) => (1..=128).contains(bits),
         _ => true,
     };
-    let has_valid_names = is_name(&format.prefix) && is_name(&schema.key_layout);
+    let has_valid_names = is_name(&format.prefix)
+        && is_name(&schema.key_layout)
+        && schema.key_names.len() <= MAX_KEY_NAME_COUNT
+        && schema.key_names.iter().all(|(name, _)| is_name(name))
+        && schema.tagged_variants.iter().flat_map(|(_, names)| names).all(is_name);
     (is_index(&0) && has_valid_names && schema.nodes.iter().all(is_valid)).then_some(schema)
 }
 
@@ -117,6 +149,29 @@ fn parse_schema(outcome: CallOutcome) -> Result<ModuleSchema, String> {
     check_formats(&formats).map(|()| ModuleSchema { service_type, formats })
 }
 
+/// Returns the formats in the reply of `PARAMETERS_METHOD`, unless it is malformed.
+pub(super) fn parse_parameters(context: &mut BlockContext, reply: Bytes) -> Option<Vec<FieldSchema>> {
+    context.charge_fuel(reply.len() as u64 * SCHEMA_STEP_FUEL);
+    parse_schema(CallOutcome::Replied(reply)).ok()?.formats.iter().map(decode_format).collect()
+}
+
+pub(super) fn compare_parameters(context: &mut BlockContext, old: &[FieldSchema], new: &[FieldSchema]) -> TypeChange {
+    let budget = &mut Budget(CHECK_FUEL);
+    let is_compatible = old.len() <= new.len()
+        && new[old.len()..].iter().all(|added| matches!(added.nodes[0], Node::Option(_) | Node::Unit))
+        && old.iter().zip(new).all(|(old, new)| {
+            old == new
+                || (find_mismatch(new, slice::from_ref(old), None, budget).is_none()
+                    && !may_skip_field(new, old, budget))
+        });
+    context.charge_fuel(CHECK_FUEL - budget.0);
+    match is_compatible {
+        false => TypeChange::Changed,
+        true if new[..old.len()].iter().any(|new| new.nodes.contains(&Node::Any)) => TypeChange::Opaque,
+        true => TypeChange::Compatible,
+    }
+}
+
 pub(super) fn find_schema(context: &BlockContext, module_id: u64) -> Result<Option<ModuleSchema>, StateError> {
     read_record(context.tree, &Table::ModuleSchema.build_key(&[module_id]))
 }
@@ -147,22 +202,21 @@ pub(super) fn load_schema(
     Ok(schema)
 }
 
-/// Adds the `new_formats` of a module to the `history` of `service`, unless it could not read the data.
+/// Adds the formats of the new module to the `history` of the service, unless that module could not read the data.
 pub(super) fn add_formats(
     context: &mut BlockContext,
-    name: &ServiceName,
-    service: &Service,
+    change: &ModuleChange,
     history: &mut Vec<FieldFormat>,
-    new_formats: Vec<FieldFormat>,
     unchecked_fields: &[String],
 ) -> CommandResult<()> {
+    let (name, new_formats) = (change.name, &change.new_schema.formats);
     let is_named = |format: &FieldFormat, field: &str| get_field_name(&format.prefix) == field;
     if unchecked_fields.len() > MAX_UNCHECKED_FIELD_COUNT {
         let message = format!("an upgrade may have at most {MAX_UNCHECKED_FIELD_COUNT} unchecked fields");
         return Err(build_command_error(RejectionReason::InvalidRequest, message));
     }
     for field in unchecked_fields {
-        if !history.iter().chain(&new_formats).any(|format| is_named(format, field)) {
+        if !history.iter().chain(new_formats).any(|format| is_named(format, field)) {
             let field = field.as_bytes()[..field.len().min(MAX_NAME_BYTES)].escape_ascii();
             let message = format!("service {name} has no storage field `{field}`");
             return Err(build_command_error(RejectionReason::InvalidRequest, message));
@@ -170,67 +224,103 @@ pub(super) fn add_formats(
     }
     history.retain(|format| !unchecked_fields.iter().any(|field| is_named(format, field)));
     let mut budget = Budget(CHECK_FUEL);
-    let result = new_formats.into_iter().try_for_each(|new| add_format(context, service, history, new, &mut budget));
+    let result = new_formats.iter().try_for_each(|new| add_format(context, change, history, new, &mut budget));
+    if result.is_ok() && check_size(history).is_err() {
+        history.retain(|old| !new_formats.iter().any(|new| is_superseded(old, new, &mut budget)));
+    }
     context.charge_fuel(CHECK_FUEL - budget.0);
     result?;
     check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
 }
 
+/// Returns whether the accepted format `new` describes every field of the other format `old`.
+fn is_superseded(old: &FieldFormat, new: &FieldFormat, budget: &mut Budget) -> bool {
+    old.prefix == new.prefix
+        && old != new
+        && budget.take_steps(old.schema.len() + new.schema.len())
+        && decode_format(old).zip(decode_format(new)).is_some_and(|(old, new)| !may_skip_field(&new, &old, budget))
+}
+
 fn add_format(
-    context: &BlockContext,
-    service: &Service,
+    context: &mut BlockContext,
+    change: &ModuleChange,
     history: &mut Vec<FieldFormat>,
-    new: FieldFormat,
+    new: &FieldFormat,
     budget: &mut Budget,
 ) -> CommandResult<()> {
     budget.take_steps(history.len());
-    let older = history.iter().filter(|format| format.prefix == new.prefix && format.schema != new.schema);
-    let writers = Vec::from_iter(older.filter_map(decode_format));
-    if !writers.is_empty()
-        && let Some(reader) = decode_format(&new)
-        && let Some(mismatch) = writers.iter().find_map(|writer| compatibility::find_mismatch(&reader, writer, budget))
+    let deployed = change.old_schema.formats.iter().find(|format| format.prefix == new.prefix);
+    let recorded = history.iter().filter(|format| format.prefix == new.prefix);
+    let (recorded, writers): (Vec<_>, Vec<_>) =
+        recorded.filter_map(|format| Some((format, decode_format(format)?))).unzip();
+    let deployed_index = recorded.into_iter().position(|format| Some(format) == deployed);
+    let mut reader = decode_format(new).filter(|_| !writers.is_empty() && deployed != Some(new));
+    while let Some(reader) = &mut reader
+        && let Some(mismatch) = find_mismatch(reader, &writers, deployed_index, budget)
     {
-        let has_same_keys = writers.iter().all(|writer| writer.key_layout == reader.key_layout);
-        match examine_values(context, service, &new.prefix, &reader, has_same_keys, budget)? {
-            // Only the older formats describe the fields that the new one skips.
-            Ok(has_unknown_field) => history.retain(|format| has_unknown_field || format.prefix != new.prefix),
-            Err(evidence) => {
-                let field = get_field_name(&new.prefix);
-                let message = format!("the module cannot read the storage field `{field}`: {mismatch}, and {evidence}");
-                return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
+        let evidence = match examine_values(context, &change.service, &new.prefix, reader, &mismatch, budget)? {
+            Evidence::Readable { has_unknown_field } => {
+                // Only the older formats describe the fields that the new one skips.
+                history.retain(|format| has_unknown_field || format.prefix != new.prefix);
+                break;
             }
-        }
+            // The tracer calls all fields of a struct required if it has no valid sample for one of them.
+            Evidence::MissingFields(value, fields)
+                if field_check::is_decodable(context, change, &new.prefix, &value, budget)? =>
+            {
+                for (node_index, field_index) in fields {
+                    if let Node::Struct(fields, _) = &mut reader.nodes[node_index] {
+                        fields[field_index].is_required = false;
+                    }
+                }
+                continue;
+            }
+            Evidence::MissingFields(..) => "a stored value does not decode",
+            Evidence::Unreadable(evidence) => evidence,
+        };
+        let (field, description) = (get_field_name(&new.prefix), mismatch.description);
+        let message = format!("the module cannot read the storage field `{field}`: {description}, and {evidence}");
+        return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
     }
-    if !history.contains(&new) {
-        history.push(new);
+    if !history.contains(new) {
+        history.push(new.clone());
     }
     Ok(())
 }
 
-/// Returns whether a value under `prefix` has a field that `reader` skips, or why `reader` may fail on a value.
+/// Examines the values under `prefix`, up to the first that `reader` may not read.
 fn examine_values(
     context: &BlockContext,
     service: &Service,
     prefix: &str,
     reader: &FieldSchema,
-    has_same_keys: bool,
+    mismatch: &Mismatch,
     budget: &mut Budget,
-) -> Result<Result<bool, &'static str>, StateError> {
+) -> Result<Evidence, StateError> {
     let (start, end) = build_field_range(service, prefix);
-    let mut result = Ok(false);
+    let (mut has_unknown_field, mut evidence) = (false, None);
     scan_records(context.tree, &start, &end, |key, value| {
         budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
-        if !has_same_keys {
-            result = Err("the field is not empty");
+        if mismatch.has_other_keys {
+            evidence = Some(Evidence::Unreadable("the field is not empty"));
         } else if reader.key_layout != LOG_KEY_LAYOUT || key.len() > start.len() {
-            result = match values::check_value(&reader.nodes, value, budget) {
-                Some(has_unknown_field) => result.map(|had_unknown_field| had_unknown_field | has_unknown_field),
-                None if budget.0 == 0 => Err("the field is too large to examine each value"),
-                None => Err("a stored value does not decode"),
-            };
+            match values::check_value(&reader.nodes, mismatch, value, budget) {
+                Some(findings) if findings.missing_fields.is_empty() => has_unknown_field |= findings.has_unknown_field,
+                Some(findings) => {
+                    evidence = Some(Evidence::MissingFields(Bytes::copy_from_slice(value), findings.missing_fields))
+                }
+                None if budget.0 == 0 => {
+                    evidence = Some(Evidence::Unreadable("the field is too large to examine each value"))
+                }
+                None => evidence = Some(Evidence::Unreadable("a stored value does not decode")),
+            }
         }
-        Ok(result.is_ok())
+        Ok(evidence.is_none())
     })?;
-    let may_write_later = result.is_ok() && context.state.invocations.get_suspended_bytes(service.id) > 0;
-    Ok(if may_write_later { Err("a suspended invocation may still write such a value") } else { result })
+    Ok(evidence.unwrap_or(match context.state.invocations.get_suspended_bytes(service.id) {
+        0 => Evidence::Readable { has_unknown_field },
+        _ => Evidence::Unreadable(
+            "a suspended invocation may still write such a value (pause the service until suspended_bytes is 0)",
+        ),
+    }))
 }

@@ -1,11 +1,13 @@
-//! Passes the queued tasks of a turn to a worker and back, without reading or copying any.
+//! Passes the queued tasks of a turn to a worker and back, without reading or copying any. An upgrade reads the
+//! queued calls through cursors.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use ssc_types::prefetch_value;
+use ssc_types::{ServiceName, prefetch_value};
 
 use super::{QueueIndex, Scheduler};
+use crate::lane::LaneCursor;
 use crate::task::{LaneId, Task};
 
 /// The tasks that the lanes of one queue had in memory.
@@ -25,6 +27,12 @@ impl LentTasks {
 }
 
 impl Scheduler {
+    /// Returns a cursor for each lane of calls to `service`, whose tasks are not lent.
+    pub fn open_call_cursors(&self, service: &ServiceName) -> Vec<LaneCursor> {
+        let lanes = self.find_record(service).into_iter().flat_map(|record| &record.lanes);
+        lanes.filter(|lane| matches!(lane.id, LaneId::Calls(_)) || lane.id.is_sealed()).map(LaneCursor::new).collect()
+    }
+
     /// Until [`Self::return_tasks`], queue `index` may only get further tasks.
     pub fn lend_tasks(&mut self, index: QueueIndex, tasks: &mut LentTasks) {
         let lanes = self.queues[index].record.lanes.iter_mut();

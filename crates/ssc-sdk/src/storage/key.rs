@@ -24,6 +24,11 @@ pub trait Key {
         layout.push_str(&name[name.bytes().rposition(|byte| byte == b':').map_or(0, |index| index + 1)..]);
         layout.push(',');
     }
+
+    /// Like [`Self::describe_key`], and appends the [`key_names`](crate::schema::FieldSchema::key_names) to `names`.
+    fn describe_named_key(layout: &mut String, _names: &mut Vec<(String, usize)>) {
+        Self::describe_key(layout);
+    }
 }
 
 /// A key whose encoding starts with that of `P`.
@@ -81,6 +86,10 @@ macro_rules! implement_tuple {
 
             fn describe_key(layout: &mut String) {
                 $($element::describe_key(layout);)*
+            }
+
+            fn describe_named_key(layout: &mut String, names: &mut Vec<(String, usize)>) {
+                $($element::describe_named_key(layout, names);)*
             }
         }
     };

@@ -15,9 +15,9 @@ thread_local! {
 }
 
 /// Adds a field to `schema`, or to [`FIELDS`] during a check, which needs no format.
-pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String) {
+pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String, key_names: Vec<(String, usize)>) {
     if !register_field(prefix, reencode::<T>) {
-        schema.add_field::<T>(prefix, key_layout);
+        schema.add_field::<T>(prefix, key_layout, key_names);
     }
 }
 
@@ -40,16 +40,26 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     send_reply(Vec::from_iter(values.iter().map(measure_loss)), false);
 }
 
-/// Returns the number of parts of `stored` that `read` lacks or has changed. The elements of a set may move.
+/// Returns the number of parts of `stored` that `read` lacks or has changed. The elements of a set may move, and so may
+/// the value of a field, to a name that only `read` has.
 fn count_lost_parts(stored: &[u8], read: &[u8]) -> u32 {
     if stored == read {
         return 0;
     }
     match (split_item(stored), split_item(read)) {
         (Ok(Item::Map(stored)), Ok(Item::Map(read))) => {
+            let mut renamed_keys = Vec::new();
             let count_entry = |[key, value]: &[&[u8]; 2]| {
-                let entry = read.as_chunks().0.iter().find(|[other_key, _]| other_key == key);
-                entry.map_or(1, |[_, other_value]| count_lost_parts(value, other_value))
+                let mut entries = read.as_chunks().0.iter();
+                if let Some([_, other_value]) = entries.clone().find(|[other_key, _]| other_key == key) {
+                    return count_lost_parts(value, other_value);
+                }
+                let renamed = entries.find(|[other_key, other_value]| {
+                    !stored.iter().step_by(2).chain(&renamed_keys).any(|key| key == other_key)
+                        && count_lost_parts(value, other_value) == 0
+                });
+                renamed_keys.extend(renamed.map(|[other_key, _]| *other_key));
+                renamed.is_none().into()
             };
             stored.as_chunks().0.iter().map(count_entry).sum()
         }
@@ -76,7 +86,9 @@ mod tests {
         let encode_map = |entries: &[(&str, &[u8])]| encode(&BTreeMap::from_iter(entries.iter().copied()));
         let stored = encode_map(&[("a", &[1, 2]), ("b", &[3])]);
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[2, 1]), ("b", &[3]), ("c", &[])])), 0);
-        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[3])])), 1);
+        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[3])])), 0);
+        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[])])), 1);
+        assert_eq!(count_lost_parts(&encode_map(&[("a", &[3]), ("b", &[3])]), &encode_map(&[("c", &[3])])), 1);
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1]), ("b", &[4])])), 2);
     }
 }

@@ -14,6 +14,8 @@ pub const SCHEMA_METHOD: &str = "__schema";
 /// The query that takes the prefix of a storage field and a list of its values as byte strings. For each value, it
 /// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
 pub const CHECK_VALUES_METHOD: &str = "__check_values";
+/// The query that takes the name of a method, and returns a [`Schema`] with one field per parameter.
+pub const PARAMETERS_METHOD: &str = "__parameters";
 /// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.
 pub const UNDECODABLE_VALUE: u32 = u32::MAX;
 /// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
@@ -32,12 +34,18 @@ pub struct Schema {
 }
 
 /// The keys and values of one storage field.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldSchema {
     /// Two fields can read each other's keys if and only if this text is equal. It is empty for a `Cell`.
     pub key_layout: String,
     /// The type of the values, followed by the types to which it refers.
     pub nodes: Vec<Node>,
+    /// Each field name and newtype name within the key type, with the index of its first part in `key_layout`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_names: Vec<(String, usize)>,
+    /// The variant names and aliases of each [`Node::Any`] that is an internally tagged enum.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tagged_variants: Vec<(NodeIndex, Vec<String>)>,
 }
 
 /// The CBOR items that a type accepts.
@@ -88,8 +96,13 @@ pub struct StructField {
 
 impl Schema {
     /// Adds the field that stores values of type `T` under keys that start with `prefix`.
-    pub fn add_field<T: DeserializeOwned>(&mut self, prefix: &str, key_layout: String) {
-        let nodes = tracer::trace_type(|probe| drop(T::deserialize(probe)));
-        self.fields.push((prefix.into(), FieldSchema { key_layout, nodes }));
+    pub fn add_field<T: DeserializeOwned>(
+        &mut self,
+        prefix: &str,
+        key_layout: String,
+        key_names: Vec<(String, usize)>,
+    ) {
+        let values = tracer::trace_type(|probe| drop(T::deserialize(probe)));
+        self.fields.push((prefix.into(), FieldSchema { key_layout, key_names, ..values }));
     }
 }

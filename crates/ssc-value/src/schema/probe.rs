@@ -29,7 +29,7 @@ pub enum Observation {
 #[derive(Clone, Copy)]
 pub struct Probe<'de> {
     pub path: &'de [Step],
-    /// A struct or byte string to decode at the end of the path.
+    /// A struct, byte string or untyped item to decode at the end of the path.
     pub input: Option<&'de [u8]>,
     /// The observation, and a text that identifies the type, or an empty one for the content of a variant.
     pub output: &'de Cell<Option<(Observation, &'static str)>>,
@@ -80,7 +80,6 @@ impl<'de> Deserializer<'de> for Probe<'de> {
     type Error = Error;
 
     define_leaves! {
-        deserialize_any => Node::Any,
         deserialize_ignored_any => Node::Any,
         deserialize_unit => Node::Unit,
         deserialize_bool => Node::Bool,
@@ -100,6 +99,11 @@ impl<'de> Deserializer<'de> for Probe<'de> {
         deserialize_str => Node::Text,
         deserialize_string => Node::Text,
         deserialize_identifier => Node::Text,
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        let decode = |input| Observation::Decoded(Reader::new(input).deserialize_any(visitor).map(drop));
+        Err(self.stop(self.input.map_or(Observation::Leaf(Node::Any), decode), ""))
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

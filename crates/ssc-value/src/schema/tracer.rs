@@ -5,7 +5,7 @@
 use std::cell::Cell;
 
 use super::probe::{Observation, Probe, Step};
-use super::{Node, NodeIndex, StructField};
+use super::{FieldSchema, Node, NodeIndex, StructField};
 
 /// Bounds the stack. A deeper part is [`Node::Any`].
 const MAX_DEPTH: usize = 24;
@@ -25,13 +25,15 @@ struct Tracer {
     nodes: Vec<Node>,
     /// Ends the recursion of recursive types.
     known_types: Vec<(&'static str, NodeIndex)>,
+    tagged_variants: Vec<(NodeIndex, Vec<String>)>,
 }
 
-/// Returns the nodes of the type that `deserialize` reads.
-pub fn trace_type(deserialize: fn(Probe)) -> Vec<Node> {
-    let mut tracer = Tracer { deserialize, path: Vec::new(), nodes: Vec::new(), known_types: Vec::new() };
+/// Returns the format of the type that `deserialize` reads, without keys.
+pub fn trace_type(deserialize: fn(Probe)) -> FieldSchema {
+    let (path, nodes, known_types, tagged_variants) = Default::default();
+    let mut tracer = Tracer { deserialize, path, nodes, known_types, tagged_variants };
     tracer.trace_node();
-    tracer.nodes
+    FieldSchema { nodes: tracer.nodes, tagged_variants: tracer.tagged_variants, ..FieldSchema::default() }
 }
 
 fn start_item(major_type: u8, length: usize) -> Vec<u8> {
@@ -85,6 +87,10 @@ impl Tracer {
         self.known_types.push((identity, index));
         self.nodes[index] = match observation {
             Observation::Leaf(Node::Bytes(_)) => Node::Bytes(self.find_byte_string_length()),
+            Observation::Leaf(Node::Any) => {
+                self.tagged_variants.extend(self.find_tagged_variants().map(|names| (index, names)));
+                Node::Any
+            }
             Observation::Leaf(node) => node,
             Observation::Option => Node::Option(self.trace_part(Vec::new())),
             Observation::List => Node::List(self.trace_part(Vec::new())),
@@ -116,6 +122,15 @@ impl Tracer {
             Observation::UnitVariant | Observation::Decoded(_) => Node::Any,
         };
         Some(index)
+    }
+
+    /// An internally tagged enum names its tag in the error for an empty map, and its variants in that for an empty tag.
+    fn find_tagged_variants(&self) -> Option<Vec<String>> {
+        let mut input = vec![MAP | 1];
+        input.append(&mut encode_text(parse_field_name(&self.find_error(&[MAP])?, "missing field `")?));
+        input.push(TEXT);
+        let error = self.find_error(&input)?;
+        Some(error.strip_prefix("unknown variant ``")?.split('`').skip(1).step_by(2).map(String::from).collect())
     }
 
     fn find_byte_string_length(&self) -> usize {
@@ -259,6 +274,19 @@ mod tests {
             Node::Option(11),
             Node::Text,
         ];
-        assert_eq!(trace_type(|probe| drop(Account::deserialize(probe))), expected);
+        assert_eq!(trace_type(|probe| drop(Account::deserialize(probe))).nodes, expected);
+    }
+
+    #[test]
+    fn variants_of_an_internally_tagged_enum_are_found() {
+        #[derive(Deserialize)]
+        #[serde(tag = "type")]
+        enum Status {
+            Open,
+            #[serde(alias = "Paid")]
+            Settled,
+        }
+        let schema = trace_type(|probe| drop(Vec::<Status>::deserialize(probe)));
+        assert_eq!(schema.tagged_variants, [(1, ["Open", "Paid", "Settled"].map(String::from).into())]);
     }
 }

@@ -1,65 +1,189 @@
-//! Decides whether one type reads every value that another can write.
+//! Decides whether one type reads every value that others can write.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
 use ssc_value::schema::{FieldSchema, Node, NodeIndex, StructField};
 
 use super::Budget;
+use super::positions::{Part, Position, iter_written_fields, list_positions, match_fields};
 
-const MAX_PATH_BYTES: usize = 512;
+const TOO_LARGE: &str = "its types are too large to compare";
 
-/// A part of the reader and of the writer, and how the path to them continues.
-type Pair = (NodeIndex, NodeIndex, String);
+/// Why the formats do not prove that a reader reads every stored value.
+#[derive(Default)]
+pub struct Mismatch {
+    /// Describes the first difference.
+    pub description: String,
+    pub has_other_keys: bool,
+    /// The structs of the reader, each with a name under which one of its fields was stored and is no longer read.
+    pub misread_names: BTreeMap<NodeIndex, BTreeSet<String>>,
+}
 
-/// Returns a description of the first difference that can make `reader` fail on a value of `writer`.
-pub fn find_mismatch(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> Option<String> {
+/// A way in which a struct does not read the field names of its writers.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum NameConflict<'a> {
+    /// A field lacks this name, which it has in the format with this index.
+    MissingAlias(usize, &'a str),
+    /// A field has these two names, which one value may both contain.
+    Duplicate(&'a str, &'a str),
+    /// The struct denies this field of the format with this index.
+    Denied(usize, &'a str),
+}
+
+/// Returns a name that is in both lists, and has both lost and gained an index.
+pub fn find_moved_name<'a>(old: &'a [(String, usize)], new: &'a [(String, usize)]) -> Option<&'a str> {
+    let [old, new] = [old, new].map(BTreeSet::from_iter);
+    let lost_names = BTreeSet::from_iter(old.difference(&new).map(|entry| &entry.0));
+    new.difference(&old).map(|entry| &entry.0).find(|name| lost_names.contains(name)).map(String::as_str)
+}
+
+fn find_key_change(reader: &FieldSchema, writer: &FieldSchema) -> Option<String> {
     if reader.key_layout != writer.key_layout {
         return Some(format!("its keys were ({}) and are ({})", writer.key_layout, reader.key_layout));
     }
-    find_difference(reader, writer, budget, pair_parts)
+    find_moved_name(&writer.key_names, &reader.key_names)
+        .map(|name| format!("`{name}` has another position in its keys"))
+}
+
+/// Returns the differences that can make `reader` fail on a value of `writers`, or misread it.
+///
+/// The writer with `deployed_index` is known to read every stored value. Where it has a part, the other writers therefore
+/// matter only by their field names.
+pub fn find_mismatch(
+    reader: &FieldSchema,
+    writers: &[FieldSchema],
+    deployed_index: Option<usize>,
+    budget: &mut Budget,
+) -> Option<Mismatch> {
+    if let Some(description) = writers.iter().find_map(|writer| find_key_change(reader, writer)) {
+        return Some(Mismatch { description, has_other_keys: true, ..Mismatch::default() });
+    }
+    let (mut description, mut misread_names) = (None, BTreeMap::<_, BTreeSet<_>>::new());
+    let mut compare_positions = || {
+        for position in list_positions(reader, writers, budget)? {
+            let is_deployed = |writer: &&Part| Some(writer.format_index) == deployed_index && *writer.node != Node::Any;
+            let deployed = Vec::from_iter(position.writers.iter().filter(is_deployed).copied());
+            let mut conflicts = list_name_conflicts(&position.reader, &position.writers, budget)?;
+            if let [deployed] = &deployed[..] {
+                let resolved = list_name_conflicts(deployed, &position.writers, budget)?;
+                conflicts.retain(|conflict, _| !resolved.contains_key(conflict));
+            }
+            for conflict in conflicts.keys() {
+                if let NameConflict::MissingAlias(_, name) = *conflict {
+                    misread_names.entry(position.reader.index).or_default().insert(name.to_owned());
+                }
+            }
+            let mut writers = if deployed.is_empty() { &position.writers } else { &deployed }.iter();
+            let cause =
+                conflicts.into_values().next().or_else(|| writers.find_map(|writer| compare_parts(&position, writer)));
+            description = description.take().or(cause.map(|cause| format!("`{}` {cause}", position.path)));
+        }
+        Some(())
+    };
+    if compare_positions().is_none() {
+        description = Some(TOO_LARGE.into());
+    }
+    Some(Mismatch { description: description?, has_other_keys: false, misread_names })
+}
+
+/// Returns each conflict with its description, or `None` if `budget` is used up.
+fn list_name_conflicts<'a>(
+    reader: &Part<'a>,
+    writers: &[Part<'a>],
+    budget: &mut Budget,
+) -> Option<BTreeMap<NameConflict<'a>, String>> {
+    let mut conflicts = BTreeMap::new();
+    for (StructField { names, .. }, versions) in match_fields(reader, writers, budget)? {
+        for &(format_index, version) in &versions {
+            for name in version.names.iter().filter(|name| !names.contains(name)) {
+                let description = format!("has the field `{}`, which was stored as `{name}`", names[0]);
+                budget.take_steps(description.len()).then_some(())?;
+                conflicts.insert(NameConflict::MissingAlias(format_index, name), description);
+            }
+        }
+        // A write keeps a field whose name it does not know, beside its own.
+        let name_lists = BTreeSet::from_iter(versions.iter().map(|(_, version)| &version.names));
+        for (first, second) in name_lists
+            .iter()
+            .flat_map(|first| name_lists.range::<&Vec<_>, _>(..first).map(move |second| (*first, *second)))
+        {
+            budget.take_steps(first.len() + second.len()).then_some(())?;
+            let is_read = names.contains(&first[0]) && names.contains(&second[0]);
+            if is_read && !first.contains(&second[0]) && !second.contains(&first[0]) {
+                let description = format!("reads both `{}` and `{}` as one field", first[0], second[0]);
+                budget.take_steps(description.len()).then_some(())?;
+                conflicts.insert(NameConflict::Duplicate(&first[0], &second[0]), description);
+            }
+        }
+    }
+    if let Node::Struct(_, true) = reader.node {
+        for (format_index, name) in iter_unknown_fields(reader, writers) {
+            conflicts.insert(NameConflict::Denied(format_index, name), format!("denies the stored field `{name}`"));
+        }
+    }
+    Some(conflicts)
+}
+
+/// Iterates over the format index and the name of each field of `writers` that shares no name with one of `reader`.
+fn iter_unknown_fields<'a>(reader: &Part<'a>, writers: &[Part<'a>]) -> impl Iterator<Item = (usize, &'a str)> {
+    let known_names = BTreeSet::from_iter(reader.get_fields().iter().flat_map(|field| &field.names));
+    iter_written_fields(writers)
+        .filter(move |(_, field)| !field.names.iter().any(|name| known_names.contains(name)))
+        .map(|(format_index, field)| (format_index, &*field.names[0]))
 }
 
 /// Returns a description of the first struct that both loses and gains a field, which may be a renamed one.
 pub fn find_renamed_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> Option<String> {
-    find_difference(reader, writer, budget, |reader, writer| {
-        let is_same = |new: &StructField, old: &StructField| old.names.iter().any(|name| new.names.contains(name));
-        if let (Node::Struct(new, _), Node::Struct(old, _)) = (reader.0, writer.0)
-            && let Some(removed) = old.iter().find(|old| !new.iter().any(|new| is_same(new, old)))
-            && let Some(added) = new.iter().find(|new| !old.iter().any(|old| is_same(new, old)))
-        {
-            let (removed, added) = (removed.names[0].escape_debug(), added.names[0].escape_debug());
-            return Err(format!("replaces `{removed}` with `{added}` without a serde alias"));
-        }
-        Ok(pair_parts(reader, writer).unwrap_or_default())
+    find_difference(reader, writer, budget, |position| {
+        let (_, removed) = iter_unknown_fields(&position.reader, &position.writers).next()?;
+        let (added, _) = position.fields.iter().find(|(_, versions)| versions.is_empty())?;
+        let (removed, added) = (removed.escape_debug(), added.names[0].escape_debug());
+        Some(format!("replaces `{removed}` with `{added}` without a serde alias"))
     })
 }
 
-/// Visits the corresponding parts of two types, and returns the first error of `list_pairs` with its path.
+/// Returns whether `reader` has no part for something that `writer` writes.
+pub fn may_skip_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    let skips_field = |position: &Position| iter_unknown_fields(&position.reader, &position.writers).next().is_some();
+    list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(skips_field))
+}
+
+/// Describes the first difference that is safe only if `old` runs no longer: `old` would read a part that `new` writes as
+/// another value, or can write a tagged variant that `new` lacks.
+pub fn find_concurrent_conflict(new: &FieldSchema, old: &FieldSchema, budget: &mut Budget) -> Option<String> {
+    find_difference(new, old, budget, |position| {
+        if let Some(variants) = find_tagged_variants(new, &position.reader)
+            && let Some(old_variants) = position.writers.iter().find_map(|part| find_tagged_variants(old, part))
+            && let Some(removed) = BTreeSet::from_iter(old_variants).difference(&BTreeSet::from_iter(variants)).next()
+        {
+            return Some(format!("lacks the variant `{}`", removed.escape_debug()));
+        }
+        if position.writers.iter().any(|old| (position.reader.node, old.node) == (&Node::Float(64), &Node::Float(32))) {
+            return Some("was f32 and is f64".into());
+        }
+        position.fields.iter().find_map(|(field, versions)| {
+            let (_, old) = versions.iter().find(|(_, old)| !old.names.contains(&field.names[0]))?;
+            Some(format!("renames `{}` to `{}`", old.names[0].escape_debug(), field.names[0].escape_debug()))
+        })
+    })
+}
+
+fn find_tagged_variants<'a>(schema: &'a FieldSchema, part: &Part) -> Option<&'a [String]> {
+    schema.tagged_variants.iter().find(|(index, _)| *index == part.index).map(|(_, names)| &names[..])
+}
+
+/// Returns the first result of `find_cause`, after the path of its position.
 fn find_difference(
     reader: &FieldSchema,
     writer: &FieldSchema,
     budget: &mut Budget,
-    list_pairs: impl Fn((&Node, NodeIndex), (&Node, NodeIndex)) -> Result<Vec<Pair>, String>,
+    find_cause: impl Fn(&Position) -> Option<String>,
 ) -> Option<String> {
-    let (mut queue, mut visited) = (VecDeque::from([(0, 0, String::from("value"))]), BTreeSet::new());
-    while let Some((reader_index, writer_index, path)) = queue.pop_front() {
-        if !visited.insert((reader_index, writer_index)) {
-            continue;
-        }
-        let (reader_node, writer_node) = (&reader.nodes[reader_index], &writer.nodes[writer_index]);
-        // Each queued pair holds a copy of the path.
-        budget.take_fuel((count_parts(writer_node) * path.len()) as u64);
-        if !budget.take_steps(8 * count_parts(reader_node) * count_parts(writer_node)) {
-            return Some("its types are too large to compare".into());
-        }
-        match list_pairs((reader_node, reader_index), (writer_node, writer_index)) {
-            Ok(pairs) => queue.extend(pairs.into_iter().map(|(reader, writer, step)| {
-                (reader, writer, if path.len() < MAX_PATH_BYTES { format!("{path}{step}") } else { path.clone() })
-            })),
-            Err(cause) => return Some(format!("`{path}` {cause}")),
-        }
-    }
-    None
+    let Some(positions) = list_positions(reader, slice::from_ref(writer), budget) else {
+        return Some(TOO_LARGE.into());
+    };
+    positions.iter().find_map(|position| Some(format!("`{}` {}", position.path, find_cause(position)?)))
 }
 
 pub fn count_parts(node: &Node) -> usize {
@@ -71,64 +195,45 @@ pub fn count_parts(node: &Node) -> usize {
     }
 }
 
-/// Returns the parts that must also be compatible.
-fn pair_parts(
-    (reader, reader_index): (&Node, NodeIndex),
-    (writer, writer_index): (&Node, NodeIndex),
-) -> Result<Vec<Pair>, String> {
+/// Returns why the reader of `position` may fail on an item of `writer`, whatever the children of that item are.
+fn compare_parts(position: &Position, writer: &Part) -> Option<String> {
     use Node::*;
-    let pair_elements = |readers: &mut dyn Iterator<Item = &NodeIndex>, writers: &[NodeIndex]| {
-        readers.zip(writers).zip(0..).map(|((reader, writer), index)| (*reader, *writer, format!(".{index}"))).collect()
+    let reader = &position.reader;
+    let is_compatible = match (reader.node, writer.node) {
+        (Any, _) => true,
+        _ if writer.is_optional && !reader.is_optional => {
+            return Some(format!("was an option and is {}", describe_node(reader.node)));
+        }
+        (_, Unit) => reader.is_optional || *reader.node == Unit,
+        (Bool, Bool) | (Char, Char) | (Text, Text) | (List(_), List(_) | Tuple(_)) | (Map(..), Map(..)) => true,
+        (Unsigned(new), Unsigned(old)) | (Signed(new), Signed(old)) | (Float(new), Float(old)) => new >= old,
+        (Signed(new), Unsigned(old)) => new > old,
+        (Bytes(new), Bytes(old)) => *new == 0 || new == old,
+        (Tuple(new), Tuple(old)) => new.len() == old.len(),
+        (Struct(..), Struct(..)) => return find_missing_field(position, writer),
+        (Enum(_), Enum(old)) => {
+            let variants = reader.index_variants();
+            return old.iter().find_map(|(name, old_content)| match variants.get(name) {
+                Some(content) if content.is_some() == old_content.is_some() => None,
+                Some(_) => Some(format!("has other content in the variant `{name}`")),
+                None => Some(format!("lacks the variant `{name}`")),
+            });
+        }
+        _ => false,
     };
-    Ok(match (reader, writer) {
-        (Any, _) | (Unit | Option(_), Unit) | (Bool, Bool) | (Char, Char) | (Text, Text) => Vec::new(),
-        (Unsigned(new), Unsigned(old)) | (Signed(new), Signed(old)) | (Float(new), Float(old)) if new >= old => {
-            Vec::new()
-        }
-        (Signed(new), Unsigned(old)) if new > old => Vec::new(),
-        (Bytes(new), Bytes(old)) if *new == 0 || new == old => Vec::new(),
-        (Option(_), Option(old)) => vec![(reader_index, *old, String::new())],
-        (Option(new), _) => vec![(*new, writer_index, String::new())],
-        (List(new), List(old)) => vec![(*new, *old, "[]".into())],
-        (List(new), Tuple(old)) => pair_elements(&mut std::iter::repeat(new), old),
-        (Tuple(new), Tuple(old)) if new.len() == old.len() => pair_elements(&mut new.iter(), old),
-        (Map(new_key, new_value), Map(old_key, old_value)) => {
-            vec![(*new_key, *old_key, ".keys()".into()), (*new_value, *old_value, "[]".into())]
-        }
-        (Struct(new, denies_unknown), Struct(old, _)) => pair_fields(new, old, *denies_unknown)?,
-        (Enum(new), Enum(old)) => {
-            let mut pairs = Vec::new();
-            for (name, old_content) in old {
-                match (new.iter().find(|variant| variant.0 == *name).map(|variant| variant.1), old_content) {
-                    (Some(Some(new)), Some(old)) => pairs.push((new, *old, format!("::{name}"))),
-                    (Some(None), None) => {}
-                    (Some(_), _) => return Err(format!("has other content in the variant `{name}`")),
-                    (None, _) => return Err(format!("lacks the variant `{name}`")),
-                }
-            }
-            pairs
-        }
-        _ => return Err(format!("was {} and is {}", describe_node(writer), describe_node(reader))),
-    })
+    (!is_compatible).then(|| format!("was {} and is {}", describe_node(writer.node), describe_node(reader.node)))
 }
 
-fn pair_fields(readers: &[StructField], writers: &[StructField], denies_unknown: bool) -> Result<Vec<Pair>, String> {
-    let mut pairs = Vec::new();
-    for writer in writers {
-        let name = &writer.names[0];
-        if let Some(reader) = readers.iter().find(|reader| reader.names.contains(name)) {
-            pairs.push((reader.node, writer.node, format!(".{name}")));
-        } else if let Some(reader) = readers.iter().find(|reader| writer.names.contains(&reader.names[0])) {
-            return Err(format!("has the field `{}`, which was stored as `{name}`", reader.names[0]));
-        } else if denies_unknown {
-            return Err(format!("denies the stored field `{name}`"));
+/// Describes a field that the reader of `position` requires and `writer` may omit.
+fn find_missing_field(position: &Position, writer: &Part) -> Option<String> {
+    let written = BTreeMap::from_iter(writer.get_fields().iter().map(|field| (&field.names[0], field.is_required)));
+    position.reader.get_fields().iter().filter(|field| field.is_required).find_map(|field| {
+        match field.names.iter().filter_map(|name| written.get(name)).max() {
+            Some(true) => None,
+            Some(false) => Some(format!("requires the field `{}`, which was optional", field.names[0])),
+            None => Some(format!("has the new field `{}` without a default", field.names[0])),
         }
-    }
-    let is_stored = |reader: &StructField| writers.iter().any(|writer| reader.names.contains(&writer.names[0]));
-    match readers.iter().find(|reader| reader.is_required && !is_stored(reader)) {
-        Some(reader) => Err(format!("has the new field `{}` without a default", reader.names[0])),
-        None => Ok(pairs),
-    }
+    })
 }
 
 fn describe_node(node: &Node) -> String {
@@ -161,10 +266,11 @@ mod tests {
         let build_schema = |leaf| {
             let wrap_node =
                 |node| Node::Struct(vec![StructField { names: vec!["a".repeat(256)], node, is_required: true }], false);
-            FieldSchema { key_layout: String::new(), nodes: vec![wrap_node(1), wrap_node(2), leaf, Node::Bool] }
+            let nodes = vec![wrap_node(1), wrap_node(2), leaf, Node::Bool];
+            FieldSchema { nodes, ..FieldSchema::default() }
         };
         let (reader, writer) = (build_schema(Node::List(3)), build_schema(Node::Tuple(vec![3; 100_000])));
-        let mismatch = find_mismatch(&reader, &writer, &mut Budget(super::super::CHECK_FUEL));
-        assert_eq!(mismatch.as_deref(), Some("its types are too large to compare"));
+        let mismatch = find_mismatch(&reader, &[writer], None, &mut Budget(super::super::CHECK_FUEL));
+        assert_eq!(mismatch.unwrap().description, "its types are too large to compare");
     }
 }

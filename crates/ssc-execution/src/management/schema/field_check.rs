@@ -1,70 +1,102 @@
 //! Finds the storage fields whose data a new module would abandon although their formats are compatible.
 //!
 //! A format is *opaque* if it contains [`Node::Any`], as that of an untagged, internally tagged or flattened type does.
-//! It stays equal when the type changes, so the new module must decode every stored value. Of any other field it
-//! decodes the first page, because no format shows what a `Deserialize` implementation validates.
+//! It stays equal when the type changes, so the new module must decode every stored value. It decodes those of the other
+//! fields as far as the fuel reaches, because no format shows what a `Deserialize` implementation validates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ssc_runtime::End;
-use ssc_types::{Bytes, FieldFormat, ServiceName};
+use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, Node, UNDECODABLE_VALUE};
 
-use super::{Budget, CHECK_FUEL, build_field_range, compatibility, decode_format, get_field_name};
+use super::compatibility::{find_concurrent_conflict, find_renamed_field};
+use super::named_fields::NamedFieldSearch;
+use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name};
 use crate::context::BlockContext;
+use crate::cost::SCHEMA_STEP_FUEL;
 use crate::management::CommandResult;
-use crate::management::deployment_checks::{ModuleChange, find_method, read_value_page, run_without_effects};
+use crate::management::deployment_checks::{
+    ModuleChange, PAGE_BYTES, find_method, read_value_page, run_without_effects,
+};
 
-/// The fuel after which an upgrade decodes no further page of values.
+/// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 
+/// Compares how two modules read the values of one storage field.
+struct FieldCheck<'a> {
+    name: &'a ServiceName,
+    /// The old and the new module.
+    module_ids: [u64; 2],
+    prefix: &'a str,
+    is_opaque: bool,
+    is_log: bool,
+    named_fields: NamedFieldSearch,
+}
+
+/// Why [`CHECK_VALUES_METHOD`] has no result.
+#[derive(PartialEq, Eq)]
+enum QueryError {
+    Missing,
+    OutOfFuel,
+    Failed,
+}
+
+/// `history` has the formats that were recorded before this upgrade.
 pub(in crate::management) fn list_field_objections(
     context: &mut BlockContext,
     change: &ModuleChange,
+    history: &[FieldFormat],
     unchecked_fields: &[String],
 ) -> CommandResult<Vec<String>> {
     let mut fields = BTreeMap::<&str, [Option<&FieldFormat>; 2]>::new();
     for (index, schema) in [&change.old_schema, &change.new_schema].into_iter().enumerate() {
         schema.formats.iter().for_each(|format| fields.entry(&format.prefix).or_default()[index] = Some(format));
     }
-    let (max_fuel, mut objections) = (context.output.statistics.fuel_used + DECODING_FUEL, Vec::new());
-    for (prefix, formats) in fields {
-        let field = get_field_name(prefix);
-        if objections.len() < MAX_REPORTED_FIELD_COUNT
-            && !unchecked_fields.iter().any(|unchecked| unchecked == field)
-            && let Some(cause) = find_field_objection(context, change, prefix, formats, max_fuel)?
-        {
-            objections.push(format!("the storage field `{}` {cause}", field.escape_debug()));
+    fields.retain(|prefix, _| !unchecked_fields.iter().any(|unchecked| unchecked == get_field_name(prefix)));
+    let mut suspended_formats = BTreeMap::<String, BTreeSet<Bytes>>::new();
+    for module_id in change.list_suspended_modules(context) {
+        for format in find_schema(context, module_id)?.unwrap_or_default().formats {
+            suspended_formats.entry(format.prefix).or_default().insert(format.schema);
         }
     }
-    Ok(objections)
-}
-
-fn find_field_objection(
-    context: &mut BlockContext,
-    change: &ModuleChange,
-    prefix: &str,
-    [old, new]: [Option<&FieldFormat>; 2],
-    max_fuel: u64,
-) -> CommandResult<Option<String>> {
-    let Some(reader) = new.and_then(decode_format) else {
-        let usage = describe_field_usage(context, change, prefix)?;
-        return Ok(usage.map(|usage| format!("{usage}, and the module has no field of that name")));
-    };
-    if let Some(writer) = old.filter(|_| old != new).and_then(decode_format) {
-        let fuel = max_fuel.saturating_sub(context.output.statistics.fuel_used).min(CHECK_FUEL);
-        let mut budget = Budget(fuel);
-        let renaming = compatibility::find_renamed_field(&reader, &writer, &mut budget);
-        context.charge_fuel(fuel - budget.0);
-        if let Some(renaming) = renaming
+    let (mut budget, mut causes, mut checks) = (Budget(CHECK_FUEL), BTreeMap::new(), Vec::new());
+    for (prefix, [old, new]) in fields {
+        let Some((new, reader)) = new.zip(new.and_then(decode_format)) else {
+            let usage = describe_field_usage(context, change, prefix)?;
+            causes.extend(usage.map(|usage| (prefix, format!("{usage}, and the module has no field of that name"))));
+            continue;
+        };
+        let check = FieldCheck::new(change.name, [change.service.module_id, change.module_id], prefix, &reader);
+        let is_unverifiable = check.is_opaque
+            && suspended_formats.contains_key(prefix)
+            && find_method(context, change.module_id, CHECK_VALUES_METHOD)?.is_none();
+        let suspended = suspended_formats.remove(prefix).into_iter().flatten().filter(|schema| *schema != new.schema);
+        let mut suspended =
+            suspended.filter_map(|schema| decode_format(&FieldFormat { prefix: prefix.into(), schema }));
+        if old != Some(new)
+            && let Some(writer) = old.or(history.iter().rfind(|format| format.prefix == prefix)).and_then(decode_format)
+            && let Some(renaming) = find_renamed_field(&reader, &writer, &mut budget)
             && let Some(usage) = describe_field_usage(context, change, prefix)?
         {
-            return Ok(Some(format!("{usage}, and {renaming}")));
+            causes.insert(prefix, format!("{usage}, and {renaming}"));
+        } else if let Some(cause) = suspended
+            .find_map(|old| find_concurrent_conflict(&reader, &old, &mut budget))
+            .or(is_unverifiable.then(|| "the module cannot check its values".into()))
+        {
+            let remedy = "pause the service until suspended_bytes is 0";
+            causes.insert(prefix, format!("may still be used by a suspended invocation, and {cause} ({remedy})"));
+        } else {
+            checks.push(check);
         }
     }
-    Ok(find_unread_value(context, change, prefix, &reader, max_fuel)?.map(String::from))
+    context.charge_fuel(CHECK_FUEL - budget.0);
+    causes.extend(list_unread_fields(context, change, checks)?);
+    let describe_cause =
+        |(prefix, cause)| format!("the storage field `{}` {cause}", get_field_name(prefix).escape_debug());
+    Ok(causes.into_iter().take(MAX_REPORTED_FIELD_COUNT).map(describe_cause).collect())
 }
 
 /// Returns `None` if the field is empty and the current module will not write to it.
@@ -81,53 +113,179 @@ fn describe_field_usage(
     Ok(may_write_later.then_some("may still be written by a suspended invocation"))
 }
 
-fn find_unread_value(
+/// Returns the prefix of each field with a value that the new module may not read, and the cause. The fields take turns.
+fn list_unread_fields<'a>(
     context: &mut BlockContext,
     change: &ModuleChange,
-    prefix: &str,
-    reader: &FieldSchema,
-    max_fuel: u64,
-) -> CommandResult<Option<&'static str>> {
-    let (start, end) = build_field_range(&change.service, prefix);
-    let (is_opaque, mut cursor) = (reader.nodes.contains(&Node::Any), Some(start.clone()));
-    let min_loss = if is_opaque { 1 } else { UNDECODABLE_VALUE };
-    while is_opaque || context.output.statistics.fuel_used < max_fuel {
-        let Some(mut page) = read_value_page(context, &mut cursor, &end)? else { break };
-        if is_opaque && context.output.statistics.fuel_used >= max_fuel {
-            return Ok(Some("has a type that the schema check cannot see into, and too many values to decode each"));
+    checks: Vec<FieldCheck<'a>>,
+) -> CommandResult<Vec<(&'a str, String)>> {
+    let start_scan = |check: FieldCheck<'a>| (Some(build_field_range(&change.service, check.prefix).0), check);
+    let mut scans = VecDeque::from_iter(checks.into_iter().map(start_scan));
+    let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
+    while let Some((mut cursor, mut check)) = scans.pop_front() {
+        let used_fuel = if check.is_opaque { &mut opaque_fuel } else { &mut other_fuel };
+        let ((start, end), start_fuel) =
+            (build_field_range(&change.service, check.prefix), context.output.statistics.fuel_used);
+        let Some(page) = read_value_page(context, &mut cursor, &end)? else { continue };
+        if *used_fuel >= DECODING_FUEL {
+            let cause = "has a type that the schema check cannot see into, and too many values to decode each (if that \
+                         type is unchanged, use --unchecked-field)";
+            causes.extend(check.is_opaque.then(|| (check.prefix, cause.into())));
+            continue;
         }
-        page.retain(|(key, _)| reader.key_layout != LOG_KEY_LAYOUT || *key != start);
-        let values = Vec::from_iter(page.into_iter().map(|(_, value)| value));
-        let Some(losses) = measure_losses(context, change.name, change.module_id, prefix, &values)? else {
-            let cause = "has a type that the schema check cannot see into, and the module cannot check its values";
-            return Ok(is_opaque.then_some(cause));
-        };
-        if losses.iter().any(|loss| *loss >= min_loss) {
-            let old_losses = measure_losses(context, change.name, change.service.module_id, prefix, &values)?;
-            let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|| vec![0; values.len()]));
-            match pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max() {
-                Some((UNDECODABLE_VALUE, _)) => return Ok(Some("holds a value that the module cannot decode")),
-                Some(_) => return Ok(Some("holds a value of which the module ignores or changes a part")),
-                None => {}
+        let values = page.into_iter().filter(|(key, _)| !check.is_log || *key != start).map(|(_, value)| value);
+        let values = Vec::from_iter(values);
+        let cause = check.find_unread_value(context, &values)?;
+        *used_fuel += context.output.statistics.fuel_used - start_fuel;
+        if let Some(cause) = cause {
+            causes.push((check.prefix, format!("holds {cause}")));
+        } else if check.is_opaque && check.has_removed_field(context, &values, &mut other_fuel)? {
+            causes.push((
+                check.prefix,
+                "holds a struct field that the module reads as a map entry (add a serde alias)".into(),
+            ));
+        } else {
+            scans.push_back((cursor, check));
+        }
+    }
+    Ok(causes)
+}
+
+/// Describes one of the `writes` of the first of `module_ids` that the second, which has `formats`, does not read.
+pub(in crate::management) fn find_unread_write(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_ids: [u64; 2],
+    formats: &[FieldFormat],
+    writes: &BTreeMap<Vec<u8>, Bytes>,
+    max_fuel: u64,
+) -> CommandResult<Option<String>> {
+    for format in formats {
+        let prefix = format.prefix.as_bytes();
+        let mut entries = writes.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
+        let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
+        context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
+        let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
+        let values =
+            Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
+        let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
+        for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes)) {
+            let cause = match context.output.statistics.fuel_used < max_fuel {
+                true => check.find_unread_value(context, page)?,
+                false => check.is_opaque.then_some("too many values to decode each"),
+            };
+            if let Some(cause) = cause {
+                let field = get_field_name(&format.prefix).escape_debug();
+                return Ok(Some(format!("the storage field `{field}` would hold {cause}")));
             }
         }
-        cursor = cursor.filter(|_| is_opaque);
     }
     Ok(None)
 }
 
-/// Returns the reply of [`CHECK_VALUES_METHOD`], or `None` if the module lacks that query or it fails.
+/// Returns whether the new module decodes `value`, which is stored under `prefix`, within `budget`.
+pub(super) fn is_decodable(
+    context: &mut BlockContext,
+    change: &ModuleChange,
+    prefix: &str,
+    value: &Bytes,
+    budget: &mut Budget,
+) -> CommandResult<bool> {
+    context.charge_module_load(change.module_id)?;
+    let (result, fuel) = decode_value(context, change.name, change.module_id, prefix, value)?;
+    Ok(budget.take_fuel(fuel) && result == Some(true))
+}
+
+/// Returns whether a module decodes `value`, unless its query fails, and the fuel that this has cost.
+fn decode_value(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+    prefix: &str,
+    value: &Bytes,
+) -> CommandResult<(Option<bool>, u64)> {
+    let start_fuel = context.output.statistics.fuel_used;
+    context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
+    let losses = measure_losses(context, name, module_id, prefix, std::slice::from_ref(value))?;
+    Ok((losses.ok().map(|losses| losses != [UNDECODABLE_VALUE]), context.output.statistics.fuel_used - start_fuel))
+}
+
+impl<'a> FieldCheck<'a> {
+    fn new(name: &'a ServiceName, module_ids: [u64; 2], prefix: &'a str, reader: &FieldSchema) -> Self {
+        let (is_opaque, is_log) = (reader.nodes.contains(&Node::Any), reader.key_layout == LOG_KEY_LAYOUT);
+        Self { name, module_ids, prefix, is_opaque, is_log, named_fields: NamedFieldSearch::default() }
+    }
+
+    /// Returns whether a field name in `values` is one for the old module only. It adds to `used_fuel`, and stops at its limit.
+    fn has_removed_field(
+        &mut self,
+        context: &mut BlockContext,
+        values: &[Bytes],
+        used_fuel: &mut u64,
+    ) -> CommandResult<bool> {
+        let mut is_decodable = |module_index: usize, probe: &Bytes| {
+            if *used_fuel >= DECODING_FUEL {
+                return Ok(None);
+            }
+            let (result, fuel) = decode_value(context, self.name, self.module_ids[module_index], self.prefix, probe)?;
+            *used_fuel += fuel;
+            Ok(result)
+        };
+        for value in values {
+            if self.named_fields.has_removed_field(value, &mut is_decodable)? && is_decodable(0, value)? != Some(false)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Describes one of `values` that the new module reads worse than the old one.
+    fn find_unread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
+        let (&Self { name, prefix, is_opaque, .. }, [old_id, new_id]) = (self, self.module_ids);
+        let losses = match measure_losses(context, name, new_id, prefix, values)? {
+            Ok(losses) => losses,
+            Err(_) if is_opaque => {
+                return Ok(Some(
+                    "a type that the schema check cannot see into, and the module cannot check its values",
+                ));
+            }
+            Err(error) => {
+                let is_new =
+                    error == QueryError::Failed && measure_losses(context, name, old_id, prefix, values)? != Err(error);
+                return Ok(is_new.then_some("a value on which the module panics"));
+            }
+        };
+        let min_loss = if is_opaque { 1 } else { UNDECODABLE_VALUE };
+        if losses.iter().all(|loss| *loss < min_loss) {
+            return Ok(None);
+        }
+        let old_losses = measure_losses(context, name, old_id, prefix, values)?;
+        let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|_| vec![0; values.len()]));
+        Ok(pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max().map(|(loss, _)| match loss {
+            UNDECODABLE_VALUE => "a value that the module cannot decode",
+            _ => "a value of which the module ignores or changes a part",
+        }))
+    }
+}
+
+/// Returns the reply of [`CHECK_VALUES_METHOD`].
 fn measure_losses(
     context: &mut BlockContext,
     name: &ServiceName,
     module_id: u64,
     prefix: &str,
     values: &[Bytes],
-) -> CommandResult<Option<Vec<u32>>> {
-    let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else { return Ok(None) };
-    let (argument, fuel_limit) = (cbor::encode(&(prefix, values)), context.limits.max_transaction_fuel);
-    Ok(match run_without_effects(context, name, module_id, method, &argument, fuel_limit)? {
-        End::Replied { value, .. } => cbor::decode::<Vec<u32>>(&value).ok().filter(|list| list.len() == values.len()),
-        _ => None,
+) -> CommandResult<Result<Vec<u32>, QueryError>> {
+    let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else {
+        return Ok(Err(QueryError::Missing));
+    };
+    let (argument, caller) = (cbor::encode(&(prefix, values)), Caller::Service(name.clone()));
+    Ok(match run_without_effects(context, name, &caller, module_id, method, &argument, DECODING_FUEL)? {
+        End::Replied { value, .. } => {
+            cbor::decode::<Vec<u32>>(&value).ok().filter(|list| list.len() == values.len()).ok_or(QueryError::Failed)
+        }
+        End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),
+        _ => Err(QueryError::Failed),
     })
 }

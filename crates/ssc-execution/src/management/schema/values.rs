@@ -5,25 +5,33 @@ use minicbor::data::Type;
 use ssc_value::schema::{Node, NodeIndex, StructField};
 
 use super::Budget;
-use super::compatibility::count_parts;
+use super::compatibility::{Mismatch, count_parts};
 
 /// Twice the nesting that the SDK decodes, because an option is a level only here.
 const MAX_DEPTH: u32 = 128;
 const POSITIVE_BIGNUM_TAG: u64 = 2;
 const NEGATIVE_BIGNUM_TAG: u64 = 3;
 
-struct Checker<'a> {
-    nodes: &'a [Node],
-    decoder: Decoder<'a>,
-    budget: &'a mut Budget,
-    has_unknown_field: bool,
+/// How a value that has the structure of a type differs from those that the type writes.
+#[derive(Default)]
+pub struct Findings {
+    pub has_unknown_field: bool,
+    /// The node and the index of each absent field that the format calls required.
+    pub missing_fields: Vec<(NodeIndex, usize)>,
 }
 
-/// Returns whether `value` has a field that the first of `nodes` skips, or `None` if that type does not decode `value`
-/// or `budget` is used up.
-pub fn check_value(nodes: &[Node], value: &[u8], budget: &mut Budget) -> Option<bool> {
-    let mut checker = Checker { nodes, decoder: Decoder::new(value), budget, has_unknown_field: false };
-    checker.check_item(0, 0).map(|()| checker.has_unknown_field)
+struct Checker<'a> {
+    nodes: &'a [Node],
+    mismatch: &'a Mismatch,
+    decoder: Decoder<'a>,
+    budget: &'a mut Budget,
+    findings: Findings,
+}
+
+/// Returns `None` if the first of `nodes` does not read `value`, or if `budget` is used up.
+pub fn check_value(nodes: &[Node], mismatch: &Mismatch, value: &[u8], budget: &mut Budget) -> Option<Findings> {
+    let mut checker = Checker { nodes, mismatch, decoder: Decoder::new(value), budget, findings: Findings::default() };
+    checker.check_item(0, 0).map(|()| checker.findings)
 }
 
 fn check_condition(condition: bool) -> Option<()> {
@@ -69,7 +77,7 @@ impl Checker<'_> {
                 })
             }
             Node::Struct(fields, denies_unknown) => {
-                self.check_struct(fields, *denies_unknown, count_parts(node), depth)
+                self.check_struct(index, fields, *denies_unknown, count_parts(node), depth)
             }
             Node::Enum(variants) => {
                 check_condition(self.budget.take_steps(variants.len()))?;
@@ -108,6 +116,7 @@ impl Checker<'_> {
     /// A stored field that the type does not know is an error if the type also misses one: it may be a renamed field.
     fn check_struct(
         &mut self,
+        node_index: NodeIndex,
         fields: &[StructField],
         denies_unknown: bool,
         name_count: usize,
@@ -119,6 +128,7 @@ impl Checker<'_> {
         self.check_each(count, |this| {
             check_condition(this.budget.take_steps(name_count))?;
             let name = this.decoder.str().ok()?;
+            check_condition(!this.mismatch.misread_names.get(&node_index).is_some_and(|names| names.contains(name)))?;
             match fields.iter().position(|field| field.names.iter().any(|known| known == name)) {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,
                 Some(index) => this.check_item(fields[index].node, depth),
@@ -128,13 +138,10 @@ impl Checker<'_> {
                 }
             }
         })?;
-        self.has_unknown_field |= has_unknown_field;
-        check_condition(
-            fields
-                .iter()
-                .zip(is_present)
-                .all(|(field, is_present)| is_present || !(field.is_required || has_unknown_field)),
-        )
+        self.findings.has_unknown_field |= has_unknown_field;
+        let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);
+        self.findings.missing_fields.extend(missing_indices.map(|index| (node_index, index)));
+        check_condition(!has_unknown_field || !is_present.contains(&false))
     }
 
     /// Calls `check` per element or entry of a container. A `count` of `None` means that a break ends it.

@@ -6,6 +6,7 @@ mod error_reports;
 mod export;
 mod named_timers;
 mod schema;
+mod type_versions;
 
 use serde::de::DeserializeOwned;
 use ssc_sdk::{CallError, ModuleDigest};
@@ -283,7 +284,7 @@ fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
     let limits = Limits { reclaim_delay_ms: 1, ..build_limits() };
     let mut cluster = Cluster::new(1, limits);
     let deploy = |cluster: &mut Cluster, name, wasm: &'static [u8]| {
-        cluster.submit_command(OWNER, name, Command::UploadModule(wasm.into()));
+        cluster.submit_action(GroupId(0), Some(OWNER), Action::UploadModule(wasm.into()));
         cluster.force_deploy(name, Digest::hash_parts(Domain::Module, &[wasm]));
     };
     deploy(&mut cluster, "dev/busy", NOTEBOOK_V1);

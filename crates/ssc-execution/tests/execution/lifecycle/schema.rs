@@ -9,19 +9,30 @@ use ssc_sdk::{Cell, Log, Map, cbor};
 
 use super::*;
 
-/// Uploads a module with the one storage field `data` of type `F`. Its method `put` stores its argument there.
+/// Uploads a module with the one storage field `data` of type `F`.
 fn upload_field<F: Field + DescribeField>(cluster: &mut Cluster) -> Digest {
     let mut schema = Schema::default();
     F::open("data\0").describe_field(&mut schema);
-    let schema = cbor::encode(&schema);
+    upload_schema(cluster, &schema)
+}
+
+/// Uploads a module with `schema`. Its method `put` stores its argument in the field `data`, and `sleep` awaits 10 s.
+pub fn upload_schema(cluster: &mut Cluster, schema: &Schema) -> Digest {
+    let schema = cbor::encode(schema);
     let (length, escaped) = (schema.len(), String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}"))));
     let text = format!(
         r#"(module
              (import "ssc" "reply" (func $reply (param i32 i32 i32)))
              (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
              (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+             (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
+             (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
              (memory (export "memory") 1) (data (i32.const 0) "data\00\f6{escaped}")
              (func (export "ssc_query___schema") (call $reply (i32.const 6) (i32.const {length}) (i32.const 0)))
+             (func (export "ssc_update_sleep")
+               (i32.store (i32.const 8192) (call $sleep (i64.const 10000)))
+               (call $suspend (i32.const 8192) (i32.const 1) (i32.const 0)))
+             (func (export "ssc_resume") (call $reply (i32.const 5) (i32.const 1) (i32.const 0)))
              (func (export "ssc_update_put")
                (call $put (i32.const 0) (i32.const 5) (i32.const 8192) (call $get_argument (i32.const 8192) (i32.const 8192)))
                (call $reply (i32.const 5) (i32.const 1) (i32.const 0))))"#
@@ -142,7 +153,7 @@ fn formats_of_earlier_versions_count_across_upgrades_and_rollbacks() {
     deploy_field::<Cell<Base>>(&mut cluster, "dev/a").unwrap();
     cluster.call_update::<()>("dev/a", "put", Base::default());
     deploy_field::<Cell<WithDefault<u32>>>(&mut cluster, "dev/a").unwrap();
-    assert_refused(deploy_field::<Cell<WithRequired>>(&mut cluster, "dev/a"), "new field `extra` without a default");
+    assert_refused(deploy_field::<Cell<WithRequired>>(&mut cluster, "dev/a"), "requires the field `extra`");
 
     cluster.call_update::<()>("dev/a", "put", WithDefault::<u32>::default());
     deploy_field::<Cell<Base>>(&mut cluster, "dev/a").unwrap();
@@ -187,6 +198,43 @@ fn keys_may_change_only_while_the_field_is_empty() {
     let result = deploy_field::<Map<(u64, String), u8>>(&mut cluster, "dev/a");
     assert_refused(result, "its keys were (u32,String) and are (u64,String), and the field is not empty");
     cluster.finish_test();
+}
+
+#[test]
+fn named_parts_of_a_key_may_be_renamed_but_not_reordered() {
+    #[derive(ssc_sdk::Key)]
+    struct Debt {
+        debtor: u32,
+        creditor: u32,
+    }
+    #[derive(ssc_sdk::Key)]
+    struct Reordered {
+        creditor: u32,
+        borrower: u32,
+    }
+    #[derive(ssc_sdk::Key)]
+    struct UserId(u32);
+    let cluster = &mut Cluster::new(1, build_limits());
+    deploy_field::<Map<(u8, Reordered), u8>>(cluster, "dev/a").unwrap();
+    deploy_field::<Map<(u8, Debt), u8>>(cluster, "dev/a").unwrap();
+    cluster.call_update::<()>("dev/a", "put", 1);
+    deploy_field::<Map<(u8, UserId, u32), u8>>(cluster, "dev/a").unwrap();
+    assert_refused(deploy_field::<Map<(u8, Reordered), u8>>(cluster, "dev/a"), "`creditor` has another position");
+    assert_refused(deploy_field::<Map<(u8, u32, UserId), u8>>(cluster, "dev/a"), "`UserId` has another position");
+    deploy_field::<Map<(u8, UserId, UserId), u8>>(cluster, "dev/a").unwrap();
+}
+
+#[test]
+fn schema_query_may_take_more_fuel_than_a_transaction() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let text = r#"(module
+        (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "\a2\6cservice_type\60\66fields\80")
+        (func (export "ssc_query___schema") (local $count i32)
+          (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 15000000))))
+          (call $reply (i32.const 0) (i32.const 23) (i32.const 0))))"#;
+    let module = cluster.upload_module(wat::parse_str(text).unwrap().leak());
+    decode_reply::<()>(&cluster.run_deploy("dev/a", module));
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

@@ -1,0 +1,73 @@
+//! Keeps an invocation that resumes after an upgrade from committing a value or a timer that the deployed module loses.
+//!
+//! The upgrade was refused if the formats showed that risk. They do not show the inside of an opaque type, or what a
+//! `Deserialize` validates.
+
+use ssc_types::{CallOutcome, FailureReason};
+use ssc_value::schema::CHECK_VALUES_METHOD;
+
+use super::deployment_checks::find_method;
+use super::schema::field_check::find_unread_write;
+use super::schema::{TypeChange, find_schema};
+use super::signatures::MethodComparison;
+use super::{CommandError, CommandResult};
+use crate::ExecutionError;
+use crate::context::BlockContext;
+use crate::host::TransactionState;
+use crate::transaction::build_failure;
+
+/// The fuel after which the check of one transaction decodes no further value or timer.
+const CHECK_FUEL: u64 = 1_000_000_000;
+
+/// Returns the failure of a `transaction` of the earlier module `module_id` that must not commit.
+pub fn check_resumed_transaction(
+    context: &mut BlockContext,
+    module_id: u64,
+    transaction: &TransactionState,
+) -> Result<Option<CallOutcome>, ExecutionError> {
+    match find_lost_effect(context, module_id, transaction) {
+        Ok(cause) => Ok(cause.map(|cause| {
+            build_failure(
+                FailureReason::Aborted,
+                true,
+                format!("the service was upgraded during an await, and {cause}"),
+            )
+        })),
+        Err(CommandError::Outcome(outcome)) => Ok(Some(outcome)),
+        Err(CommandError::Local(error)) => Err(error),
+    }
+}
+
+fn find_lost_effect(
+    context: &mut BlockContext,
+    module_id: u64,
+    TransactionState { name, service, effects, .. }: &TransactionState,
+) -> CommandResult<Option<String>> {
+    let max_fuel = context.output.statistics.fuel_used + CHECK_FUEL;
+    if effects.storage.has_writes() && find_method(context, service.module_id, CHECK_VALUES_METHOD)?.is_some() {
+        let writes = context.state.service_states.copy_written_values(&effects.storage);
+        let formats = find_schema(context, service.module_id)?.unwrap_or_default().formats;
+        if let Some(cause) =
+            find_unread_write(context, name, [module_id, service.module_id], &formats, &writes, max_fuel)?
+        {
+            return Ok(Some(cause));
+        }
+    }
+    let mut timers = effects.timers.iter_new_timers().peekable();
+    if timers.peek().is_some() {
+        let comparison = MethodComparison::new(context, name, module_id, service.module_id)?;
+        for timer in timers {
+            if context.output.statistics.fuel_used >= max_fuel {
+                return Ok(Some("the transaction sets too many timers to decode each".into()));
+            }
+            // Only a forced upgrade can have removed the method.
+            if find_method(context, service.module_id, timer.method.as_str())?.is_some()
+                && let Some(cause) =
+                    comparison.find_argument_error(context, &timer.method, &timer.argument, TypeChange::Opaque)?
+            {
+                return Ok(Some(format!("the timer for `{}` could not run: {cause}", timer.method)));
+            }
+        }
+    }
+    Ok(None)
+}

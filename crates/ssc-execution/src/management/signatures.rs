@@ -1,0 +1,257 @@
+//! Decides whether a new module starts a method with an argument that was encoded for an older one.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use ssc_runtime::{End, Method, MethodKind};
+use ssc_types::{Caller, FailureReason, MethodName, ServiceName};
+use ssc_value::cbor;
+use ssc_value::schema::{FieldSchema, PARAMETERS_METHOD};
+
+use super::CommandResult;
+use super::deployment_checks::{find_method, run_without_effects};
+use super::schema::{TypeChange, compare_parameters, find_moved_name, parse_parameters};
+use crate::context::BlockContext;
+use crate::cost::SCHEMA_STEP_FUEL;
+
+/// The start of the message with which a guest aborts if it cannot decode its argument.
+const INVALID_ARGUMENT_PREFIX: &str = "invalid argument";
+/// The message with which every version of the SDK aborts after it has decoded the result of [`build_probe`].
+const SURPLUS_BYTE_MESSAGE: &str = "invalid argument: 1 bytes follow the CBOR value";
+/// A probe is decoded twice and compared, so it gets this multiple of `max_transaction_fuel`.
+const PROBE_FUEL_FACTOR: u64 = 4;
+/// The fuel with which one comparison of two modules queries and compares parameter types.
+const TYPE_FUEL: u64 = 500_000_000;
+/// The types that are the same in every module, separated by spaces.
+const STANDARD_TYPES: &str = "u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool char String Option Vec Box \
+                              BTreeMap BTreeSet ssc_sdk Bytes PublicKey ServiceName";
+const CBOR_ARRAY: u8 = 0x80;
+const CBOR_NULL: u8 = 0xf6;
+/// The longest CBOR array whose length is in its first byte.
+const MAX_SHORT_LENGTH: u8 = 23;
+
+/// The custom section `ssc_interface`.
+#[derive(Default, Deserialize)]
+struct InterfaceSection {
+    methods: Vec<MethodDescription>,
+}
+
+#[derive(Deserialize)]
+struct MethodDescription {
+    name: String,
+    parameters: Vec<Parameter>,
+}
+
+#[derive(Deserialize)]
+struct Parameter {
+    name: String,
+    /// The type as the source writes it.
+    #[serde(rename = "type")]
+    type_text: String,
+}
+
+impl Parameter {
+    fn has_standard_type(&self) -> bool {
+        let mut words = self.type_text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        words.all(|word| {
+            word.bytes().all(|byte| byte.is_ascii_digit()) || STANDARD_TYPES.split(' ').any(|name| name == word)
+        })
+    }
+}
+
+/// What the descriptions of two modules show about one method.
+#[derive(Clone, PartialEq, Eq)]
+pub enum MethodChange {
+    /// The new module accepts every argument that the old one does.
+    Unchanged,
+    /// The arguments decide.
+    Parameters(TypeChange),
+    /// No argument is safe, for this cause.
+    Incompatible(String),
+}
+
+#[derive(PartialEq, Eq)]
+enum Decoding {
+    Accepted,
+    Rejected(String),
+    OutOfFuel,
+}
+
+/// The methods of one module of a service.
+struct ModuleMethods<'a> {
+    name: &'a ServiceName,
+    module_id: u64,
+    /// By method. It is empty for a module without a valid interface section.
+    parameters: BTreeMap<String, Vec<Parameter>>,
+}
+
+impl<'a> ModuleMethods<'a> {
+    fn load(context: &mut BlockContext, name: &'a ServiceName, module_id: u64) -> CommandResult<Self> {
+        context.charge_module_load(module_id)?;
+        let text = context.modules.load_module(context.tree, module_id)?.1.get_interface().unwrap_or_default();
+        let (section, bytes) = (serde_json::from_str::<InterfaceSection>(text).unwrap_or_default(), text.len());
+        context.charge_fuel(bytes as u64 * SCHEMA_STEP_FUEL);
+        let parameters = section.methods.into_iter().map(|method| (method.name, method.parameters)).collect();
+        Ok(Self { name, module_id, parameters })
+    }
+
+    /// Returns `None` if the module lacks [`PARAMETERS_METHOD`] or that query fails.
+    fn query_types(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        fuel_limit: u64,
+    ) -> CommandResult<Option<Vec<FieldSchema>>> {
+        let Some(query) = find_method(context, self.module_id, PARAMETERS_METHOD)? else { return Ok(None) };
+        let argument = cbor::encode(&(method.as_str(),));
+        Ok(match self.run_method(context, &Caller::Service(self.name.clone()), query, &argument, fuel_limit)? {
+            End::Replied { value, .. } => parse_parameters(context, value),
+            _ => None,
+        })
+    }
+
+    fn run_method(
+        &self,
+        context: &mut BlockContext,
+        caller: &Caller,
+        method: Method,
+        argument: &[u8],
+        fuel_limit: u64,
+    ) -> CommandResult<End> {
+        run_without_effects(context, self.name, caller, self.module_id, method, argument, fuel_limit)
+    }
+
+    /// If `is_strict`, the caller is a client, from which the SDK accepts no unknown field.
+    fn decode_argument(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+        is_strict: bool,
+    ) -> CommandResult<Decoding> {
+        let parameters = self.parameters.get(method.as_str());
+        let Some(method) = find_method(context, self.module_id, method.as_str())? else {
+            return Ok(Decoding::Rejected("the module has no such method".into()));
+        };
+        let caller =
+            if is_strict && parameters.is_some() { Caller::Anonymous } else { Caller::Service(self.name.clone()) };
+        let (fuel_limit, mut probe_message) = (context.limits.max_transaction_fuel, None);
+        if let Some(probe) = parameters.and_then(|parameters| build_probe(argument, parameters.len())) {
+            match self.run_method(context, &caller, method, &probe, fuel_limit.saturating_mul(PROBE_FUEL_FACTOR))? {
+                End::Failed { message, .. } if message == SURPLUS_BYTE_MESSAGE => return Ok(Decoding::Accepted),
+                End::Failed { message, .. } => probe_message = Some(message),
+                _ => {}
+            }
+        }
+        Ok(match self.run_method(context, &caller, method, argument, fuel_limit)? {
+            End::Failed { reason: FailureReason::OutOfFuel, .. } => Decoding::OutOfFuel,
+            // A probe does not reach the body of the method, so an equal failure is a panic of a `Deserialize`.
+            End::Failed { message, .. }
+                if message.starts_with(INVALID_ARGUMENT_PREFIX) || probe_message.as_ref() == Some(&message) =>
+            {
+                Decoding::Rejected(message)
+            }
+            _ => Decoding::Accepted,
+        })
+    }
+}
+
+/// Returns the positional `argument` with a null per omitted parameter, and one surplus byte. The SDK decodes all
+/// parameters of it, and aborts before the method runs.
+fn build_probe(argument: &[u8], parameter_count: usize) -> Option<Vec<u8>> {
+    let (length, elements) = match argument {
+        [] | [CBOR_NULL] => (0, &[][..]),
+        [head, elements @ ..] => (head.checked_sub(CBOR_ARRAY)?, elements),
+    };
+    let parameter_count = u8::try_from(parameter_count).ok().filter(|count| *count <= MAX_SHORT_LENGTH)?;
+    let nulls = vec![CBOR_NULL; usize::from(parameter_count.checked_sub(length)?) + 1];
+    Some([&[CBOR_ARRAY + parameter_count], elements, &nulls].concat())
+}
+
+/// Compares the methods of two modules of a service.
+pub struct MethodComparison<'a> {
+    old: ModuleMethods<'a>,
+    new: ModuleMethods<'a>,
+    changes: BTreeMap<MethodName, MethodChange>,
+    /// The unused part of [`TYPE_FUEL`].
+    remaining_fuel: u64,
+}
+
+impl<'a> MethodComparison<'a> {
+    pub fn new(context: &mut BlockContext, name: &'a ServiceName, old_id: u64, new_id: u64) -> CommandResult<Self> {
+        let (old, new) = (ModuleMethods::load(context, name, old_id)?, ModuleMethods::load(context, name, new_id)?);
+        Ok(Self { old, new, changes: BTreeMap::new(), remaining_fuel: TYPE_FUEL })
+    }
+
+    pub fn compare_method(&mut self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
+        if !self.changes.contains_key(method) {
+            let start_fuel = context.output.statistics.fuel_used;
+            self.changes.insert(method.clone(), self.compute_change(context, method)?);
+            self.remaining_fuel = self.remaining_fuel.saturating_sub(context.output.statistics.fuel_used - start_fuel);
+        }
+        Ok(self.changes[method].clone())
+    }
+
+    fn compute_change(&self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
+        let Some(old_method) = find_method(context, self.old.module_id, method.as_str())? else {
+            return Ok(MethodChange::Unchanged);
+        };
+        let new_method = find_method(context, self.new.module_id, method.as_str())?;
+        if !new_method.is_some_and(|new_method| [MethodKind::Update, old_method.kind].contains(&new_method.kind)) {
+            return Ok(MethodChange::Incompatible("the module has no such update method".into()));
+        }
+        let mut change = TypeChange::Opaque;
+        if let (Some(old), Some(new)) =
+            (self.old.parameters.get(method.as_str()), self.new.parameters.get(method.as_str()))
+        {
+            let [old_names, new_names] = [old, new].map(|parameters| {
+                Vec::from_iter(
+                    parameters.iter().map(|parameter| parameter.name.trim_start_matches('_').into()).zip(0..),
+                )
+            });
+            if let Some(name) = find_moved_name(&old_names, &new_names) {
+                return Ok(MethodChange::Incompatible(format!("the parameter `{name:.64}` has another position")));
+            }
+            let has_same_types = old.len() <= new.len()
+                && old.iter().zip(new).all(|(old, new)| old.type_text == new.type_text)
+                && new[old.len()..].iter().all(|added| added.type_text.starts_with("Option<"));
+            if !has_same_types {
+                change = TypeChange::Changed;
+            } else if old.iter().all(Parameter::has_standard_type) {
+                return Ok(MethodChange::Unchanged);
+            }
+        }
+        if self.remaining_fuel > 0
+            && let Some(old) = self.old.query_types(context, method, self.remaining_fuel)?
+            && let Some(new) = self.new.query_types(context, method, self.remaining_fuel)?
+        {
+            change = compare_parameters(context, &old, &new);
+        }
+        Ok(MethodChange::Parameters(change))
+    }
+
+    /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
+    pub fn find_argument_error(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+        change: TypeChange,
+    ) -> CommandResult<Option<String>> {
+        let mut decode =
+            |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
+        // Compatible types skip no further field, so only their validation remains to be checked.
+        let is_strict = change != TypeChange::Compatible;
+        let result = decode(&self.new, is_strict)?;
+        let cause = match &result {
+            Decoding::Rejected(message) => message.clone(),
+            Decoding::OutOfFuel if is_strict => "the check of its argument has run out of fuel".into(),
+            Decoding::Accepted | Decoding::OutOfFuel => return Ok(None),
+        };
+        let is_lost_anyway = matches!(decode(&self.old, false)?, Decoding::Rejected(_));
+        let skips_same_field = result != Decoding::OutOfFuel
+            && decode(&self.new, false)? == Decoding::Accepted
+            && decode(&self.old, true)? == result;
+        Ok((!is_lost_anyway && !skips_same_field).then_some(cause))
+    }
+}
