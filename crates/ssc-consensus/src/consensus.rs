@@ -201,7 +201,13 @@ impl Consensus {
         let (group, start) = (&verifier.group, verifier.get_start_block());
         tree.remove_abandoned_blocks(scope.epoch, start.unwrap_or_default().rank.height);
         let initial_safety = SafetyRecord::create_for_epoch(scope.epoch, start);
-        let safety = recovery::restore_safety_record(stored_safety.as_ref(), initial_safety, key_share.is_some());
+        let is_first_epoch = start == migration_block;
+        let safety = recovery::restore_safety_record(
+            stored_safety.as_ref(),
+            initial_safety,
+            key_share.is_some(),
+            is_first_epoch,
+        );
         let mut consensus = Self {
             member,
             identity,

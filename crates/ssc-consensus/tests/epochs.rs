@@ -121,20 +121,19 @@ fn the_old_key_proves_nothing_above_the_handover_block() {
 }
 
 #[test]
-fn a_new_epoch_is_recovering_only_with_a_share_and_without_a_record() {
-    let fixture = Fixture::new();
-    let old_record = SafetyRecord {
-        highest_vote: Rank { view: 7, height: 9 },
-        is_recovering: true,
-        ..SafetyRecord::create_initial()
-    };
-    for (record, has_share, is_recovering) in
-        [(Some(old_record), true, false), (None, false, false), (None, true, true)]
-    {
-        let mut config = fixture.build_second_config();
-        config.key_share.take_if(|_| !has_share);
-        let lock = Lock::Handover(BlockId::from(&fixture.build_handover()));
-        let expected = SafetyRecord { epoch: 1, lock, is_recovering, ..SafetyRecord::create_initial() };
-        assert_eq!(*start_consensus(config, record, Vec::new()).get_safety_record(), expected);
+fn a_new_epoch_is_recovering_unless_an_intact_record_precedes_its_share() {
+    let (fixture, initial) = (Fixture::new(), SafetyRecord::create_initial());
+    let intact = SafetyRecord { highest_vote: Rank { view: 7, height: 9 }, ..initial.clone() };
+    let recovering = SafetyRecord { is_recovering: true, ..intact.clone() };
+    for (record, is_intact) in [(Some(initial), true), (Some(intact), true), (Some(recovering), false), (None, false)] {
+        for has_share in [false, true] {
+            let mut config = fixture.build_second_config();
+            config.key_share.take_if(|_| !has_share);
+            let lock = Lock::Handover(BlockId::from(&fixture.build_handover()));
+            let is_recovering = has_share || !is_intact;
+            let expected = SafetyRecord { epoch: 1, lock, is_recovering, ..SafetyRecord::create_initial() };
+            let consensus = start_consensus(config, record.clone(), Vec::new());
+            assert_eq!(*consensus.get_safety_record(), expected, "{record:?}, has_share: {has_share}");
+        }
     }
 }

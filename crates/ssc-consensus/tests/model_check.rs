@@ -1,6 +1,7 @@
-//! An exhaustive search of the safety rules C1 to C3, C5, R2 and R3 for a group of 4.
+//! An exhaustive search of the safety rules C1 to C3, C5, R2, R3 and M4 for a group of 4.
 //!
-//! The model has three honest replicas, one of which may lose its disk once. The fourth signs everything, so two
+//! The model has three honest replicas, one of which may lose its disk once, and then start with a record of an earlier
+//! epoch. The fourth signs everything, so two
 //! honest signatures make a quorum. The adversary leads every view and controls the network: a replica may act on
 //! any certificate that the signatures so far can form. A leader equivocates by choosing different parents, or
 //! different variants of a block with the same parent.
@@ -34,7 +35,16 @@ enum Rule {
     Recovering,
     /// R3: only a block that is newer than the loss ends the recovery, not just any certified block.
     FreshRejoin,
+    /// M4: a recovering record of an earlier epoch stays recovering.
+    InheritedRecovery,
+    /// M4: a record of an earlier epoch beside the key share is an old copy.
+    OutdatedRecord,
+    /// A lock shows a fork only against a block with its own certificate, not against an ancestor of one.
+    OwnCertificate,
 }
+
+/// Each of these rules covers one way to start without the safety record of the epoch.
+const DISK_LOSS_RULES: [Rule; 3] = [Rule::Recovering, Rule::InheritedRecovery, Rule::OutdatedRecord];
 
 struct Block {
     rank: Rank,
@@ -79,7 +89,7 @@ enum Step {
     Vote { replica: usize, block: usize, rank: Rank, parent: usize },
     Share { replica: usize, block: usize },
     TimeOut { replica: usize, view: u8 },
-    Wipe,
+    Wipe(Rule),
     Rejoin { block: usize },
 }
 
@@ -198,9 +208,8 @@ impl Model {
         Some(next)
     }
 
-    fn wipe_disk(&self, mut state: State) -> State {
-        state.replicas[0].safety =
-            SafetyRecord { is_recovering: self.has_rule(Rule::Recovering), ..Default::default() };
+    fn wipe_disk(&self, mut state: State, rule: Rule) -> State {
+        state.replicas[0].safety = SafetyRecord { is_recovering: self.has_rule(rule), ..Default::default() };
         State { has_wiped: true, old_blocks: state.get_voted_blocks(), ..state }
     }
 
@@ -237,7 +246,7 @@ impl Model {
             }
         }
         if !state.has_wiped {
-            successors.push((Step::Wipe, self.wipe_disk(*state)));
+            successors.extend(DISK_LOSS_RULES.map(|rule| (Step::Wipe(rule), self.wipe_disk(*state, rule))));
         } else if state.replicas[0].safety.is_recovering {
             let old_blocks = if self.has_rule(Rule::FreshRejoin) { state.old_blocks } else { 0 };
             let blocks = iter_blocks(state.find_quorums(|replica| replica.shares) & !old_blocks);
@@ -250,6 +259,17 @@ impl Model {
     fn has_fork(&self, state: &State) -> bool {
         let certified = state.find_quorums(|replica| replica.shares);
         iter_blocks(certified).last().is_some_and(|last| certified & !self.blocks[last].ancestors != 0)
+    }
+
+    /// Returns whether the comparison of histories on a new connection can report the lock of an honest replica.
+    fn reports_fork(&self, state: &State) -> bool {
+        let mut committed = state.find_quorums(|replica| replica.shares);
+        if !self.has_rule(Rule::OwnCertificate) {
+            committed = iter_blocks(committed).fold(0, |set, block| set | self.blocks[block].ancestors);
+        }
+        let iter_ranks = |set| iter_blocks(set).map(|block| self.blocks[block].rank);
+        iter_ranks(state.find_quorums(|replica| replica.votes))
+            .any(|lock| iter_ranks(committed).any(|(view, height)| lock.0 > view && lock.1 <= height))
     }
 
     /// A share in the last view disables no other step, so a replica that is in that view signs all that it can at once.
@@ -271,7 +291,9 @@ impl Model {
         if !self.visited.insert([1, 2].map(|seed| FixedState::with_seed(seed).hash_one(canonical))) {
             return None;
         }
-        if self.has_fork(state) {
+        if self.has_fork(state)
+            || (self.removed_rule.is_none_or(|rule| rule == Rule::OwnCertificate) && self.reports_fork(state))
+        {
             return Some(Vec::new());
         }
         self.collect_successors(state).into_iter().find_map(|(step, next)| {
@@ -296,9 +318,14 @@ fn no_reachable_state_has_a_fork() {
 
 #[test]
 fn removing_any_one_rule_forks_the_log() {
-    for rule in [Rule::FirstVote, Rule::IncreasingLock, Rule::Recovering, Rule::FreshRejoin] {
+    for rule in [Rule::FirstVote, Rule::IncreasingLock, Rule::FreshRejoin].into_iter().chain(DISK_LOSS_RULES) {
         let mut steps = Model::new([2, 2, 1], Some(rule)).find_fork(&State::default()).expect("the log forks");
         steps.reverse();
         println!("without {rule:?}: {steps:?}");
     }
+}
+
+#[test]
+fn comparing_a_lock_with_an_ancestor_of_a_certified_block_reports_a_false_fork() {
+    assert!(Model::new([3, 2, 1], Some(Rule::OwnCertificate)).find_fork(&State::default()).is_some());
 }

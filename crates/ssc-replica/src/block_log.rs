@@ -77,7 +77,7 @@ pub(crate) struct BlockLog {
     index: BTreeMap<BlockKey, Location>,
     certified_height: Height,
     /// Whether the newest appended safety record has `is_recovering` set.
-    is_recovering: bool,
+    pub is_recovering: bool,
     /// The end of the safety record that last cleared `is_recovering`.
     recovery_end: Option<LogPosition>,
 }
@@ -133,7 +133,7 @@ impl BlockLog {
     }
 
     /// Finds the newest certified descendant of `checkpoint`, and removes all else at or below it from the index.
-    fn recover_chain(&mut self, checkpoint: &Header) -> Result<Header, ReplicaError> {
+    pub fn recover_chain(&mut self, checkpoint: &Header) -> Result<Header, ReplicaError> {
         let mut root_key = (checkpoint.height, checkpoint.block_digest);
         let mut descendants = BTreeSet::from([root_key]);
         for (&key, location) in self.index.range((checkpoint.height + 1, Digest::default())..) {
@@ -165,6 +165,12 @@ impl BlockLog {
     pub fn find_certified_key(&self, height: Height) -> Option<BlockKey> {
         let (&key, _) = self.index.range((height, Digest::default())..).next()?;
         (key.0 == height && height <= self.certified_height).then_some(key)
+    }
+
+    /// Returns the digest of the certified block at `height`, if the log has that block or its child.
+    pub fn find_certified_digest(&self, height: Height) -> Option<Digest> {
+        let find_parent_digest = || Some(self.index[&self.find_certified_key(height.checked_add(1)?)?].parent_digest);
+        self.find_certified_key(height).map(|(_, digest)| digest).or_else(find_parent_digest).filter(|_| height > 0)
     }
 
     /// Returns whether the disk is too far behind for more batches. The other members form a quorum without this

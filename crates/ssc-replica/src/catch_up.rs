@@ -25,6 +25,8 @@ pub(crate) struct CatchUp {
     penalty_ends: BTreeMap<MemberIndex, MonotonicTime>,
     /// The peers that have trimmed a needed block since the last progress, and when the first one said so.
     trimmed_reports: Option<(Vec<MemberIndex>, MonotonicTime)>,
+    /// When a replica without a state next reads its local checkpoint.
+    pub checkpoint_retry_time: MonotonicTime,
 }
 
 impl CatchUp {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{GroupKeyShare, KeyGenerationSecret, RegistryHistory, ReplicaKeys, SigningKey};
-use ssc_types::{Certificate, Epoch, ReplicaId};
+use ssc_types::{Certificate, Epoch, Height, ReplicaId};
 
 /// The secrets of a replica, and the epoch to which they belong. Its `Debug` output holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,12 +20,15 @@ pub struct MemberKeys {
     pub handovers: Vec<Certificate>,
 }
 
-/// The secret of a member in all attempts to generate the key of one epoch.
+/// The secret of a member in one attempt to generate the key of one epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PendingSecret {
     /// The epoch of the key.
     pub epoch: Epoch,
+    /// The block that started the attempt. A key file of version 2 lacks it, and keeps its secret for all attempts.
+    #[serde(default)]
+    pub start_height: Option<Height>,
     /// The secret.
     pub secret: KeyGenerationSecret,
 }

@@ -125,9 +125,22 @@ impl Replica {
         let ReplicaConfig { registry, id, settings, .. } = &config;
         let history = config.keys.restore_history(registry.clone(), *id).ok_or(ReplicaError::NotAMember(*id))?;
         let mut random = ChaCha20Rng::from_rng(&mut random_source);
-        let (state, checkpoint) = State::open(&file_system, &config, now)?;
+        let (state, checkpoint, open_error) = State::open(&file_system, &config, now)?;
         let log_settings = ssc_store::LogSettings { seed: random.random(), ..settings.log };
-        let (log, recovered) = BlockLog::open(file_system.clone(), registry.cluster, *id, log_settings, &checkpoint)?;
+        let (mut log, recovered) =
+            BlockLog::open(file_system.clone(), registry.cluster, *id, log_settings, &checkpoint)?;
+        // No certificate names the checkpoint of a restore or a migration, so the group would start from the empty state.
+        if let Some(error) = open_error
+            && recovered.highest_certificate.is_none()
+            && recovered.safety.as_ref().is_some_and(|safety| !safety.is_recovering)
+        {
+            return Err(ReplicaError::DamagedCheckpoint(format!(
+                "{error}; start the replica again or, if 2f + 1 other members serve, with an empty data directory"
+            )));
+        }
+        // A new member starts without a safety record, which deserves no warning.
+        log.is_recovering =
+            recovered.safety.is_none() && config.keys.group_share.is_none() && config.keys.pending_secret.is_none();
         let group = config.get_group();
         let consensus_config = epochs::build_consensus_config(&config, &history);
         if let Some(safety) = recovered.safety.as_ref().filter(|safety| safety.epoch > consensus_config.scope.epoch) {

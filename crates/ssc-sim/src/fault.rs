@@ -50,6 +50,10 @@ pub enum Fault {
     LongCrash,
     /// The key file is restored from a backup that lacks the secret of the key generation.
     LostSecret,
+    /// The disk is lost, and the key file is restored from a backup of any age. Only recovery seeds enable it.
+    WipeWithOldKeys,
+    /// No replica of a group can read its state files for a while. Only recovery seeds enable it.
+    GroupReadErrors,
 }
 
 impl Fault {
@@ -70,6 +74,7 @@ pub enum Repair {
     Resume(ProcessIndex),
     RemovePartition(u64),
     RestoreSpeed(ProcessIndex),
+    RestoreReads(ProcessIndex),
     SynchronizeClock(ProcessIndex),
 }
 
@@ -200,6 +205,15 @@ impl Simulation {
                 Repair::Restart(target)
             }
             Fault::LostSecret => return self.lose_pending_secret(target).into_iter().collect(),
+            Fault::WipeWithOldKeys => {
+                let repair = self.damage_disk(Fault::Wipe, target);
+                return repair.inspect(|_| self.restore_old_keys(target)).into_iter().collect();
+            }
+            Fault::GroupReadErrors => {
+                let processes = self.list_group_processes(group);
+                processes.iter().for_each(|&index| self.processes[index].disk.set_state_reads_failing(true));
+                return processes.into_iter().map(Repair::RestoreReads).collect();
+            }
             Fault::Wipe | Fault::Rollback | Fault::BitFlip => {
                 return self.damage_disk(fault, target).into_iter().collect();
             }
@@ -307,6 +321,7 @@ impl Simulation {
                 let process = &mut self.processes[index];
                 (process.extra_network_delay, process.extra_disk_delay) = (Duration::ZERO, Duration::ZERO);
             }
+            Repair::RestoreReads(index) => self.processes[index].disk.set_state_reads_failing(false),
             Repair::SynchronizeClock(index) => {
                 let skew_ms = self.random.draw_scaled(1, MAX_CLOCK_SKEW_MS) as i64 * self.random.draw_item(&[-1, 1]);
                 self.processes[index].clock_offset_ms = skew_ms;
@@ -320,7 +335,9 @@ impl Simulation {
         self.is_fault_phase = false;
         self.network.partitions.clear();
         for index in 0..self.processes.len() {
-            for repair in [Repair::SynchronizeClock, Repair::RestoreSpeed, Repair::Restart, Repair::Resume] {
+            for repair in
+                [Repair::SynchronizeClock, Repair::RestoreSpeed, Repair::RestoreReads, Repair::Restart, Repair::Resume]
+            {
                 self.apply_repair(repair(index))?;
             }
         }

@@ -36,6 +36,7 @@ use serde::Serialize;
 pub use crate::checker::{Property, Violation};
 pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
 pub use crate::disk_cases::DiskCase;
+use crate::fault::Fault;
 pub use crate::overload::OverloadCase;
 use crate::simulation::Simulation;
 
@@ -87,6 +88,16 @@ pub fn run_growth_seed(seed: u64) -> SeedReport {
         (simulation.scenario.growth_count, simulation.scenario.outage_group) = (1 + seed as usize % 3, None);
         simulation.scenario.membership_change_count += 2 * (seed as usize % 2);
         if seed % 4 == 3 { simulation.run_backup_scenario() } else { simulation.run_scenario() }
+    })
+}
+
+/// Runs `seed` with handovers, lost disks whose key files are outdated, and read errors on whole groups.
+pub fn run_recovery_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        let scenario = &mut simulation.scenario;
+        scenario.faults = vec![Fault::WipeWithOldKeys, Fault::GroupReadErrors, Fault::GroupPowerLoss, Fault::Crash];
+        (scenario.membership_change_count, scenario.outage_group) = (3, None);
+        simulation.run_scenario()
     })
 }
 

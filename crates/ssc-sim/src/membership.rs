@@ -236,15 +236,9 @@ impl Simulation {
         check_key_file(self.processes[index].config.id, &keys)?;
         let loses_power = self.is_fault_phase && self.random.draw_bool(self.scenario.membership_fault_probability);
         if !loses_power || self.random.draw_bool(0.5) {
-            if keys.group_share.is_some()
-                && keys.handovers.len() == self.processes[index].config.keys.handovers.len()
-                && self.processes[index].config.keys.group_share.is_none()
-            {
-                self.count_occurrence("late_key_share");
-            }
             let process = &mut self.processes[index];
             process.adversary.iter_mut().for_each(|adversary| adversary.scope.epoch = keys.handovers.len() as Epoch);
-            process.config.keys = keys;
+            process.key_backups.push(std::mem::replace(&mut process.config.keys, keys));
         }
         if loses_power {
             self.count_occurrence("power_loss_at_key_change");
@@ -282,6 +276,20 @@ impl Simulation {
         process.disk_damage = DiskDamage::Altered;
         self.stop_process(target);
         Some(Repair::Restart(target))
+    }
+
+    /// Replaces the key file of the stopped process `target` with any earlier one.
+    pub fn restore_old_keys(&mut self, target: ProcessIndex) {
+        let process = &mut self.processes[target];
+        if !process.key_backups.is_empty() && process.adversary.is_none() {
+            // Without its secret, the member recovers again after the next handover, as with `Fault::LostSecret`.
+            if process.config.keys.pending_secret.is_some() {
+                process.disk_damage = DiskDamage::Altered;
+            }
+            let keys = process.key_backups[self.random.draw_index(process.key_backups.len())].clone();
+            process.key_backups.push(std::mem::replace(&mut process.config.keys, keys));
+            self.count_occurrence("restored_key_file");
+        }
     }
 
     /// Returns whether process `index` is neither a member nor a joining member.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_replica::{
-    Action, ClientId, Job, JobLane, JobResult, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
+    Action, ClientId, Job, JobLane, JobResult, MemberKeys, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
 };
 use ssc_store::{MemoryFileSystem, MemorySnapshot};
 use ssc_types::{
@@ -70,6 +70,8 @@ pub enum DiskDamage {
 pub struct Process {
     /// Its keys are the content of the key file.
     pub config: ReplicaConfig,
+    /// The earlier contents of the key file.
+    pub key_backups: Vec<MemberKeys>,
     /// The registry records that its node has stored.
     pub history: RegistryHistory,
     /// Whether the machine is lost for good.
@@ -111,6 +113,7 @@ impl Process {
         disk.set_reported_size(Some(DEFAULT_DISK_BYTES));
         Self {
             history: config.registry.clone().into(),
+            key_backups: Vec::new(),
             is_destroyed: false,
             config,
             adversary,
@@ -182,6 +185,10 @@ impl Simulation {
             return Ok(());
         }
         self.processes[index].monotonic_offset = self.random.draw_up_to(Duration::from_secs(100));
+        let process = &self.processes[index];
+        if process.config.keys.pending_secret.as_ref().is_some_and(|pending| pending.epoch == process.get_epoch()) {
+            self.count_occurrence("late_key_share");
+        }
         let (now, process) = (self.read_clocks(index), &mut self.processes[index]);
         let _span = tracing::info_span!("start", time = ?self.queue.get_time(), replica = %process.config.id).entered();
         tracing::info!("the process starts");
@@ -468,6 +475,16 @@ impl Simulation {
         tracing::trace!(%peer, "sends {:.400}", format!("{message:?}"));
         if process.is_correct() {
             self.replica_checker.check_message(process.config.id, process.get_epoch(), &message)?;
+        }
+        if let (PeerMessage::Forked, Some(connection)) = (&message, connection) {
+            let recipient = &self.processes[self.network.get_peer(connection, index).0];
+            let is_expected = process.adversary.is_some() || recipient.adversary.is_some();
+            require!(
+                is_expected,
+                Property::Recovery,
+                "replica {} counts the honest {peer} as forked",
+                process.config.id
+            );
         }
         self.check_armed_fault(index, &message);
         let message = match &mut self.processes[index].adversary {

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{CheckpointId, Digest, Height, Timestamp, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blob::{BlobWriter, TEMPORARY_PREFIX, format_blob_name, read_blob};
+use crate::blob::{BlobWriter, TEMPORARY_PREFIX, format_blob_name, list_complete_blobs, read_blob};
 use crate::file_system::Directory;
 use crate::table::{Geometry, Run, Table, compare_keys, find_table};
-use crate::{SizeScale, StoreError};
+use crate::{FileSystem, SizeScale, StoreError};
 
 /// The version of the formats of manifests and tables, and of the flush and compaction plan.
 /// A change to any of them changes checkpoint roots, so a group must activate it at an agreed height.
@@ -133,6 +133,15 @@ impl Checkpoint {
         Self::decode(id, &read_blob(directory, id.root)?)
     }
 
+    /// Reads the checkpoint that a restart opens, and checks that its tables exist.
+    pub fn read_durable(directory: &Directory) -> Result<Self, StoreError> {
+        let checkpoint = Self::read(directory, read_pointer(directory)?)?;
+        let local_blobs = list_complete_blobs(directory)?;
+        let missing_table =
+            checkpoint.manifest.iter_tables().map(|table| table.digest).find(|digest| !local_blobs.contains(digest));
+        missing_table.map_or(Ok(checkpoint), |digest| Err(StoreError::CorruptFile(digest)))
+    }
+
     /// Decodes the verified `content` of the manifest of `id`.
     pub fn decode(id: CheckpointId, content: &[u8]) -> Result<Self, StoreError> {
         let body = strip_version(&format_blob_name(id.root), content)?;
@@ -178,6 +187,11 @@ pub(crate) fn read_pointer(directory: &Directory) -> Result<CheckpointId, StoreE
         }
         _ => Err(StoreError::CorruptPointer),
     }
+}
+
+/// Returns whether `file_system` has a durable checkpoint whose manifest is readable and whose tables exist.
+pub fn has_readable_checkpoint(file_system: Arc<dyn FileSystem>) -> bool {
+    Checkpoint::read_durable(&Directory(file_system)).is_ok_and(|checkpoint| checkpoint.id.height > 0)
 }
 
 /// Durably makes a restart open the empty state.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ssc_crypto::{NonceCommitment, SignatureShare};
-use ssc_types::{Certificate, Header, MemberIndex, Now, View};
+use ssc_types::{Certificate, Header, Height, MemberIndex, Now, View};
 
 use super::Consensus;
 use crate::block_tree::ChainError;
@@ -72,9 +72,14 @@ impl Consensus {
     ///
     /// Unfinished [`Action::StorePayload`] and [`Action::Execute`] requests are issued again.
     pub fn reset_root(&mut self, now: Now, root: &Header) {
+        self.restore_root(now, root, root.height);
+    }
+
+    /// As [`Self::reset_root`], for a replica that has yet to replay its log from `applied_height` to `root`.
+    pub fn restore_root(&mut self, now: Now, root: &Header, applied_height: Height) {
         self.tree.set_root(root.into());
         self.tree.cancel_requests();
-        self.applied_height = root.height;
+        self.applied_height = applied_height;
         self.evicted_height = 0;
         self.executed_tip = None;
         self.handle_timeout(now);

@@ -13,7 +13,8 @@ use crate::block_tree::{BlockTree, ChainError};
 use crate::{Block, BlockId, ConsensusConfig, Message, MessageError};
 
 impl Consensus {
-    /// Starts again with `config`, which names a later epoch or adds the key share of the current one.
+    /// Starts again with `config`, which names a later epoch or adds the key share of the current one. The
+    /// share is added only after the safety record of its epoch is durable (M3); both at once start a recovery.
     ///
     /// All actions must have been polled. Peers count as never connected, and the start-up probe is repeated (R2).
     pub fn reconfigure(&mut self, now: Now, config: ConsensusConfig) {
@@ -31,6 +32,13 @@ impl Consensus {
     pub fn mark_lost_key_share(&mut self) {
         assert!(self.is_observer(), "member {} holds its key share", self.member);
         self.is_safety_dirty |= !std::mem::replace(&mut self.safety.is_recovering, true);
+        self.persist_safety_record();
+    }
+
+    /// Records that this replica is no member yet, and is about to draw the secret of its first key share (M4).
+    pub fn mark_new_member(&mut self) {
+        assert!(self.is_observer(), "member {} holds its key share", self.member);
+        self.is_safety_dirty |= std::mem::take(&mut self.safety.is_recovering);
         self.persist_safety_record();
     }
 

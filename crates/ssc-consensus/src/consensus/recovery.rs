@@ -3,6 +3,8 @@
 //! A block that carries a rejoin was prepared after the nonce was drawn, by a quorum that had not timed out of its
 //! view. So no later view existed when the replica lost its record, and no forgotten lock ranks above that block.
 
+use std::collections::BTreeSet;
+
 use rand_chacha::rand_core::RngCore;
 use ssc_crypto::RandomSource;
 use ssc_types::{Height, MemberIndex, Now, View};
@@ -33,6 +35,8 @@ pub(super) struct Recovery {
     restored_vote: Rank,
     /// The first vote after `restored_vote`. This replica has signed none between the two unless it was rolled back.
     first_vote: Option<BlockId>,
+    /// Set while the replica recovers because of a late proof (R4): the peers that have sent their own rejoin since.
+    recovering_peers: Option<BTreeSet<MemberIndex>>,
 }
 
 impl Recovery {
@@ -48,6 +52,7 @@ impl Recovery {
             survivors: None,
             restored_vote,
             first_vote: None,
+            recovering_peers: None,
         }
     }
 
@@ -66,20 +71,23 @@ fn draw_nonce(generator: &mut RandomSource) -> [u8; 16] {
     nonce
 }
 
-/// Returns the record for the epoch of `initial` (R1, M4).
+/// Returns the record for the epoch of `initial` (R1, M4). `is_first_epoch` is set if no handover has followed the
+/// genesis or the migration.
 ///
-/// A replica has signed nothing in an epoch if its record is from an earlier one, or if it has no key share yet.
+/// The record of an epoch is durable before the key file has its share. So a replica has signed nothing in an epoch only
+/// if it has no share yet, and its record is from an earlier epoch and is not recovering.
 pub(super) fn restore_safety_record(
     record: Option<&SafetyRecord>,
     initial: SafetyRecord,
     has_key_share: bool,
+    is_first_epoch: bool,
 ) -> SafetyRecord {
     match record {
         // A migration leaves this record, and starts consensus from another block than the genesis.
-        Some(record) if *record == SafetyRecord::create_initial() => initial,
+        Some(record) if is_first_epoch && *record == SafetyRecord::create_initial() => initial,
         Some(record) if record.epoch == initial.epoch => record.clone(),
-        Some(record) if record.epoch < initial.epoch => initial,
-        _ => SafetyRecord { is_recovering: has_key_share, ..initial },
+        Some(record) if record.epoch < initial.epoch && !record.is_recovering && !has_key_share => initial,
+        _ => SafetyRecord { is_recovering: true, ..initial },
     }
 }
 
@@ -106,7 +114,12 @@ impl Consensus {
             self.recovery.stage = Stage::CaughtUp;
         }
         let has_answered = |member: &MemberIndex| self.peers[usize::from(*member)].has_answered_probe;
-        if self.recovery.survivors.as_ref().is_some_and(|survivors| survivors.iter().all(has_answered)) {
+        let is_forced = self.recovery.survivors.as_ref().is_some_and(|survivors| survivors.iter().all(has_answered));
+        // No quorum is left for a rejoin, and a halt cannot undo what the group has certified since the rollback.
+        let fault_tolerance = self.verifier.group.get_fault_tolerance();
+        let exceeds_tolerance =
+            self.recovery.recovering_peers.as_ref().is_some_and(|peers| peers.len() >= fault_tolerance);
+        if is_forced || exceeds_tolerance {
             self.finish_recovery(self.safety.view);
         }
         if !self.recovery.has_sent_rejoin {
@@ -141,6 +154,7 @@ impl Consensus {
         self.recovery.rejoin_nonce = None;
         self.recovery.has_sent_rejoin = false;
         self.recovery.survivors = None;
+        self.recovery.recovering_peers = None;
         self.recovery.restored_vote = self.safety.highest_vote;
         self.recovery.first_vote = None;
         self.is_safety_dirty = true;
@@ -208,11 +222,11 @@ impl Consensus {
         let Recovery { restored_vote, first_vote, .. } = self.recovery;
         let precedes_first_vote = first_vote.is_some_and(|first| block.rank <= first.rank && block != first);
         let is_forgotten = block.rank > self.safety.highest_vote || (block.rank > restored_vote && precedes_first_vote);
-        // The group has certified past the vote since this replica started to vote again. After more than f rollbacks,
-        // one late answer would otherwise make all those replicas recover at once, which halts the group.
+        // The group has certified past the vote since this replica started to vote again.
         let certified_rank = self.highest_certificate.as_ref().map(|highest| BlockId::from(&highest.header).rank);
         let is_superseded = first_vote.is_some_and(|first| Some(first.rank.max(block.rank)) <= certified_rank);
-        if is_forgotten && !is_superseded && !self.safety.is_recovering {
+        if is_forgotten && !self.safety.is_recovering {
+            self.recovery.recovering_peers = is_superseded.then(BTreeSet::new);
             self.safety.is_recovering = true;
             self.is_safety_dirty = true;
             // The probe only serves to make the flag durable at once.
@@ -238,6 +252,9 @@ impl Consensus {
             return Ok(());
         }
         self.verifier.verify_rejoin(&rejoin)?;
+        if let Some(peers) = self.recovery.recovering_peers.as_mut().filter(|_| !is_forwarded) {
+            peers.insert(from);
+        }
         self.rejoins.insert(self.now.monotonic, rejoin, is_forwarded);
         Ok(())
     }

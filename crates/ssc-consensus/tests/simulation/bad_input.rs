@@ -262,8 +262,8 @@ fn floods_of_requests_far_views_and_unrequested_blocks_leave_no_state_and_get_fe
 }
 
 #[test]
-fn a_forgotten_vote_starts_a_recovery_only_until_a_certificate_supersedes_it() {
-    for (height, expected_phase) in [(1, Phase::Active), (6, Phase::Recovering)] {
+fn a_forgotten_vote_starts_a_recovery_even_if_a_certificate_supersedes_it() {
+    for height in [1, 6] {
         let mut fixture = Fixture::new();
         let block = BlockId { rank: Rank { view: 0, height }, digest: Digest([7; 32]) };
         let statement = build_vote_statement(&fixture.cluster.registry.get_scope(GroupId(0)), &block);
@@ -272,6 +272,6 @@ fn a_forgotten_vote_starts_a_recovery_only_until_a_certificate_supersedes_it() {
         let mut justification = fixture.sign_justification(0, block.rank, block).unwrap();
         justification.parent = Lock::Prepared(certificate);
         fixture.propose(&fixture.build_block(1, block, 0), Some(justification)).unwrap();
-        assert_eq!(fixture.get_consensus().get_status().phase, expected_phase, "height {height}");
+        assert_eq!(fixture.get_consensus().get_status().phase, Phase::Recovering, "height {height}");
     }
 }

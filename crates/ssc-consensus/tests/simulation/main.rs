@@ -6,6 +6,7 @@ mod bad_input;
 mod byzantine;
 mod checker;
 mod cluster;
+mod late_proofs;
 mod network;
 mod node;
 mod operations;

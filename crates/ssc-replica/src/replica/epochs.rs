@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use ssc_consensus::{ConsensusConfig, PastEpoch, Phase};
 use ssc_crypto::{RandomSource, RegistryHistory};
+use ssc_store::LogPosition;
 use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
 
 use super::Replica;
@@ -26,6 +27,8 @@ pub(super) struct Membership {
     pub participation: Participation,
     pub lost_share: LostShare,
     pub fork_guard: ForkGuard,
+    /// The end of the log after the first safety record of the current epoch.
+    epoch_record_end: Option<LogPosition>,
 }
 
 impl Membership {
@@ -35,6 +38,7 @@ impl Membership {
             participation: Participation::new(secret_source),
             lost_share: LostShare::default(),
             fork_guard: ForkGuard::default(),
+            epoch_record_end: None,
         }
     }
 }
@@ -94,11 +98,16 @@ impl Replica {
             }
     }
 
-    /// Enters the newest epoch of the history, and installs its key share as soon as it is derived or recovered (M3).
+    /// Enters the newest epoch of the history, and installs its key share as soon as it is derived or recovered.
+    ///
+    /// The share waits for the safety record of its epoch, so a key file with a share exposes an older log (M3).
     pub(super) fn follow_epoch(&mut self, now: Now) -> Result<(), ReplicaError> {
         let &Group { epoch, key, .. } = self.get_newest_group();
         let is_new_epoch = epoch > self.get_epoch();
-        let pending = self.config.keys.pending_secret.as_ref().filter(|pending| pending.epoch == epoch);
+        let record_end = *self.membership.epoch_record_end.get_or_insert(self.log.log.get_end());
+        let is_record_durable = !is_new_epoch && self.log.log.get_synced_end() >= record_end;
+        let pending =
+            self.config.keys.pending_secret.as_ref().filter(|pending| pending.epoch == epoch && is_record_durable);
         // The certified key identifies the transcript, so it may come from a block that is executed but not applied.
         let derivation = pending.and_then(|pending| {
             let transcript = self.state.get_executor_status()?.find_key_generation(&key)?;
@@ -113,7 +122,7 @@ impl Replica {
         self.membership.lost_share = LostShare::default();
         let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
         let keys = &mut self.config.keys;
-        keys.pending_secret.take_if(|pending| pending.epoch < epoch || derivation.is_some());
+        keys.pending_secret.take_if(|pending| pending.epoch < epoch + Epoch::from(derivation.is_some()));
         (keys.group_share, keys.handovers) = (derivation.flatten(), handovers);
         self.save_keys();
 
@@ -135,7 +144,9 @@ impl Replica {
                 self.consensus.handle_peer_disconnected(now, peer);
             }
         }
-        self.run_consensus(now)
+        self.run_consensus(now)?;
+        self.membership.epoch_record_end = Some(self.log.log.get_end());
+        Ok(())
     }
 
     pub(super) fn save_keys(&mut self) {

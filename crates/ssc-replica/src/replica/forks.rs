@@ -5,6 +5,9 @@
 //! members starts with a [`HistoryTip`] from each side, and carries nothing else unless both lie on one chain. The higher
 //! side can tell, and reports a fork to the other one.
 //!
+//! Only two certificates that cannot both exist with at most f faults show a fork. Block times show none, because they
+//! decrease when clocks are corrected.
+//!
 //! No claim needs a proof: a faulty member can only end its own connections. A replica gives up its history once 2f + 1
 //! members have another one, because it can then never be part of a quorum.
 
@@ -12,36 +15,41 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
-use ssc_types::{Digest, Epoch, Header, MemberIndex, Now, ReplicaId, Timestamp};
+use ssc_types::{Certificate, Digest, Epoch, Header, MemberIndex, Now, ReplicaId, Timestamp};
 
 use super::Replica;
 use crate::error::ReplicaError;
 use crate::message::PeerMessage;
 
-/// Exceeds the age of the newest block of an idle group, so that a corrected clock step does not count as a fork.
-const MIN_TIME_INVERSION_MS: u64 = 15_000;
-
 /// The newest blocks of a member.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryTip {
-    /// Its highest certified block, and the time of that block.
+    /// Its highest certified block, and the time of that block for the log message.
     certified: Option<(BlockId, Timestamp)>,
     lock: (Epoch, Rank),
 }
 
 impl HistoryTip {
-    /// Returns whether the tip is not on the chain of `header`. `logged_digest` is that chain's block at the tip's height.
-    fn conflicts_with(&self, header: &Header, logged_digest: Option<Digest>, wall_time: Timestamp) -> bool {
-        // The view never decreases along a chain.
-        let is_inverted = |rank: Rank| rank.height <= header.height && rank.view > header.view;
-        let has_conflicting_lock = self.lock.0 == header.epoch && is_inverted(self.lock.1);
-        let Some((block, time)) = self.certified.filter(|(block, _)| block.rank.height <= header.height) else {
-            return has_conflicting_lock;
-        };
-        let is_newer = time.get_ms_since(header.time) > MIN_TIME_INVERSION_MS && time <= wall_time;
-        has_conflicting_lock
-            || logged_digest.map_or(is_inverted(block.rank) || is_newer, |digest| digest != block.digest)
+    /// Returns whether the certified block is at most as high as the committed `header`, and is not on its chain.
+    /// `logged_digest` is that chain's block at the same height.
+    fn has_conflicting_block(&self, header: &Header, logged_digest: Option<Digest>) -> bool {
+        self.certified.is_some_and(|(block, _)| {
+            let own_digest = logged_digest.or((block.rank.height == header.height).then_some(header.block_digest));
+            is_rank_inverted(block.rank, header) || own_digest.is_some_and(|digest| digest != block.digest)
+        })
     }
+
+    /// Returns whether the lock contradicts `certificate`, from whose block all prepared blocks of later views descend.
+    ///
+    /// That does not hold for the ancestors of that block: a later view may have prepared a sibling of one of them.
+    fn has_conflicting_lock(&self, certificate: &Certificate) -> bool {
+        self.lock.0 == certificate.header.epoch && is_rank_inverted(self.lock.1, &certificate.header)
+    }
+}
+
+/// Returns whether `rank` has a later view than `header` and no greater height. The view never decreases along a chain.
+fn is_rank_inverted(rank: Rank, header: &Header) -> bool {
+    rank.height <= header.height && rank.view > header.view
 }
 
 /// The connected members whose messages are ignored.
@@ -90,11 +98,13 @@ impl Replica {
         if !self.membership.fork_guard.unchecked_members.remove(&peer.member) {
             return;
         }
-        let logged_key = tip.certified.and_then(|(block, _)| self.log.find_certified_key(block.rank.height));
-        let has_conflict = |header| tip.conflicts_with(header, logged_key.map(|(_, digest)| digest), now.wall);
-        if !self.get_certified_header().is_some_and(has_conflict) {
+        let logged_digest = tip.certified.and_then(|(block, _)| self.log.find_certified_digest(block.rank.height));
+        if !self.get_certified_header().is_some_and(|header| tip.has_conflicting_block(header, logged_digest))
+            && !self.consensus.get_highest_certificate().is_some_and(|own| tip.has_conflicting_lock(own))
+        {
             return self.add_member_connection(now, peer);
         }
+        tracing::info!(%peer, ?tip, "the newest blocks of a member are not on the own chain");
         self.outbox.send_member(peer.member, &PeerMessage::Forked);
         self.handle_fork(now, peer);
     }
@@ -106,30 +116,6 @@ impl Replica {
         forked_members.insert(peer.member);
         if forked_members.len() >= self.config.get_group().get_quorum_size() {
             self.record_error(Err(ReplicaError::AbandonedHistory(self.log.get_certified_height())));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_tip_below_the_trimmed_log_conflicts_only_if_its_view_or_time_is_later() {
-        let header = Header { view: 5, height: 100, time: Timestamp(100_000), ..Header::default() };
-        for (view, height, time_ms, lock_view, expected) in [
-            (5, 50, 50_000, 5, false),
-            (6, 101, 150_000, 6, false),
-            (6, 50, 50_000, 6, true),
-            (5, 50, 50_000, 6, true),
-            (5, 50, 150_000, 5, true),
-            // The clocks were ahead at that block.
-            (5, 50, 250_000, 5, false),
-        ] {
-            let block = BlockId { rank: Rank { view, height }, ..BlockId::default() };
-            let lock = (0, Rank { view: lock_view, height: height + 1 });
-            let tip = HistoryTip { certified: Some((block, Timestamp(time_ms))), lock };
-            assert_eq!(tip.conflicts_with(&header, None, Timestamp(200_000)), expected, "{tip:?}");
         }
     }
 }

@@ -61,6 +61,15 @@ impl Replica {
         {
             return;
         }
+        // An empty data directory may be a lost one, unless the first share derives from a secret that is not drawn yet.
+        if self.consensus.get_safety_record().is_recovering
+            && self.needs_new_secret(&attempt)
+            && !self.has_own_key(&self.get_newest_group().members)
+        {
+            self.consensus.mark_new_member();
+            self.membership.participation.log_position = None;
+            return;
+        }
         // A replica that held a share and no durable safety record would be recovering after a power loss.
         if self.log.log.get_synced_end()
             < *self.membership.participation.log_position.get_or_insert(self.log.log.get_end())
@@ -85,11 +94,17 @@ impl Replica {
         }
     }
 
+    /// Each attempt has its own secret, so a copy of the key file from after a cancelled one yields no later share.
+    fn needs_new_secret(&self, attempt: &KeyGenerationAttempt) -> bool {
+        let pending = self.config.keys.pending_secret.as_ref();
+        pending.is_none_or(|pending| pending.start_height.is_some_and(|height| height < attempt.start_height))
+    }
+
     fn build_key_generation_message(&mut self, attempt: &KeyGenerationAttempt) -> Option<KeyGenerationMessage> {
         let KeyGenerationAttempt { epoch, start_height, ref transcript, .. } = *attempt;
-        if self.config.keys.pending_secret.is_none() {
+        if self.needs_new_secret(attempt) {
             let secret = KeyGenerationSecret::generate(&mut self.membership.participation.secret_source);
-            self.config.keys.pending_secret = Some(PendingSecret { epoch, secret });
+            self.config.keys.pending_secret = Some(PendingSecret { epoch, start_height: Some(start_height), secret });
             self.save_keys();
         }
         let keys = &self.config.keys;

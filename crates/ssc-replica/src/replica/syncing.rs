@@ -2,12 +2,18 @@
 //!
 //! A sync or repair closes the state. When it completes, the state is opened at its checkpoint as after a restart, and
 //! the blocks above it are executed from the log or fetched from peers.
+//!
+//! A read error may be transient and may hit all members at once. So a replica that gets nothing from its peers returns
+//! to its own checkpoint.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_execution::{ExecutionError, ExecutorStatus};
-use ssc_store::{FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse};
+use ssc_store::{
+    FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse,
+    has_readable_checkpoint,
+};
 use ssc_types::{
     CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
 };
@@ -21,6 +27,10 @@ use crate::pipeline::{Command, Pipeline, SyncLease};
 
 /// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a sync may get no part of a manifest before the local checkpoint is opened again.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// The interval at which a replica without a state reads its checkpoint again.
+const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How many sync requests of one peer may be in progress. An honest peer sends fewer.
 const MAX_SERVE_JOB_COUNT: usize = 64;
 
@@ -36,25 +46,26 @@ pub(super) enum State {
 }
 
 impl State {
-    /// Opens the state, and returns it with the header of its checkpoint.
+    /// Opens the state, and returns it with the header of its checkpoint, and with the error if it opened empty instead.
     pub fn open(
         file_system: &Arc<dyn FileSystem>,
         config: &ReplicaConfig,
         now: Now,
-    ) -> Result<(Self, Header), ReplicaError> {
+    ) -> Result<(Self, Header, Option<String>), ReplicaError> {
         let tree = StateTree::open(file_system.clone(), config.settings.tree.clone(), &config.registry.limits)?;
-        if let Some(error) = tree.get_open_error() {
+        let open_error = tree.get_open_error().map(StoreError::to_string);
+        if let Some(error) = &open_error {
             tracing::warn!(%error, "the checkpoint is damaged; the replica fetches the state from its peers");
         }
         let annotation = tree.get_checkpoint_annotation();
         match (Pipeline::open(tree, config.registry.clone(), config.id.group), annotation) {
             (Ok(pipeline), _) => {
                 let header = pipeline.get_applied_header().clone();
-                Ok((Self::Executing(Box::new(pipeline)), header))
+                Ok((Self::Executing(Box::new(pipeline)), header, open_error))
             }
             (Err(ExecutionError::State(StateError::CorruptFile(file))), Some(annotation)) => {
                 let header: Header = codec::decode(&annotation).expect("a verified manifest holds an encoded header");
-                Ok((Self::create_repair(file_system, config, now, file, header.height), header))
+                Ok((Self::create_repair(file_system, config, now, file, header.height), header, None))
             }
             (Err(error), _) => Err(error.into()),
         }
@@ -157,6 +168,7 @@ impl Replica {
 
     pub(super) fn run_state_jobs(&mut self, now: Now) -> Result<(), ReplicaError> {
         self.run_executor_commands(now)?;
+        self.retry_local_checkpoint(now)?;
         if let Some(certificate) = self.consensus.get_highest_certificate() {
             self.follow_checkpoint(now, certificate.header.checkpoint);
         }
@@ -178,6 +190,24 @@ impl Replica {
             self.counters.log_trim_count += u64::from(has_trimmed);
         }
         Ok(())
+    }
+
+    /// Opens the local checkpoint if it was unreadable before, or if no peer has the target of the sync. After a restart
+    /// of all members, only their replay writes the newest checkpoint again.
+    fn retry_local_checkpoint(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let lacks_state = match &self.state {
+            State::Executing(pipeline) => {
+                pipeline.get_applied_header().height == 0 && !pipeline.executor.is_executing()
+            }
+            State::Syncing(sync) => !sync.has_progress(),
+            State::Repairing { .. } => false,
+        };
+        if !lacks_state || !self.check_due(now, self.catch_up.checkpoint_retry_time) {
+            return Ok(());
+        }
+        self.catch_up.checkpoint_retry_time = now.monotonic + CHECKPOINT_RETRY_INTERVAL;
+        self.wake_at(self.catch_up.checkpoint_retry_time);
+        if has_readable_checkpoint(self.file_system.clone()) { self.reopen_state(now) } else { Ok(()) }
     }
 
     /// Starts or redirects a state sync to `newest`, the newest certified checkpoint, if the replica needs it.
@@ -210,6 +240,7 @@ impl Replica {
                 &self.config.registry.limits,
             );
             self.state = State::Syncing(Box::new(sync));
+            self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
         }
     }
 
@@ -218,6 +249,7 @@ impl Replica {
         if sync.is_complete() {
             return self.reopen_state(now);
         }
+        sync.handle_timeout(now.monotonic);
         for peer in self.outbox.get_connected_peers().to_vec() {
             while let Some(request) = sync.poll_request(peer, now.monotonic) {
                 self.outbox.send_member(peer, &PeerMessage::SyncRequest(request));
@@ -231,14 +263,16 @@ impl Replica {
     }
 
     fn reopen_state(&mut self, now: Now) -> Result<(), ReplicaError> {
-        let was_syncing = matches!(self.state, State::Syncing(_));
+        let was_syncing = matches!(&self.state, State::Syncing(sync) if sync.is_complete());
         let checkpoint;
-        (self.state, checkpoint) = State::open(&self.file_system, &self.config, now)?;
+        (self.state, checkpoint, _) = State::open(&self.file_system, &self.config, now)?;
         tracing::info!(checkpoint_height = checkpoint.height, "the state is complete");
         if checkpoint.height > self.log.get_certified_height() {
-            self.consensus.reset_root(now, &checkpoint);
+            // The log continues a local checkpoint that was unreadable at the start.
+            let root = if was_syncing { checkpoint.clone() } else { self.log.recover_chain(&checkpoint)? };
+            self.consensus.restore_root(now, &root, checkpoint.height);
         }
-        if was_syncing || checkpoint.height > self.log.get_certified_height() {
+        if was_syncing {
             self.log.skip_to(checkpoint.height);
         }
         self.window.remove_through(checkpoint.height);

@@ -3,7 +3,7 @@
 mod attestations;
 mod clock;
 mod key_generation;
-
+mod recovery;
 mod speculation;
 
 use ssc_consensus::Message;

@@ -110,6 +110,7 @@ struct Disk {
     written_bytes: u64,
     lacks_page_cache: bool,
     is_sync_failing: bool,
+    are_state_reads_failing: bool,
     remaining_operations: Option<u64>,
 }
 
@@ -209,6 +210,11 @@ impl MemoryFileSystem {
         let inode = lock(&self.0).find_inode(name)?;
         lock(&inode).unreadable_sectors.insert(offset as usize / SECTOR_BYTES);
         Ok(())
+    }
+
+    /// Makes all reads fail with `EIO`, except those of the log, whose errors stop the process. No byte changes.
+    pub fn set_state_reads_failing(&self, is_failing: bool) {
+        lock(&self.0).are_state_reads_failing = is_failing;
     }
 
     /// Makes writes fail that would grow the files beyond `capacity_bytes` in total.
@@ -329,7 +335,11 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _disk = self.lock_disk()?;
+        let disk = self.lock_disk()?;
+        let is_own_segment = |(name, inode): (&String, _)| name.starts_with("log-") && Arc::ptr_eq(inode, &self.inode);
+        if disk.are_state_reads_failing && !disk.names.iter().any(is_own_segment) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let inode = lock(&self.inode);
         let data = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));
         buffer.copy_from_slice(data.ok_or(ErrorKind::UnexpectedEof)?);

@@ -29,7 +29,7 @@ pub struct SyncJob {
 /// The result of a [`SyncJob`].
 pub struct SyncJobResult(pub(super) ScopedResult<Vec<Output>>);
 
-/// A blob under its partial name, which ends with its chunk list.
+/// A blob that is being fetched or repaired. Its file ends with its chunk list.
 #[derive(Clone)]
 pub(super) struct PartialBlob {
     pub file: NamedFile,
@@ -48,6 +48,8 @@ pub(super) enum Task {
         digest: Digest,
         chunks: Option<ChunkList>,
     },
+    /// Reads the local copy of a blob again, because the read error that made it count as damaged may have ended.
+    Verify(Digest),
     Write {
         file: NamedFile,
         offset: u64,
@@ -84,6 +86,7 @@ pub(super) enum Output {
     Unsynced(Writeback),
     WrittenBack(Digest),
     Complete(Digest),
+    Incomplete,
     Merged(Vec<StagedBlob>),
     Collected,
     Published,
@@ -117,6 +120,7 @@ impl Task {
             },
             Self::Inspect { digest, chunks: None } => inspect_local_blob(directory, digest),
             Self::Inspect { digest, chunks: Some(chunks) } => start_partial_blob(directory, digest, chunks),
+            Self::Verify(digest) => verify_local_blob(directory, digest),
             Self::Write { file, offset, data } => {
                 file.write_at(offset, &data).map(|()| Output::Written { byte_count: data.len() })
             }
@@ -149,7 +153,8 @@ fn collect_garbage(
     }
     if keeps_local_checkpoint {
         match read_pointer(directory).and_then(|id| Checkpoint::read(directory, id)) {
-            Err(StoreError::CorruptFile(_) | StoreError::CorruptPointer) => {}
+            // Any blob may belong to a checkpoint that is unreadable now.
+            Err(StoreError::CorruptFile(_) | StoreError::CorruptPointer) => return remove_temporary_files(directory),
             result => live_blobs.extend(result?.iter_blobs()),
         }
     } else {
@@ -159,20 +164,34 @@ fn collect_garbage(
     remove_unlisted_blobs(directory, &live_blobs)
 }
 
-/// Verifies the local copy of a blob. A damaged copy becomes a partial blob, whose good chunks are reused.
-fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, StoreError> {
-    let partial_name = format_partial_name(digest);
-    if let Some(file) = directory.open_file(&format_blob_name(digest))? {
-        if let Some(chunks) = ChunkList::read(&file, digest)?
-            && has_all_chunks(&file, &chunks)?
-        {
-            return Ok(Output::Complete(digest));
-        }
-        file.rename_to(directory, &partial_name)?;
+/// Opens the file `name`, if it exists and ends with the chunk list of blob `digest`.
+fn open_local_blob(directory: &Directory, name: &str, digest: Digest) -> Result<Option<PartialBlob>, StoreError> {
+    let Some(file) = directory.open_file(name)? else { return Ok(None) };
+    Ok(ChunkList::read(&file, digest)?.map(|chunks| PartialBlob { file, chunks }))
+}
+
+fn verify_local_blob(directory: &Directory, digest: Digest) -> Result<Output, StoreError> {
+    match open_local_blob(directory, &format_blob_name(digest), digest)? {
+        Some(blob) if list_damaged_chunks(&blob)?.is_empty() => Ok(Output::Complete(digest)),
+        _ => Ok(Output::Incomplete),
     }
-    let Some(file) = directory.open_file(&partial_name)? else { return Ok(Output::MissingChunkList(digest)) };
-    match ChunkList::read(&file, digest)? {
-        Some(chunks) => resume_partial_blob(directory, digest, PartialBlob { file, chunks }),
+}
+
+/// Verifies the local copy of a blob.
+///
+/// A damaged copy may be the last one, and may only be unreadable for a moment. So it keeps its name, under which it is
+/// still served, and only verified parts are written to it. Such a write cannot damage it, even if it is torn.
+fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, StoreError> {
+    if let Some(blob) = open_local_blob(directory, &format_blob_name(digest), digest)? {
+        let indices = list_damaged_chunks(&blob)?;
+        return Ok(if indices.is_empty() {
+            Output::Complete(digest)
+        } else {
+            Output::MissingChunks { digest, blob, indices }
+        });
+    }
+    match open_local_blob(directory, &format_partial_name(digest), digest)? {
+        Some(blob) => resume_partial_blob(directory, digest, blob),
         None => Ok(Output::MissingChunkList(digest)),
     }
 }
@@ -180,10 +199,12 @@ fn inspect_local_blob(directory: &Directory, digest: Digest) -> Result<Output, S
 fn start_partial_blob(directory: &Directory, digest: Digest, chunks: ChunkList) -> Result<Output, StoreError> {
     let name = format_partial_name(digest);
     let (offset, encoding) = (chunks.get_content_length(), chunks.get_encoding());
-    if let Some(file) = directory.open_file(&name)?
-        && file.get_length()? <= offset + encoding.len() as u64
-    {
-        return resume_partial_blob(directory, digest, PartialBlob { file, chunks });
+    for existing_name in [&format_blob_name(digest), &name] {
+        if let Some(file) = directory.open_file(existing_name)?
+            && file.get_length()? <= offset + encoding.len() as u64
+        {
+            return resume_partial_blob(directory, digest, PartialBlob { file, chunks });
+        }
     }
     let file = directory.create_file(&name)?;
     file.write_at(offset, encoding)?;
@@ -215,17 +236,19 @@ fn resume_partial_blob(directory: &Directory, digest: Digest, blob: PartialBlob)
     }
 }
 
-fn has_all_chunks(file: &NamedFile, chunks: &ChunkList) -> Result<bool, StoreError> {
+fn list_damaged_chunks(PartialBlob { file, chunks }: &PartialBlob) -> Result<Vec<usize>, StoreError> {
+    let mut indices = Vec::new();
     for index in 0..chunks.get_chunk_count() {
-        if chunks.read_chunk(file, index)?.is_none() {
-            return Ok(false);
-        }
+        indices.extend(chunks.read_chunk(file, index)?.is_none().then_some(index));
     }
-    Ok(true)
+    Ok(indices)
 }
 
 fn install_blob(directory: &Directory, digest: Digest, file: NamedFile) -> Result<Output, StoreError> {
     file.sync()?;
-    file.rename_to(directory, &format_blob_name(digest))?;
+    let name = format_blob_name(digest);
+    if file.get_name() != name {
+        file.rename_to(directory, &name)?;
+    }
     Ok(Output::Complete(digest))
 }

@@ -3,6 +3,7 @@
 //! - The checkpoint root names the manifest, the manifest names the tables, and each file's digest names the
 //!   hashes of its chunks. So every response is verified on arrival, and a faulty peer costs only time.
 //! - Local files are verified and reused, down to single chunks. This is also how a sync resumes after a crash.
+//! - A damaged file is repaired in place, and is verified again while no peer sends its missing parts.
 //! - Every request leases the target on the peer. [`target`] moves it along with the checkpoints of the group.
 //! - The local checkpoint stays intact until the new one is durable, or until both together take too much space.
 
@@ -37,6 +38,8 @@ use crate::{FileSystem, StoreError};
 const MAX_NEWER_CHECKPOINT_COUNT: usize = 4096;
 /// The longest idle time that `max_bytes_per_s` credits. It exceeds the interval at which the caller polls.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
+/// After this time without a valid response, the local copies of the missing files are read again.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The local settings of a state sync.
 #[derive(Clone, Debug)]
@@ -116,6 +119,7 @@ pub struct StateSync {
     rate_monitor: RateMonitor,
     /// The time from which `max_bytes_per_s` allows the next request.
     next_request_time: MonotonicTime,
+    next_verification_time: MonotonicTime,
     now: MonotonicTime,
 }
 
@@ -153,12 +157,13 @@ impl StateSync {
             merged_bytes: 0,
             rate_monitor: RateMonitor::default(),
             next_request_time: MonotonicTime::ZERO,
+            next_verification_time: MonotonicTime::ZERO,
             now: MonotonicTime::ZERO,
         }
     }
 
-    /// Starts to fetch the damaged chunks of the state file `digest`. This never completes if all peers have
-    /// deleted the file; a full sync to a newer checkpoint then reuses the other files.
+    /// Starts to fetch the damaged chunks of the state file `digest`. If the damage is permanent and all peers have
+    /// deleted the file, this never completes; a full sync to a newer checkpoint then reuses the other files.
     pub fn repair_file(file_system: Arc<dyn FileSystem>, digest: Digest, settings: SyncSettings) -> Self {
         // A repair runs no merge step, so the limits do not matter.
         let sync = Self::new(file_system, CheckpointId::default(), settings, &Limits::default());
@@ -211,6 +216,20 @@ impl StateSync {
     /// Returns the bytes of the valid responses that were needed.
     pub fn get_fetched_bytes(&self) -> u64 {
         self.fetched_bytes
+    }
+
+    /// Returns whether the sync has read a manifest or received a valid response.
+    pub fn has_progress(&self) -> bool {
+        self.target.is_some() || self.fetched_bytes > 0
+    }
+
+    /// Handles the passing of time. Call it every 100 ms, also without connected peers.
+    pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        if now >= self.next_verification_time && !self.is_job_in_flight {
+            self.next_verification_time = now + VERIFICATION_INTERVAL;
+            let incomplete = self.downloads.iter().filter(|download| !download.missing_parts.is_empty());
+            self.tasks.extend(incomplete.map(|download| Task::Verify(download.digest)));
+        }
     }
 
     /// Returns the next request for the connected member `peer`. Call it after every input, and every 100 ms.
@@ -272,6 +291,7 @@ impl StateSync {
                 state.record_response(send_time.map_or(Duration::MAX, |time| now.saturating_sub(time)), &self.settings);
                 download.lacking_peers.remove(&peer);
                 download.waiting_since = None;
+                self.next_verification_time = now + VERIFICATION_INTERVAL;
                 if matches!(part, BlobPart::Chunk { .. }) {
                     self.buffered_bytes += byte_count;
                     self.queued_bytes += byte_count;
@@ -371,7 +391,7 @@ impl StateSync {
                 self.advance_target();
             }
             Output::Published => self.phase = Phase::Complete,
-            Output::Manifest(_) | Output::MissingManifest(_) | Output::Collected => {}
+            Output::Manifest(_) | Output::MissingManifest(_) | Output::Incomplete | Output::Collected => {}
         }
     }
 
@@ -431,7 +451,9 @@ impl StateSync {
         needed.extend(self.candidate.map(|candidate| candidate.root));
         self.complete_blobs.retain(|digest| needed.contains(digest));
         self.tasks.retain(|task| match task {
-            Task::Inspect { digest, .. } | Task::Install { digest, .. } => needed.contains(digest),
+            Task::Inspect { digest, .. } | Task::Verify(digest) | Task::Install { digest, .. } => {
+                needed.contains(digest)
+            }
             _ => true,
         });
         self.writebacks.retain(|writeback| needed.contains(&writeback.digest));

@@ -58,8 +58,8 @@ use write_buffer::WriteBuffer;
 pub use write_digest::RecordedWrite;
 pub use write_set::{WRITE_SET_KIND, WriteApplier, WriteSet};
 
-use crate::blob::{list_complete_blobs, remove_temporary_files, remove_unlisted_blobs};
-use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME, read_pointer};
+use crate::blob::{remove_temporary_files, remove_unlisted_blobs};
+use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME};
 use crate::file_system::Directory;
 use crate::job_pacing::JobPacing;
 use crate::job_scope::JobScope;
@@ -482,13 +482,7 @@ fn load_durable_checkpoint(directory: &Directory) -> Result<Checkpoint, StoreErr
     remove_temporary_files(directory)?;
     // The previous process may have stopped between renaming the pointer and syncing the directory.
     directory.sync()?;
-    let checkpoint = Checkpoint::read(directory, read_pointer(directory)?)?;
-    let local_blobs = list_complete_blobs(directory)?;
-    let missing_table =
-        checkpoint.manifest.iter_tables().map(|table| table.digest).find(|digest| !local_blobs.contains(digest));
-    if let Some(digest) = missing_table {
-        return Err(StoreError::CorruptFile(digest));
-    }
+    let checkpoint = Checkpoint::read_durable(directory)?;
     if directory.open_file(SYNC_MARKER_NAME)?.is_none() {
         remove_unlisted_blobs(directory, &checkpoint.iter_blobs().collect())?;
     }

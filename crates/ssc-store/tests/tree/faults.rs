@@ -134,3 +134,53 @@ fn unreadable_sector_of_a_table_is_repaired_from_a_peer() {
     }
     assert!(repair_count > 0);
 }
+
+/// Returns a replica whose directory holds only its durable checkpoint.
+fn open_checkpoint(history: &History, height: u64) -> Replica {
+    let mut replica = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
+    replica.replay(history, height).unwrap();
+    Replica::open(&replica.file_system, &history.limits, 0).unwrap()
+}
+
+#[test]
+fn repair_under_read_errors_and_power_losses_never_loses_an_intact_byte() {
+    let history = History::generate(1, 200);
+    let mut source = open_checkpoint(&history, 200);
+    let (expected_files, file_system) = (read_state_files(&source.file_system), MemoryFileSystem::new());
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let name = expected_files.keys().nth(random.random_range(0..expected_files.len())).unwrap();
+        let digest = name.strip_prefix("state-").unwrap().parse().unwrap();
+        let start_repair = || StateSync::repair_file(Arc::new(file_system.clone()), digest, SyncSettings::default());
+        let behaviors = [&[][..], &[Behavior::Denying], &[Behavior::Corrupting], &[Behavior::Honest]];
+        let (mut network, mut repair) = (Network::new(behaviors[seed as usize % 4], seed), start_repair());
+        file_system.restore_snapshot(&source.file_system.take_snapshot());
+        for _ in 0..random.random_range(1..20) {
+            file_system.set_state_reads_failing(random.random_bool(0.8));
+            network.run_tick(&mut repair, &mut source).unwrap();
+            file_system.set_state_reads_failing(false);
+            if random.random_bool(0.1) {
+                file_system.lose_power(random.random());
+                repair = start_repair();
+            }
+            assert!(read_state_files(&file_system) == expected_files, "seed {seed} changes the state files");
+        }
+        network.complete_sync(&mut repair, &mut source);
+    }
+}
+
+#[test]
+fn sync_keeps_a_local_checkpoint_that_it_cannot_read() {
+    let history = History::generate(1, 400);
+    let (local, mut source) = (open_checkpoint(&history, 200), open_checkpoint(&history, 400));
+    let expected_files = read_state_files(&local.file_system);
+    local.file_system.make_sector_unreadable("checkpoint", 0).unwrap();
+    let (file_system, target) = (Arc::new(local.file_system.clone()), source.tree.get_durable_checkpoint());
+    let mut sync = StateSync::new(file_system, target, SyncSettings::default(), &history.limits);
+    let mut network = Network::new(&[Behavior::Honest], 0);
+    while sync.get_progress().missing_bytes == sync.get_progress().total_bytes {
+        network.run_tick(&mut sync, &mut source).unwrap();
+    }
+    let names = local.file_system.list_files().unwrap();
+    assert!(expected_files.keys().all(|name| names.contains(name)));
+}

@@ -62,6 +62,7 @@ impl Network {
 
     pub fn run_tick(&mut self, sync: &mut StateSync, source: &mut Replica) -> Result<(), StoreError> {
         self.now += TICK;
+        sync.handle_timeout(self.now);
         let jobs = Vec::from_iter(std::iter::from_fn(|| sync.poll_job()));
         for (peer, behavior) in (0..).zip(self.behaviors.clone()) {
             if behavior == Behavior::Disconnecting && self.random.random_bool(0.3) {

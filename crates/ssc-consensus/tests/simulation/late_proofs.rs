@@ -1,0 +1,64 @@
+//! A peer proves a rollback only after the replica has voted again (R4).
+
+use std::time::Duration;
+
+use ssc_consensus::{Action, BlockId, Lock, Message, Phase, Progress, Rank, Recipient, Vote, build_vote_statement};
+use ssc_types::{Digest, GroupId, MemberIndex};
+
+use crate::cluster::Cluster;
+use crate::scenarios::{commit_blocks, start_honest_cluster};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// The member that is down during the restarts, and holds the forgotten votes.
+const WITNESS: MemberIndex = 3;
+
+/// Restarts `members`, certifies blocks with their votes, and then shows each a vote from before the restart.
+fn prove_rollbacks_late(members: &[usize]) -> Cluster {
+    let mut cluster = start_honest_cluster(4);
+    cluster.crash_node(WITNESS.into());
+    for &index in members {
+        cluster.crash_node(index);
+        cluster.start_node(index);
+    }
+    commit_blocks(&mut cluster, 5, TIMEOUT);
+    cluster.run_for(Duration::from_millis(100));
+    let block = BlockId { rank: Rank { view: 0, height: 6 }, digest: Digest([9; 32]) };
+    let statement = build_vote_statement(&cluster.registry.get_scope(GroupId(0)), &block);
+    for &index in members {
+        let (now, vote) =
+            (cluster.get_now(index), Vote { block, signature: cluster.keys[index].identity.sign(&statement) });
+        let consensus = &mut cluster.nodes[index].process.as_mut().unwrap().consensus;
+        consensus.handle_peer_connected(now, WITNESS);
+        let nonce = std::iter::from_fn(|| consensus.poll_action()).find_map(|action| match action {
+            Action::Send { to: Recipient::Member(WITNESS), message: Message::Probe { nonce }, .. } => Some(nonce),
+            _ => None,
+        });
+        let progress = Box::new(Progress { certificate: None, lock: Lock::Genesis, timeout_certificate: None });
+        let response = Message::ProbeResponse { nonce: nonce.unwrap(), progress, vote: Some(vote) };
+        consensus.handle_message(now, WITNESS, response).unwrap();
+        assert_eq!(consensus.get_status().phase, Phase::Recovering, "member {index}");
+    }
+    cluster
+}
+
+#[test]
+fn a_late_proof_stops_the_votes_until_a_rejoin_is_certified() {
+    let mut cluster = prove_rollbacks_late(&[1]);
+    cluster.checker.record_wipe(1);
+    let height = cluster.get_committed_height();
+    cluster.submit_work(1);
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.get_committed_height(), height);
+    cluster.start_node(WITNESS.into());
+    assert!(cluster.run_until(TIMEOUT, |cluster| cluster.is_active(1)), "{}", cluster.describe_nodes());
+}
+
+#[test]
+fn late_proofs_for_more_than_f_members_do_not_halt_the_group() {
+    for members in [&[1, 2][..], &[0, 1], &[0, 1, 2]] {
+        let mut cluster = prove_rollbacks_late(members);
+        cluster.start_node(WITNESS.into());
+        commit_blocks(&mut cluster, 3, TIMEOUT);
+        assert!(cluster.run_until(TIMEOUT, |cluster| (0..4).all(|index| cluster.is_active(index))), "{members:?}");
+    }
+}

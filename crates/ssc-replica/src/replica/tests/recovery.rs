@@ -1,0 +1,205 @@
+//! Lost and old disks with any key file, and the histories of honest members around a handover.
+
+use ssc_consensus::{BlockId, Rank};
+use ssc_crypto::{SigningKey, sign_changes};
+use ssc_types::{Member, Operators, RegistryChange, Replacement, ReplicaPhase};
+
+use super::*;
+use crate::MemberKeys;
+
+/// The member that loses its disk.
+const TARGET: usize = 3;
+const OPERATOR_SEED: [u8; 32] = [7; 32];
+
+impl Group {
+    fn start_with_one_operator() -> Self {
+        let operators = Operators::new([SigningKey::from_seed(OPERATOR_SEED).get_public_key()]);
+        Self::start_with_operators(Limits::default(), operators)
+    }
+
+    fn submit_change(&mut self, change: RegistryChange) {
+        let (now, mut history) = (self.get_now(), self.replicas[0].get_history().clone());
+        let record = sign_changes(history.get_registry(), vec![change], &[SigningKey::from_seed(OPERATOR_SEED)]);
+        history.add_record(record).unwrap();
+        self.replicas.iter_mut().for_each(|replica| replica.merge_history(now, &history));
+    }
+
+    fn start_handover(&mut self, replacements: Vec<Replacement>) {
+        let epoch = self.replicas[0].get_epoch();
+        self.submit_change(RegistryChange::ReplaceMembers { group: GroupId(0), epoch, replacements });
+    }
+
+    /// Replaces member 2 with one that never starts.
+    fn start_blocked_replacement(&mut self) {
+        let member = Member { key: SigningKey::from_seed([8; 32]).get_public_key(), address: "absent:1".into() };
+        self.start_handover(vec![Replacement { index: 2, member }]);
+    }
+
+    /// Runs until `is_done` holds for the target, and returns its key file and its data directory.
+    #[track_caller]
+    fn take_backup(&mut self, disk: &MemoryFileSystem, is_done: impl Fn(&Replica) -> bool) -> Backup {
+        assert!(self.run_until(10 * SECOND, |group| is_done(&group.replicas[TARGET])));
+        (self.replicas[TARGET].config.keys.clone(), disk.take_snapshot())
+    }
+
+    fn restart_target(&mut self, keys: &MemberKeys, disk: &MemoryFileSystem) -> Result<(), ReplicaError> {
+        let config = ReplicaConfig { keys: keys.clone(), ..self.replicas[TARGET].config.clone() };
+        let (now, seed) = (self.get_now(), self.replicas[TARGET].random.random());
+        self.replicas[TARGET] = Replica::open(config, Arc::new(disk.clone()), RandomSource::from_seed(seed), now)?;
+        for peer in 0..TARGET {
+            self.replicas[peer].handle_peer_disconnected(now, build_id(TARGET));
+            self.replicas[peer].handle_peer_connected(now, build_id(TARGET));
+            self.replicas[TARGET].handle_peer_connected(now, build_id(peer));
+        }
+        Ok(())
+    }
+
+    /// Returns the first phase of the target that says whether it may vote.
+    fn wait_for_target_phase(&mut self) -> ReplicaPhase {
+        let get_phase = |group: &Self| group.replicas[TARGET].get_phase(group.get_now());
+        self.run_until(10 * SECOND, |group| {
+            group.replicas[TARGET].get_epoch() == 1
+                && matches!(get_phase(group), ReplicaPhase::Recovering | ReplicaPhase::Serving)
+        });
+        get_phase(self)
+    }
+}
+
+type Backup = (MemberKeys, ssc_store::MemorySnapshot);
+
+/// No peer gets a vote or a rejoin of the target, so only its own files can make it recover.
+const HIDE_TARGET_VOTES: MessageFilter = |from, _, message| {
+    from == TARGET && matches!(message, PeerMessage::Consensus(Message::Vote { .. } | Message::Rejoin(_)))
+};
+
+/// Returns a group in epoch 1, and backups of the target: before its first start, after a cancelled replacement, during
+/// the key generation, after the handover, and with the new share.
+fn rotate_key_with_backups() -> (Group, [Backup; 5]) {
+    let (mut group, disk) = (Group::start_with_one_operator(), MemoryFileSystem::new());
+    group.is_dropped = HIDE_TARGET_VOTES;
+    Replica::initialize(Arc::new(disk.clone()), &group.replicas[TARGET].config).unwrap();
+    let initial = group.take_backup(&disk, |_| true);
+    group.restart_target(&initial.0, &disk).unwrap();
+
+    group.start_blocked_replacement();
+    group.take_backup(&disk, |replica| replica.list_awaited_members() == [2]);
+    group.submit_change(RegistryChange::CancelReplacement { group: GroupId(0), epoch: 0 });
+    let cancelled = group.take_backup(&disk, |replica| replica.get_key_generation().is_none());
+
+    group.start_handover(Vec::new());
+    let generating = group.take_backup(&disk, |replica| {
+        let phase = replica.get_key_generation().map(|attempt| attempt.transcript.get_phase());
+        phase == Some(ssc_crypto::KeyGenerationPhase::Confirming)
+    });
+    let handed_over = group.take_backup(&disk, |replica| replica.get_epoch() == 1);
+    let current = group.take_backup(&disk, |replica| replica.get_applied_header().unwrap().epoch == 1);
+    (group, [initial, cancelled, generating, handed_over, current])
+}
+
+/// Starts the target on `disk`, first without peers and with `first_keys`. Returns `None` if it refuses `keys`.
+fn restore_target(group: &mut Group, first_keys: &MemberKeys, (keys, snapshot): &Backup) -> Option<ReplicaPhase> {
+    let disk = MemoryFileSystem::new();
+    disk.restore_snapshot(snapshot);
+    group.is_dropped = |from, to, _| from == TARGET || to == TARGET;
+    group.restart_target(first_keys, &disk).unwrap();
+    group.run_until(SECOND / 10, |_| false);
+    group.is_dropped = HIDE_TARGET_VOTES;
+    if let Err(error) = group.restart_target(keys, &disk) {
+        assert!(matches!(error, ReplicaError::StaleKeyFile(0, 1)), "{error}");
+        return None;
+    }
+    let (now, history) = (group.get_now(), group.replicas[0].get_history().clone());
+    group.replicas[TARGET].merge_history(now, &history);
+    Some(group.wait_for_target_phase())
+}
+
+#[test]
+fn a_lost_disk_recovers_after_any_two_key_files() {
+    let (mut group, backups) = rotate_key_with_backups();
+    for (first_index, (first_keys, _)) in backups.iter().enumerate() {
+        for (index, (keys, _)) in backups.iter().enumerate() {
+            let expected = (keys.handovers.len() >= first_keys.handovers.len()).then_some(ReplicaPhase::Recovering);
+            let phase = restore_target(&mut group, first_keys, &(keys.clone(), Default::default()));
+            assert_eq!(phase, expected, "key files {first_index} and {index}");
+        }
+    }
+    group.is_dropped = |_, _, _| false;
+    assert!(group.run_until(10 * SECOND, |group| group.replicas[TARGET].availability.is_serving));
+}
+
+#[test]
+fn a_disk_from_an_earlier_epoch_recovers_without_a_proof_from_a_peer() {
+    let (mut group, backups) = rotate_key_with_backups();
+    for (key_index, disk_index) in [(4, 0), (4, 1), (4, 2), (0, 0), (1, 1)] {
+        let (keys, snapshot) = (&backups[key_index].0, backups[disk_index].1.clone());
+        let phase = restore_target(&mut group, keys, &(keys.clone(), snapshot));
+        assert_eq!(phase, Some(ReplicaPhase::Recovering), "key file {key_index}, disk {disk_index}");
+    }
+    assert_eq!(restore_target(&mut group, &backups[4].0, &backups[4]), Some(ReplicaPhase::Serving));
+}
+
+#[test]
+fn a_share_recovery_keeps_the_secret_of_the_next_key_generation() {
+    let (mut group, backups) = rotate_key_with_backups();
+    let disk = MemoryFileSystem::new();
+    group.is_dropped = |_, _, message| matches!(message, PeerMessage::ShareRequest(_));
+    group.restart_target(&backups[0].0, &disk).unwrap();
+    group.start_blocked_replacement();
+    group.take_backup(&disk, |replica| {
+        replica.list_awaited_members() == [2] && replica.config.keys.pending_secret.is_some()
+    });
+    group.is_dropped = |_, _, _| false;
+    let (keys, _) = group.take_backup(&disk, |replica| replica.config.keys.group_share.is_some());
+    assert_eq!(keys.pending_secret.map(|pending| pending.epoch), Some(2));
+}
+
+/// Returns whether member 1 reports a fork to a member that connects with this tip.
+fn is_reported_as_fork(group: &mut Group, certified: (BlockId, Timestamp), lock: Rank) -> bool {
+    let tip = codec::decode(&codec::encode(&(Some(certified), (0 as ssc_types::Epoch, lock)))).unwrap();
+    let (now, replica) = (group.get_now(), &mut group.replicas[1]);
+    replica.handle_peer_disconnected(now, build_id(TARGET));
+    replica.handle_peer_connected(now, build_id(TARGET));
+    replica.handle_history_tip(now, build_id(TARGET), tip);
+    replica.membership.fork_guard.is_ignored(TARGET as MemberIndex)
+}
+
+#[test]
+fn a_lock_on_a_sibling_of_the_handover_block_is_no_fork() {
+    let mut group = Group::start_with_one_operator();
+    group.start_handover(Vec::new());
+    let has_executed_handover =
+        |replica: &Replica| replica.state.get_executor_status().unwrap().header.handover.is_some();
+    assert!(group.run_until(5 * SECOND, |group| group.replicas.iter().any(has_executed_handover)));
+    group.is_dropped = |_, _, message| {
+        matches!(message, PeerMessage::Consensus(Message::Share { view: 0 | 1, .. }) | PeerMessage::Epoch(_))
+    };
+    let parent = group.replicas[1].get_applied_header().unwrap().clone();
+    assert!(group.run_until(20 * SECOND, |group| group.replicas[1].get_applied_header().unwrap().handover.is_some()));
+    let header = group.replicas[1].consensus.get_highest_certificate().unwrap().header.clone();
+    let handover = header.handover.unwrap();
+    assert_eq!((handover.view, header.view), (0, 2));
+    for view in 0..4 {
+        let lock = Rank { view, height: handover.height };
+        assert_eq!(is_reported_as_fork(&mut group, ((&parent).into(), parent.time), lock), view > 2, "{lock:?}");
+    }
+}
+
+#[test]
+fn only_the_digest_or_the_view_of_a_certified_block_shows_a_fork() {
+    let mut group = Group::start();
+    group.commit_blocks(1, 0);
+    let block = BlockId::from(group.replicas[0].get_applied_header().unwrap());
+    group.commit_blocks(3, 0);
+    let sibling = BlockId { digest: Default::default(), ..block };
+    let later_sibling = BlockId { rank: Rank { view: 1, ..block.rank }, ..sibling };
+    group.time += 100 * SECOND;
+    for is_trimmed in [false, true] {
+        group.replicas[1].log.skip_to(if is_trimmed { 2 } else { 0 });
+        for (block, expected) in [(block, false), (sibling, !is_trimmed), (later_sibling, true)] {
+            for time in [0, 1_050_000, 2_000_000].map(Timestamp) {
+                let is_fork = is_reported_as_fork(&mut group, (block, time), Rank::default());
+                assert_eq!(is_fork, expected, "{block:?} at {time:?}, is_trimmed: {is_trimmed}");
+            }
+        }
+    }
+}
