@@ -172,6 +172,20 @@ pub(super) fn compare_parameters(context: &mut BlockContext, old: &[FieldSchema]
     }
 }
 
+/// Returns whether each element of the array `argument` has the structure of its parameter. A decoder accepts more: it
+/// rounds a float, and reads any variant as one with `#[serde(other)]`.
+pub(super) fn has_parameter_structure(context: &mut BlockContext, types: &[FieldSchema], argument: &[u8]) -> bool {
+    let (budget, mut reader) = (&mut Budget(CHECK_FUEL), cbor::Reader::new(argument));
+    let Ok(cbor::Head::Array(Some(length))) = reader.read_head() else { return false };
+    let has_structure = types.iter().take(length).all(|format| {
+        reader
+            .read_item()
+            .is_ok_and(|item| values::check_value(&format.nodes, &Mismatch::default(), item, budget).is_some())
+    });
+    context.charge_fuel(CHECK_FUEL - budget.0);
+    has_structure
+}
+
 pub(super) fn find_schema(context: &BlockContext, module_id: u64) -> Result<Option<ModuleSchema>, StateError> {
     read_record(context.tree, &Table::ModuleSchema.build_key(&[module_id]))
 }

@@ -10,7 +10,7 @@ use ssc_value::schema::{FieldSchema, PARAMETERS_METHOD};
 
 use super::CommandResult;
 use super::deployment_checks::{find_method, run_without_effects};
-use super::schema::{TypeChange, compare_parameters, find_moved_name, parse_parameters};
+use super::schema::{TypeChange, compare_parameters, find_moved_name, has_parameter_structure, parse_parameters};
 use crate::context::BlockContext;
 use crate::cost::SCHEMA_STEP_FUEL;
 
@@ -173,6 +173,8 @@ pub struct MethodComparison<'a> {
     old: ModuleMethods<'a>,
     new: ModuleMethods<'a>,
     changes: BTreeMap<MethodName, MethodChange>,
+    /// The old and the new parameter types of the compared methods with [`TypeChange::Changed`].
+    changed_types: BTreeMap<MethodName, [Vec<FieldSchema>; 2]>,
     /// The unused part of [`TYPE_FUEL`].
     remaining_fuel: u64,
 }
@@ -180,19 +182,20 @@ pub struct MethodComparison<'a> {
 impl<'a> MethodComparison<'a> {
     pub fn new(context: &mut BlockContext, name: &'a ServiceName, old_id: u64, new_id: u64) -> CommandResult<Self> {
         let (old, new) = (ModuleMethods::load(context, name, old_id)?, ModuleMethods::load(context, name, new_id)?);
-        Ok(Self { old, new, changes: BTreeMap::new(), remaining_fuel: TYPE_FUEL })
+        Ok(Self { old, new, changes: BTreeMap::new(), changed_types: BTreeMap::new(), remaining_fuel: TYPE_FUEL })
     }
 
     pub fn compare_method(&mut self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
         if !self.changes.contains_key(method) {
             let start_fuel = context.output.statistics.fuel_used;
-            self.changes.insert(method.clone(), self.compute_change(context, method)?);
+            let change = self.compute_change(context, method)?;
+            self.changes.insert(method.clone(), change);
             self.remaining_fuel = self.remaining_fuel.saturating_sub(context.output.statistics.fuel_used - start_fuel);
         }
         Ok(self.changes[method].clone())
     }
 
-    fn compute_change(&self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
+    fn compute_change(&mut self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
         let Some(old_method) = find_method(context, self.old.module_id, method.as_str())? else {
             return Ok(MethodChange::Unchanged);
         };
@@ -226,6 +229,7 @@ impl<'a> MethodComparison<'a> {
             && let Some(new) = self.new.query_types(context, method, self.remaining_fuel)?
         {
             change = compare_parameters(context, &old, &new);
+            self.changed_types.extend((change == TypeChange::Changed).then(|| (method.clone(), [old, new])));
         }
         Ok(MethodChange::Parameters(change))
     }
@@ -238,6 +242,9 @@ impl<'a> MethodComparison<'a> {
         argument: &[u8],
         change: TypeChange,
     ) -> CommandResult<Option<String>> {
+        let is_converted = self.changed_types.get(method).is_some_and(|[old, new]| {
+            !has_parameter_structure(context, new, argument) && has_parameter_structure(context, old, argument)
+        });
         let mut decode =
             |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
         // Compatible types skip no further field, so only their validation remains to be checked.
@@ -246,10 +253,13 @@ impl<'a> MethodComparison<'a> {
         let cause = match &result {
             Decoding::Rejected(message) => message.clone(),
             Decoding::OutOfFuel if is_strict => "the check of its argument has run out of fuel".into(),
-            Decoding::Accepted | Decoding::OutOfFuel => return Ok(None),
+            Decoding::Accepted | Decoding::OutOfFuel => {
+                return Ok(is_converted.then(|| "the module would read its argument as another value".into()));
+            }
         };
         let is_lost_anyway = matches!(decode(&self.old, false)?, Decoding::Rejected(_));
-        let skips_same_field = result != Decoding::OutOfFuel
+        let skips_same_field = change != TypeChange::Changed
+            && result != Decoding::OutOfFuel
             && decode(&self.new, false)? == Decoding::Accepted
             && decode(&self.old, true)? == result;
         Ok((!is_lost_anyway && !skips_same_field).then_some(cause))
