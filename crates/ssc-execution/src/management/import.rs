@@ -30,7 +30,7 @@ use crate::waits::{Timer, TimerKey};
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.
 const MAX_PAGE_ENTRY_COUNT: usize = 16_384;
-/// Keeps an imported counter from overflowing, and exact in JavaScript.
+/// Keeps an imported counter or time from overflowing, and exact in JavaScript.
 const MAX_COUNTER: u64 = 1 << 52;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -156,7 +156,9 @@ pub(super) fn import_page(
                 if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
                     return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
                 }
-                let due_time = due_time.min(context.time.add_ms(context.limits.max_timer_delay_ms));
+                if due_time.0 > MAX_COUNTER {
+                    return Err(reject_page(format_args!("the due time of a timer exceeds {MAX_COUNTER} ms")));
+                }
                 let due_time = context.state.clock.convert_to_timer_time(due_time);
                 let key = TimerKey { due_time, sequence: context.state.counters.allocate_sequence() };
                 import.timers.push(key);

@@ -271,3 +271,19 @@ fn repeated_replacing_import_keeps_later_updates_unless_it_is_forced() {
     assert_eq!(cluster.list_lines(&service), [""; 0]);
     cluster.finish_test();
 }
+
+#[test]
+fn imported_timer_keeps_a_due_time_beyond_max_timer_delay_ms() {
+    let (mut source, [service]) = Cluster::with_services(build_limits(), [0]);
+    source.run_update(&service, "set_timers", (10_000, false));
+    let (snapshot, pages) = export_pages(&mut source, &service);
+    let (mut cluster, _) = Cluster::with_services(Limits { max_timer_delay_ms: 100, ..build_limits() }, [0]);
+    let plan = build_plan(&snapshot, &pages, false);
+    cluster.call_command::<ImportProgress>("dev/copy", Command::StartImport(plan.clone()));
+    (0..pages.len()).for_each(|index| cluster.call_command("dev/copy", build_page(&plan, &pages, index)));
+    cluster.call_command::<()>("dev/copy", build_finish(&plan));
+    cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+    assert_eq!(cluster.list_lines("dev/copy"), [""; 0]);
+    cluster.drain_work();
+    assert_eq!(cluster.list_lines("dev/copy")[0], "timer");
+}
