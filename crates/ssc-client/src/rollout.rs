@@ -151,11 +151,18 @@ impl Client {
         let is_stopped = &AtomicBool::new(false);
         let apply_change = |(name, current_module, module): Change| async move {
             let Some(module) = module else {
-                return (name, Err(ManagementError::Invalid("it has no previous module".into())));
+                return (
+                    name,
+                    Err(ManagementError::Invalid("it has no previous module; deploy the intended one".into())),
+                );
             };
             let (argument, unchecked_fields) = (rollout.argument.clone(), rollout.unchecked_fields.clone());
             let upgrade = Upgrade { module, argument, expected_module: Some(current_module), unchecked_fields };
-            let result = self.require_success(key, name.clone(), upgrade.into_command(is_forced)).await;
+            let command = match rollout.direction {
+                RolloutDirection::Upgrade { .. } => upgrade.into_command(is_forced),
+                RolloutDirection::Undo(_) => Command::Undo { upgrade, is_forced },
+            };
+            let result = self.require_success(key, name.clone(), command).await;
             is_stopped.fetch_or(matches!(result, Err(ManagementError::Client(_))), Ordering::Relaxed);
             (name, result)
         };

@@ -196,7 +196,7 @@ pub fn run_instruction(
         return Ok(context.send_outcome(origin, reject_unauthorized(&caller, name))?);
     }
     let is_forced = matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
-    let deployment = Deployment { name, origin, caller, depth, is_forced };
+    let deployment = Deployment { name, origin, caller, depth, is_forced, is_undo: false };
     // The invocation of `init` or `post_upgrade` sends its own outcome.
     let result = match instruction {
         Instruction::Deploy(module, argument) => {
@@ -224,6 +224,10 @@ fn run_command(
         }
         Command::Upgrade(upgrade) => return upgrade_service(context, deployment, &upgrade).map(|()| None),
         Command::ForceDeploy(upgrade) => return deploy_service(context, deployment, &upgrade).map(|()| None),
+        Command::Undo { upgrade, is_forced } => {
+            return upgrade_service(context, Deployment { is_forced, is_undo: true, ..deployment }, &upgrade)
+                .map(|()| None);
+        }
         Command::ForceDelete => delete_service(context, name),
         Command::UploadModule(wasm) => Ok(upload_module(context, &wasm)?),
         Command::Pause => set_paused(context, name, true),

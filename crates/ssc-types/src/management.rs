@@ -82,6 +82,13 @@ pub enum Command {
         /// Whether the service starts paused.
         is_paused: bool,
     },
+    /// Withdraws the current module by an upgrade after which the service has no previous module.
+    Undo {
+        /// The upgrade to the previous module.
+        upgrade: Upgrade,
+        /// Whether it overrides the same checks as [`Self::ForceDeploy`].
+        is_forced: bool,
+    },
 }
 
 impl Command {

@@ -67,7 +67,8 @@ impl DeployArguments {
 
     fn build_upgrade(&self, module: Digest, argument: Bytes, expected_module: Option<Digest>) -> Command {
         let unchecked_fields = self.unchecked_fields.clone();
-        Upgrade { module, argument, expected_module, unchecked_fields }.into_command(self.force)
+        let upgrade = Upgrade { module, argument, expected_module, unchecked_fields };
+        if self.undo { Command::Undo { upgrade, is_forced: self.force } } else { upgrade.into_command(self.force) }
     }
 }
 
@@ -89,7 +90,9 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
         let (undone, description) =
             (arguments.load_undone_digest()?, client.describe_service(&key, service.clone()).await?);
         ensure!(description.module == undone, "{service} runs module {}, not {undone}", description.module);
-        let Some(previous_module) = description.previous_module else { bail!("{service} has no previous module") };
+        let Some(previous_module) = description.previous_module else {
+            bail!("{service} has no previous module; deploy the intended one")
+        };
         module = previous_module;
         client.manage_service(&key, service.clone(), arguments.build_upgrade(module, argument, Some(undone))).await
     } else if arguments.unchecked_fields.is_empty() && !arguments.force {

@@ -26,6 +26,8 @@ pub struct Deployment<'a> {
     pub depth: u32,
     /// Whether it may abandon data, timers or its argument.
     pub is_forced: bool,
+    /// Whether the replaced module is withdrawn, so that no later undo may return to it.
+    pub is_undo: bool,
 }
 
 pub(super) fn deploy_service(
@@ -74,7 +76,7 @@ pub(super) fn upgrade_service(
     deployment: Deployment,
     upgrade: &Upgrade,
 ) -> CommandResult<()> {
-    let name = deployment.name;
+    let Deployment { name, is_undo, .. } = deployment;
     let service = require_service(context, name)?;
     let current_module = read_module_digest(context, service.module_id)?;
     if let Some(expected) = upgrade.expected_module.filter(|expected| *expected != current_module) {
@@ -97,6 +99,9 @@ pub(super) fn upgrade_service(
         acquire_module(context, module_id)?;
         if let Some(older_module_id) = metadata.previous_module_id.replace(service.module_id) {
             release_module(context, older_module_id)?;
+        }
+        if let Some(undone_module_id) = metadata.previous_module_id.take_if(|_| is_undo) {
+            release_module(context, undone_module_id)?;
         }
     }
     metadata.deployed_time = context.time;

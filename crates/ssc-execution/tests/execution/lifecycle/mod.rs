@@ -298,3 +298,17 @@ fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
     assert_eq!(cluster.list_modules_after(500).len(), 2);
     cluster.finish_test();
 }
+
+#[test]
+fn undone_module_is_neither_the_previous_one_nor_kept() {
+    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 200, ..build_limits() });
+    let [old, new] = [NOTEBOOK_V1, NOTEBOOK_V2].map(|wasm| cluster.upload_module(wasm));
+    [old, new].into_iter().for_each(|module| decode_reply(&cluster.run_deploy("dev/a", module)));
+    assert_eq!(cluster.describe_service("dev/a").previous_module, Some(old));
+    let upgrade =
+        Upgrade { module: old, argument: Bytes::new(), expected_module: Some(new), unchecked_fields: Vec::new() };
+    cluster.call_command::<()>("dev/a", Command::Undo { upgrade, is_forced: false });
+    assert_eq!(cluster.describe_service("dev/a").previous_module, None);
+    assert_eq!(cluster.list_modules_after(500), [old]);
+    cluster.finish_test();
+}
