@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Value, json};
 use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
+use ssc_store::LockedFile;
 use ssc_types::{Limits, Registry};
 
 use crate::gateway::bind_local_gateway;
@@ -83,12 +84,12 @@ fn load_newest_registry(directory: &ClusterDirectory) -> std::sync::Arc<Registry
 }
 
 /// Without the lock, a second `ssc dev` would take the replicas of the first for its own.
-fn lock_directory(path: &Path) -> Result<File> {
+fn lock_directory(path: &Path) -> Result<LockedFile> {
     let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
     let lock = lock.with_context(|| format!("cannot open the directory {}", path.display()))?;
-    match lock.try_lock() {
+    match LockedFile::try_lock(lock) {
         Err(TryLockError::WouldBlock) => bail!("another `ssc dev` is running in {}", path.display()),
-        result => result.map(|()| lock).with_context(|| format!("cannot lock the directory {}", path.display())),
+        result => result.with_context(|| format!("cannot lock the directory {}", path.display())),
     }
 }
 

@@ -20,7 +20,9 @@ mod tree;
 pub use archive::{OpenStateFile, StateFile, select_checkpoint};
 pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint};
 pub use error::StoreError;
-pub use file_system::{DiskSpace, File, FileSystem, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem};
+pub use file_system::{
+    DiskSpace, File, FileSystem, LockedFile, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem,
+};
 pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{

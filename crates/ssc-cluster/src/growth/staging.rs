@@ -17,6 +17,7 @@ use std::time::Duration;
 use ssc_client::{Client, FileError, build_history_path, load_secret_file, save_history, save_secret_file};
 use ssc_node::{build_key_path, create_directory, open_data_directory};
 use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaError};
+use ssc_store::LockedFile;
 use ssc_types::{PublicKey, ReplicaId};
 
 use crate::cluster_directory::CLUSTER_FILE;
@@ -90,7 +91,7 @@ impl StagedKeys {
         if !path.exists() {
             return Ok(results);
         }
-        let lock = File::open(&path).and_then(|file| Ok(file.try_lock().map(|()| file)?));
+        let lock = File::open(&path).and_then(|file| Ok(LockedFile::try_lock(file)?));
         let _lock = lock.map_err(|error| FileError::new(&path, format_args!("cannot lock the directory: {error}")))?;
         let plans = self.list_plans()?;
         let Some(old_count) = plans.iter().map(|(group_count, _)| *group_count).max() else { return Ok(results) };

@@ -3,7 +3,7 @@
 //! It appends each new valid message to a file, from which it resumes, and streams that order to every host.
 
 use std::collections::BTreeSet;
-use std::fs::{File, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ssc_client::{FileError, load_registry, save_registry};
 use ssc_node::create_directory;
+use ssc_store::LockedFile;
 use ssc_types::{GroupId, Registry};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -101,7 +102,7 @@ struct Relay<'a> {
     transcript: Transcript<'a>,
     frames: watch::Sender<Frames>,
     known_frames: BTreeSet<Arc<[u8]>>,
-    file: File,
+    file: LockedFile,
     file_path: PathBuf,
     cluster_path: PathBuf,
 }
@@ -116,8 +117,8 @@ impl<'a> Relay<'a> {
         let file_path = path.join(format!("{}.transcript", plan.get_cluster_id()));
         let mut content = Vec::new();
         let mut open_file = || {
-            let mut file = OpenOptions::new().read(true).append(true).create(true).open(&file_path)?;
-            file.try_lock()?;
+            let file = OpenOptions::new().read(true).append(true).create(true).open(&file_path)?;
+            let mut file = LockedFile::try_lock(file)?;
             file.read_to_end(&mut content)?;
             io::Result::Ok(file)
         };
