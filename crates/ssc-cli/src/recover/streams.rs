@@ -60,6 +60,11 @@ fn describe_losses(group: GroupId, kept: MessageCounts, witness: GroupId, seen: 
     texts
 }
 
+/// Returns whether the counts of a survivor cover all blocks that a restart can certify.
+fn has_executed_lock(details: &ReplicaDetails) -> bool {
+    details.queues.iter().any(|queue| queue.name == "unexecuted_blocks" && queue.count == Some(0))
+}
+
 /// Returns the cause for each group whose streams with `group` are stopped.
 pub fn collect_stopped_peers(report: &ClusterReport, group: GroupId) -> BTreeMap<GroupId, String> {
     report.broken_streams.iter().filter_map(|pair| Some((pair.find_other_end(group)?, pair.to_string()))).collect()
@@ -75,11 +80,22 @@ impl Recovery<'_> {
         // The streams of a member that is not recovering may include uncertified blocks.
         let own_details = self.client.get_details(assessment.recovering[0]).await?;
         // The restart can certify those blocks, and they too can have seen lost blocks of a peer.
-        let mut survivor_details = Vec::new();
+        let (mut survivor_details, mut texts) = (Vec::new(), Vec::new());
+        let deadline = Instant::now() + self.timeout;
         for survivor in &assessment.survivors {
-            survivor_details.push(self.client.get_details(*survivor).await?);
+            let mut details = self.client.get_details(*survivor).await?;
+            while !has_executed_lock(&details) && Instant::now() < deadline {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                details = self.client.get_details(*survivor).await?;
+            }
+            if !has_executed_lock(&details) {
+                texts.push(format!(
+                    "replica {survivor} has not executed its newest blocks, so any stream may be broken"
+                ));
+            }
+            survivor_details.push(details);
         }
-        let (group, report, mut texts) = (self.group, self.collect_report().await?, Vec::new());
+        let (group, report) = (self.group, self.collect_report().await?);
         let mut stopped_peers = collect_stopped_peers(&report, group);
         for &GroupReport { group: peer, quorum_size, ref replicas, .. } in &report.groups {
             let details = replicas.iter().filter_map(|replica| replica.details.as_deref());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ssc_crypto::{NonceCommitment, SignatureShare};
 use ssc_types::{Certificate, Header, Height, MemberIndex, Now, View};
 
-use super::Consensus;
+use super::{Consensus, Phase};
 use crate::block_tree::ChainError;
 use crate::proof::build_header_statement;
 use crate::signer::{COMMITMENT_BATCH_SIZE, PendingRequest};
@@ -85,16 +85,16 @@ impl Consensus {
         self.handle_timeout(now);
     }
 
-    /// Asks the replica to execute the stored part of the chain to a lock of the current view.
+    /// Asks the replica to execute the stored part of the chain to its lock.
+    ///
+    /// A lock of an ended view gets no share, but a restart of a halted group certifies it. So the operator needs its results first.
     pub(super) fn execute_locked_chain(&mut self) {
         let lock = self.resolve_lock(&self.safety.lock);
-        let is_current = lock.rank.view == self.safety.view;
-        if !self.is_participating() || self.executed_tip == Some(lock.digest) && is_current {
+        if self.get_phase() != Phase::Active || self.executed_tip == Some(lock.digest) {
             return;
         }
-        // A new leader needs the chain to its lock before it can propose.
-        let chain = (is_current || self.is_leader()).then(|| self.find_or_request_chain(lock)).flatten();
-        let Some(mut chain) = chain.filter(|_| is_current) else { return };
+        // A new leader also needs this chain before it can propose.
+        let Some(mut chain) = self.find_or_request_chain(lock) else { return };
         let stored_count = self.store_payloads(&chain);
         chain.truncate(stored_count);
         let tip = chain.last().map(|block| block.get_digest());

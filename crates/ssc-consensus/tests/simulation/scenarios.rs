@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use ssc_consensus::{ConsensusSettings, Phase};
+use ssc_consensus::{ConsensusSettings, Phase, SafetyRecord};
 use ssc_types::{GROUP_SIZES, Height};
 
 use crate::byzantine::Behaviour;
 use crate::cluster::{Cluster, START_TIME_MS};
 use crate::network::Delays;
+use crate::node::Record;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -309,6 +310,28 @@ fn more_than_f_recovering_replicas_halt_the_group() {
     cluster.submit_work(1);
     cluster.run_for(30 * SECOND);
     assert_eq!((cluster.get_committed_height(), cluster.get_status(3).unwrap().phase), (5, Phase::Recovering));
+}
+
+#[test]
+fn survivor_of_a_halted_group_executes_its_lock_after_it_has_timed_out() {
+    for survivor in 0..4 {
+        let mut cluster = start_honest_cluster(4);
+        commit_blocks(&mut cluster, 1, SECOND);
+        let node = &mut cluster.nodes[survivor];
+        let safety = SafetyRecord { has_timed_out: true, ..node.find_safety_record().unwrap() };
+        let locked_height = safety.lock.get_rank().height;
+        node.log.retain(
+            |record| !matches!(record, Record::Commit(_, certificate) if certificate.header.height >= locked_height),
+        );
+        node.log.push(Record::Safety(safety));
+        let log_length = node.log.len();
+        (0..4).for_each(|index| cluster.stop_node(index, if index == survivor { log_length } else { 0 }));
+        (0..4).for_each(|index| cluster.start_node(index));
+        cluster.run_for(5 * SECOND);
+        let node = &cluster.nodes[survivor];
+        let executed_height = node.process.as_ref().unwrap().overlay.values().map(|header| header.height).max();
+        assert_eq!((node.get_height(), executed_height), (locked_height - 1, Some(locked_height)));
+    }
 }
 
 #[test]
