@@ -117,8 +117,10 @@ impl Client {
         // A service that is handed off between two pages would be missing or appear twice.
         while self.wait_for_next_hop(&mut hops).await {
             let lists = self.run_in_all_groups(list_group).await?;
-            if lists.iter().flat_map(|(_, checksums)| checksums).fold(0, |sum, checksum| checksum.wrapping_add(sum))
-                == 0
+            let checksums = Vec::from_iter(lists.iter().flat_map(|(_, checksums)| checksums));
+            // Each group must host the same names on all its pages, and those sets must partition all names.
+            if checksums.len() == lists.len()
+                && checksums.iter().fold(0, |sum, checksum| checksum.wrapping_add(sum)) == 0
             {
                 let mut services = Vec::from_iter(lists.into_iter().flat_map(|(services, _)| services));
                 services.sort_unstable_by(|left, right| left.name.cmp(&right.name));

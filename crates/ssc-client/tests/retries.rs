@@ -371,3 +371,23 @@ async fn subscription_uses_the_learned_route_and_does_not_need_the_old_group() {
     subscription.request_lease().await.unwrap();
     assert_eq!(subscription.get_service_id(), Some(7));
 }
+
+#[tokio::test]
+async fn list_is_repeated_if_names_move_between_its_pages() {
+    let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
+    let build_page = |host_checksum: i64, next: Option<&str>| {
+        let next = next.map(|name| name.parse().unwrap());
+        let page = ServicePage { services: Vec::new(), next, host_checksum: host_checksum.cast_unsigned() };
+        Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(&page).unwrap())))
+    };
+    for (group, sign) in groups.iter().zip([1, -1]) {
+        let mut script = group.lock_script();
+        script.next_behaviours = vec![build_page(sign, Some("dev/second"))];
+        script.behaviours = vec![build_page(2 * sign, None)];
+    }
+    let client = Client::new(registry.into(), build_settings()).unwrap();
+    client.list_services(&SigningKey::from_seed([1; 32]), "dev/").await.unwrap();
+    for group in &groups {
+        assert_eq!(group.lock_script().attempts.as_ref().unwrap().len(), 3);
+    }
+}
