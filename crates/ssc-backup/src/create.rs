@@ -1,7 +1,7 @@
 //! The steps of a backup: pin the checkpoints, copy the logs up to a cut, copy the files, and write the index.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
@@ -30,7 +30,7 @@ pub struct BackupSettings {
     pub key: SigningKey,
     /// The highest rate at which all members of one group together are read.
     pub max_bytes_per_s: NonZeroU64,
-    /// Whether files that the store already lists are copied again, which repairs damaged ones.
+    /// Whether files that the store already lists are copied again instead of being read and verified.
     pub is_full: bool,
 }
 
@@ -39,24 +39,35 @@ pub(crate) struct Destination<'a> {
     pub store: &'a BackupStore,
     pub file_permits: Semaphore,
     progress: &'a Progress,
-    file_lengths: RefCell<BTreeMap<Digest, u64>>,
+    /// The files that the store listed at the start, which may be damaged.
+    listed_files: BTreeMap<Digest, u64>,
+    /// The files that this command has written or verified. A backup uses no other.
+    intact_files: RefCell<BTreeSet<Digest>>,
 }
 
 impl Destination<'_> {
-    /// Adds a file of at least `min_length` to the backup, and returns whether it has to be written.
+    /// Adds a file of at least `min_length` to the backup, and returns whether the store certainly lacks it.
     pub fn add_file(&self, digest: Digest, min_length: u64) -> bool {
         self.progress.add_total_bytes(min_length);
-        let is_stored = self.file_lengths.borrow().get(&digest).is_some_and(|length| *length >= min_length);
-        if is_stored {
+        !self.listed_files.contains_key(&digest) && !self.intact_files.borrow().contains(&digest)
+    }
+
+    /// Returns whether the store has an intact copy of an added file. Otherwise the file has to be written.
+    pub async fn reuse_file(&self, digest: Digest, min_length: u64) -> bool {
+        let _permit = self.file_permits.acquire().await;
+        let is_known = self.intact_files.borrow().contains(&digest);
+        let is_intact = is_known || self.store.verify_file(digest).await.is_ok();
+        if is_intact {
+            self.intact_files.borrow_mut().insert(digest);
             self.progress.finish_file(min_length, false);
         }
-        !is_stored
+        is_intact
     }
 
     pub async fn write_file(&self, digest: Digest, bytes: Bytes) -> Result<()> {
         let length = bytes.len() as u64;
         self.store.write_object(&build_file_name(digest), bytes).await?;
-        self.file_lengths.borrow_mut().insert(digest, length);
+        self.intact_files.borrow_mut().insert(digest);
         self.progress.finish_file(length, true);
         Ok(())
     }
@@ -83,9 +94,15 @@ pub async fn create_backup(
         cluster.get_history().get_registry().may_create_backup(&settings.key.get_public_key()),
         AdminError::BackupDenied
     );
-    let file_lengths = RefCell::new(if settings.is_full { BTreeMap::new() } else { store.list_files().await? });
-    let destination =
-        Destination { store, file_permits: Semaphore::new(MAX_BUFFERED_FILE_COUNT), progress, file_lengths };
+    let min_sequence = store.find_next_sequence().await?;
+    let listed_files = if settings.is_full { BTreeMap::new() } else { store.list_files().await? };
+    let destination = Destination {
+        store,
+        file_permits: Semaphore::new(MAX_BUFFERED_FILE_COUNT),
+        progress,
+        listed_files,
+        intact_files: RefCell::default(),
+    };
     let mut failure_counts = BTreeMap::<GroupId, usize>::new();
     loop {
         progress.begin_attempt();
@@ -104,7 +121,7 @@ pub async fn create_backup(
         // A pin that is not released expires.
         join_all(releases).await;
         let errors = match result {
-            Ok(Some(index)) => return store.write_index(index, &settings.key).await,
+            Ok(Some(index)) => return store.write_index(index, min_sequence, &settings.key).await,
             Ok(None) => continue,
             Err(Failures(errors)) => errors,
         };

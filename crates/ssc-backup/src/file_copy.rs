@@ -33,14 +33,25 @@ pub(crate) struct FileCopy<'a, C> {
 }
 
 impl<C: ClusterAccess> FileCopy<'_, C> {
-    /// Copies the files of `checkpoint` that the store lacks, and returns the size of all its tables.
+    /// Copies the files of `checkpoint` of which the store has no intact copy, and returns the size of all its tables.
     pub async fn copy_checkpoint(&self, checkpoint: CheckpointId) -> Result<u64> {
         if checkpoint.height == 0 {
             return Ok(0);
         }
-        let mut tables = self.copy_from_any_member(checkpoint.root, 0).await?.list_tables(checkpoint)?;
+        let tables = self.copy_from_any_member(checkpoint.root, 0).await?.list_tables(checkpoint)?;
         let size_bytes = tables.iter().map(|(_, length)| length).sum();
-        tables.retain(|&(digest, length)| self.destination.add_file(digest, length));
+        let (missing_tables, listed_tables): (Vec<_>, Vec<_>) =
+            tables.into_iter().partition(|&(digest, length)| self.destination.add_file(digest, length));
+        // The pin expires while only the store is read, so the tables that need it come first.
+        self.copy_tables(missing_tables).await?;
+        let find_damage =
+            async |(digest, length)| (!self.destination.reuse_file(digest, length).await).then_some((digest, length));
+        let results: Vec<_> = stream::iter(listed_tables).map(find_damage).buffered(MIN_WORKER_COUNT).collect().await;
+        self.copy_tables(results.into_iter().flatten().collect()).await?;
+        Ok(size_bytes)
+    }
+
+    async fn copy_tables(&self, tables: Vec<(Digest, u64)>) -> Result<()> {
         let queue = RefCell::new(VecDeque::from(tables));
         let workers =
             (0..self.source.member_count.max(MIN_WORKER_COUNT)).map(|rotation| self.run_worker(rotation, &queue));
@@ -48,7 +59,7 @@ impl<C: ClusterAccess> FileCopy<'_, C> {
         for (digest, length) in failed_tables.into_iter().chain(queue.take()) {
             self.copy_from_any_member(digest, length).await?;
         }
-        Ok(size_bytes)
+        Ok(())
     }
 
     /// Copies tables of `queue` from the member at `rotation`, and returns those for which that has failed.

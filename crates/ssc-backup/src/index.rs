@@ -16,7 +16,7 @@ use crate::BackupStore;
 
 /// Names the format of the index and of the parts of logs, and the execution rules of their blocks.
 const MAGIC: &[u8] = b"sscbak03";
-/// Protocol version 2 has the same formats, and other execution rules.
+/// Protocol version 2 has other execution rules, and no sequence number after the index.
 const VERSION_2_MAGIC: &[u8] = b"sscbak01";
 
 /// Names a backup by the prefix of the digest of its index.
@@ -87,7 +87,14 @@ pub struct Backup {
     pub(crate) digest: Digest,
     pub(crate) history: RegistryHistory,
     pub(crate) groups: Vec<GroupIndex>,
+    /// Orders the backups by creation, although a recovery lowers heights and a clock step lowers times. It is the time of
+    /// the cut, raised above that number of every backup that the store had.
+    sequence: u64,
     is_version_2: bool,
+}
+
+fn compute_cut_time(groups: &[GroupIndex]) -> Timestamp {
+    groups.iter().map(|group| group.cut.header.time).max().unwrap_or_default()
 }
 
 fn build_statement(cluster: ClusterId, digest: &Digest) -> Statement {
@@ -99,8 +106,13 @@ impl Backup {
         let is_version_2 = bytes.starts_with(VERSION_2_MAGIC);
         let magic = if is_version_2 { VERSION_2_MAGIC } else { MAGIC };
         let content = bytes.strip_prefix(magic).context("it has a format that this build does not know")?;
-        let (index, key, signature): (Index, PublicKey, Signature) = codec::decode(content)?;
-        let digest = Digest::hash_value(Domain::Backup, &index);
+        let (digest, sequence, index, key, signature) = if is_version_2 {
+            let (index, key, signature): (Index, PublicKey, Signature) = codec::decode(content)?;
+            (Digest::hash_value(Domain::Backup, &index), compute_cut_time(&index.groups).0, index, key, signature)
+        } else {
+            let (index, sequence, key, signature): (Index, u64, PublicKey, Signature) = codec::decode(content)?;
+            (Digest::hash_value(Domain::Backup, &(&index, sequence)), sequence, index, key, signature)
+        };
         let statement = build_statement(genesis.cluster, &digest);
         ensure!(verify_signature(&SignedStatement { key, statement, signature }), "its signature is invalid");
         let mut history = RegistryHistory::from(genesis.clone());
@@ -117,7 +129,7 @@ impl Backup {
         );
         let keys = GroupKeys::new(genesis, &history);
         (0..).zip(&index.groups).try_for_each(|(id, group)| keys.verify_certificate(GroupId(id), &group.cut))?;
-        Ok(Self { digest, history, groups: index.groups, is_version_2 })
+        Ok(Self { digest, history, groups: index.groups, sequence, is_version_2 })
     }
 
     /// Fails unless this build has the execution rules of its blocks.
@@ -138,7 +150,7 @@ impl Backup {
 
     /// Returns the latest block time of the cut.
     pub fn get_time(&self) -> Timestamp {
-        self.groups.iter().map(|group| group.cut.header.time).max().unwrap_or_default()
+        compute_cut_time(&self.groups)
     }
 
     /// Returns the last height of each group.
@@ -165,8 +177,16 @@ pub(crate) fn build_index_name(id: BackupId) -> String {
 }
 
 impl BackupStore {
+    /// Returns the lowest sequence number with which a backup follows all existing ones.
+    pub(crate) async fn find_next_sequence(&self) -> Result<u64> {
+        let newest = self.list_backups().await?.pop().and_then(|(_, backup)| backup.ok());
+        Ok(newest.map_or(0, |backup| backup.sequence.saturating_add(1)))
+    }
+
     /// Signs and writes `index`, which completes its backup.
-    pub(crate) async fn write_index(&self, index: Index, key: &SigningKey) -> Result<Backup> {
+    pub(crate) async fn write_index(&self, index: Index, min_sequence: u64, key: &SigningKey) -> Result<Backup> {
+        let sequence = compute_cut_time(&index.groups).0.max(min_sequence);
+        let index = (index, sequence);
         let signature = key.sign(&build_statement(self.genesis.cluster, &Digest::hash_value(Domain::Backup, &index)));
         let mut bytes = MAGIC.to_vec();
         codec::encode_into(&(index, key.get_public_key(), signature), &mut bytes);
@@ -193,8 +213,8 @@ impl BackupStore {
                 backups.push((id, self.load_backup(id).await));
             }
         }
-        // Unlike block times, heights never decrease.
-        backups.sort_by_cached_key(|(id, backup)| (backup.as_ref().ok().map(Backup::list_heights), *id));
+        let build_key = |backup: &Backup| (backup.sequence, backup.list_heights());
+        backups.sort_by_cached_key(|(id, backup)| (backup.as_ref().ok().map(build_key), *id));
         Ok(backups)
     }
 }

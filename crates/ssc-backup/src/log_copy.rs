@@ -112,7 +112,7 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
             let (digest, length) = (Digest(blake3::hash(&bytes).into()), bytes.len() as u64);
             self.parts.push(digest);
             self.size_bytes += length;
-            if self.destination.add_file(digest, length) {
+            if self.destination.add_file(digest, length) || !self.destination.reuse_file(digest, length).await {
                 self.destination.write_file(digest, bytes).await?;
             }
         }

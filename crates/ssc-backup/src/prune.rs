@@ -22,8 +22,8 @@ pub struct PruneReport {
 
 /// Deletes all but the newest `kept_count` backups. The caller holds [`crate::LockKind::Prune`].
 ///
-/// It deletes nothing if an index is invalid, or if a backup that would stay lacks a file. Indices are deleted before
-/// files, so an interruption leaves no incomplete backup.
+/// It deletes nothing if an index is invalid, if a backup that would stay lacks a file, or if it would delete a backup
+/// while the newest has a damaged file. Indices are deleted before files, so an interruption leaves no incomplete backup.
 pub async fn prune_backups(store: &BackupStore, kept_count: NonZeroUsize, progress: &Progress) -> Result<PruneReport> {
     let describe_refusal =
         |id| format!("nothing is pruned; to give up backup {id}, delete {}/{}", store.location, build_index_name(id));
@@ -48,6 +48,9 @@ pub async fn prune_backups(store: &BackupStore, kept_count: NonZeroUsize, progre
                 .get(&digest)
                 .with_context(|| format!("file {digest} is missing"))
                 .with_context(|| describe_refusal(id))?;
+            if !old_backups.is_empty() && backups.last().is_some_and(|newest| newest.get_id() == id) {
+                store.verify_file(digest).await.with_context(|| describe_refusal(id))?;
+            }
             unused_files.remove(&digest);
         }
     }

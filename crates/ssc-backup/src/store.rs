@@ -22,6 +22,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
+use ssc_store::StateFile;
 use ssc_types::{Bytes, Digest, Registry};
 use tokio::runtime::Handle;
 
@@ -115,6 +116,14 @@ impl BackupStore {
             Some(runtime) => runtime.block_on(self.read_object(&name)),
             None => self.read_object(&name).now_or_never().expect("a store in memory never waits"),
         }
+    }
+
+    /// Fails unless the store returns exactly the state file or the part of a log with `digest`.
+    pub(crate) async fn verify_file(&self, digest: Digest) -> Result<()> {
+        let bytes = self.read_object(&build_file_name(digest)).await?;
+        let is_intact = StateFile::verify(digest, bytes.clone()).is_ok() || blake3::hash(&bytes) == digest.0;
+        ensure!(is_intact, self.describe_damage(digest));
+        Ok(())
     }
 
     pub(crate) fn describe_damage(&self, digest: Digest) -> String {

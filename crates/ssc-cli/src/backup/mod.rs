@@ -67,7 +67,7 @@ pub struct CreateArguments {
     /// The highest rate at which each group is read
     #[arg(long, value_name = "BYTES", default_value = "50MB", value_parser = parse_rate)]
     max_bytes_per_s: NonZeroU64,
-    /// Copy also the files that the store already has, which replaces damaged ones
+    /// Copy also the files that the store already has, instead of verifying them
     #[arg(long)]
     full: bool,
 }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
 use serde_json::json;
 use ssc_client::{Client, ClientError, ClientSettings};
 use ssc_types::{
@@ -12,6 +14,7 @@ use ssc_types::{
 
 use super::{build_restore_line, create_backup, create_runtime, get_backup_id, start_cluster};
 use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
+use crate::rollback::copy_directory;
 
 fn get_store_path(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.get_path(&format!("store/{}/{name}", cluster.load_registry().cluster))
@@ -81,6 +84,65 @@ fn damaged_incomplete_and_mixed_backups_are_refused() {
     cluster.run_line("backup verify --store store").parse_json(0);
     fs::copy(get_store_path(&cluster, &format!("backups/{repaired_id}")), index_path).unwrap();
     verify().assert_error(1, &format!("is that of backup {repaired_id}"));
+}
+
+#[test]
+fn new_backup_restores_after_any_damage_and_prune_keeps_one_that_restores() {
+    let (cluster, mut random) = (start_cluster(&[1]), rand::rngs::StdRng::seed_from_u64(0));
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    let first_id = create_backup(&cluster);
+    let first_files = list_files(&cluster);
+    wait_until("a header names a checkpoint with tables", || {
+        service.call("append", json!(["x".repeat(60_000)]));
+        let report = cluster.run_line("backup create --store store").parse_json(0);
+        report["size_bytes"].as_u64().unwrap() > report["copied_bytes"].as_u64().unwrap() + 600_000
+    });
+    for round in 0..8 {
+        for path in list_files(&cluster).iter().filter(|path| path.is_file() && !first_files.contains(path)) {
+            let mut bytes = fs::read(path).unwrap();
+            let offset = random.random_range(0..bytes.len());
+            match round % 4 {
+                0 => bytes[offset] ^= 1 << random.random_range(0..8),
+                1 => bytes.truncate(offset.max(1)),
+                2 => bytes.push(0),
+                _ => {
+                    let directory = path.with_file_name("damaged");
+                    fs::create_dir_all(&directory).unwrap();
+                    fs::rename(path, directory.join(path.file_name().unwrap())).unwrap();
+                    continue;
+                }
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.run_line("backup prune --keep 1 --store store").assert_error(1, "nothing is pruned");
+        let id = create_backup(&cluster);
+        assert_eq!(get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)), id, "round {round}");
+    }
+    cluster.run_line(&format!("backup verify {first_id} --store store")).parse_json(0);
+}
+
+#[test]
+fn last_created_backup_is_the_newest_after_lower_heights_and_times() {
+    let mut cluster = start_cluster(&[1]);
+    let [data_path, copy_path] = [".ssc/data", "copy"].map(|path| cluster.get_path(path));
+    cluster.stop_dev(Signal::TERM);
+    copy_directory(&data_path, &copy_path);
+    cluster.start_dev(&[]);
+    let mut ids = Vec::from([(); 3].map(|()| create_backup(&cluster)));
+    cluster.stop_dev(Signal::TERM);
+    copy_directory(&copy_path, &data_path);
+    cluster.start_dev(&[]);
+    for _ in 0..2 {
+        let id = create_backup(&cluster);
+        assert_eq!(
+            cluster.run_line("backup prune --keep 1 --store store").parse_json(0)["deleted_backups"],
+            json!(ids)
+        );
+        // Clocks that are a day ahead write such an index.
+        let (magic, mut index) = read_index(&cluster, &id);
+        index.2 += 86_400_000;
+        ids = vec![id, write_index(&cluster, &magic, index)];
+    }
 }
 
 #[test]
@@ -154,20 +216,29 @@ fn blocks_and_tables_that_exceed_one_answer_are_copied_in_parts() {
     assert_eq!(create_backup(&cluster), get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)));
 }
 
+type Index = (Vec<RegistryRecord>, Vec<(CheckpointId, Vec<Digest>, Certificate, u64)>, u64);
+
+/// Returns the magic number and the index of backup `id`.
+fn read_index(cluster: &Cluster, id: &str) -> (Vec<u8>, Index) {
+    let bytes = fs::read(get_store_path(cluster, &format!("backups/{id}"))).unwrap();
+    (bytes[..8].to_vec(), codec::decode::<(Index, PublicKey, Signature)>(&bytes[8..]).unwrap().0)
+}
+
 /// Signs an index with group 0 of the first backup and group 1 of the second, and returns its ID.
 fn combine_backups(cluster: &Cluster, ids: [String; 2]) -> String {
-    type Index = (Vec<RegistryRecord>, Vec<(CheckpointId, Vec<Digest>, Certificate, u64)>);
-    let files = ids.map(|id| fs::read(get_store_path(cluster, &format!("backups/{id}"))).unwrap());
-    let [mut index, second] =
-        files.each_ref().map(|bytes| codec::decode::<(Index, PublicKey, Signature)>(&bytes[8..]).unwrap().0);
+    let [(magic, mut index), (_, second)] = ids.map(|id| read_index(cluster, &id));
     index.1[1] = second.1[1].clone();
+    write_index(cluster, &magic, index)
+}
+
+fn write_index(cluster: &Cluster, magic: &[u8], index: Index) -> String {
     let digest = Digest::hash_value(Domain::Backup, &index);
     let key = ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap();
     let scope = Scope { cluster: cluster.load_registry().cluster, ..Scope::default() };
     let content =
         codec::encode(&(index, key.get_public_key(), key.sign(&scope.build_statement(Purpose::Backup, &digest))));
     let id = digest.to_string()[..16].to_owned();
-    fs::write(get_store_path(cluster, &format!("backups/{id}")), [&files[0][..8], &content].concat()).unwrap();
+    fs::write(get_store_path(cluster, &format!("backups/{id}")), [magic, &content].concat()).unwrap();
     id
 }
 
