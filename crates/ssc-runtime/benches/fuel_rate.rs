@@ -57,9 +57,53 @@ const CASES: &[(&str, u32, &str)] = &[
     ("recursion", 1, "(call $run)"),
 ];
 
+/// Returns guests whose time lies in code that the compilers add or move.
+fn generate_cases() -> Vec<(&'static str, u32, String)> {
+    let (values, operands) =
+        ("i32 f64 i64 f32 ".repeat(2), "i32.const 1 f64.const 1 i64.const 1 f32.const 1 ".repeat(2));
+    let build_loop = |body: String| format!("{operands} (loop (param {values}) {body} br 0)");
+    let block = format!("block (param {values}) (result {values}) ");
+    let products = "local.get 1 i64.mul i64.const 7 i64.rotl ".repeat(1000);
+    let store = format!("i32.const 0 local.get 1 {products} i64.store");
+    let copies = String::from_iter((2..400).map(|index| format!("(local.set {} (local.get {index}))", index + 400)));
+    let stores =
+        String::from_iter((2..800).map(|index| format!("(i64.store (i32.const {index}) (local.get {index}))")));
+    let rotation = String::from_iter((2..400).map(|index| format!("(local.set {index} (local.get {}))", index + 1)));
+    let loads = String::from_iter((2..=400).map(|index| format!("(local.set {index} (i64.load (i32.const {index})))")));
+    let skip = "(br_if 0 (i32.eqz (i32.load (i32.const 8))))";
+    let cases = [
+        ("empty blocks", build_loop(format!("{block} end ").repeat(1000))),
+        ("ends of blocks", build_loop(block.repeat(1000) + &"end ".repeat(1000))),
+        ("branches with values", build_loop("local.get 0 br_if 0 ".repeat(1000))),
+        (
+            "skipped invariant code",
+            format!(
+                "(loop (local.set 1 (i64.add (local.get 1) (i64.const 1)))
+                   (loop (if (i32.load (i32.const 8)) (then {store})) (br_if 0 (i32.load (i32.const 16)))) (br 0))"
+            ),
+        ),
+        (
+            "code before a loop",
+            format!(
+                "(local.tee 1 (i64.load (i32.const 8))) {products} local.set 1
+                 (loop (i64.store (i32.const 0) (local.get 1)) (br 0))"
+            ),
+        ),
+        (
+            "skipped assignments",
+            format!(
+                "(local {}) {loads} (loop (block {skip} {copies}) (block {skip} {stores}) (block {skip} {rotation}) (br 0))",
+                "i64 ".repeat(800)
+            ),
+        ),
+    ];
+    cases.map(|(name, body)| (name, 1, body)).into()
+}
+
 fn main() {
     let (runtime, mut host) = (Runtime::new().unwrap(), BenchHost::new("bench/guest", Caller::Anonymous));
-    for (name, page_count, body) in CASES {
+    let fixed_cases = CASES.iter().map(|&(name, page_count, body)| (name, page_count, body.to_owned()));
+    for (name, page_count, body) in fixed_cases.chain(generate_cases()) {
         let wasm = wat::parse_str(format!(
             r#"(module (import "ssc" "get_time_ms" (func $get_time_ms (result i64)))
                  (memory (export "memory") {page_count}) (data (i32.const 65534) "\f1\3f") (table funcref (elem $empty)) (func $empty)

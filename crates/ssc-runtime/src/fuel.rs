@@ -16,6 +16,9 @@ pub const GROW: u64 = 4000;
 pub const GROWN_PAGE: u64 = 16_000;
 /// A load costs one more unit per `1 << LOADED_MEMORY_SHIFT` bytes of memory, because it may then miss the cache.
 pub const LOADED_MEMORY_SHIFT: u32 = 20;
+/// Each `block` that has no instruction but `nop`. Baseline code stores the operands at a `block` and loads them at an
+/// `end`, so this is the only sequence of free instructions whose time grows with its length.
+pub const EMPTY_BLOCK: u64 = 4;
 /// Each `memory.copy` or `memory.fill`, besides the bytes of one that is longer than 64.
 pub const BULK_OPERATION: u64 = 13;
 /// Copying or filling costs one unit per `1 << COPIED_BYTES_SHIFT` bytes.

@@ -3,7 +3,7 @@
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, OnceLock};
 
-use wasmtime::{Config, Engine, InstancePre, Linker, Strategy, WasmFeatures};
+use wasmtime::{Config, Engine, InstancePre, Linker, OptLevel, Strategy, WasmFeatures};
 
 use crate::guest::StoreState;
 use crate::instance::GUEST_STACK_BYTES;
@@ -91,6 +91,9 @@ fn compile_with(linker: &Linker<StoreState>, rewritten: &[u8]) -> Result<Instanc
 fn create_linker(strategy: Strategy, borrows_memories: bool) -> Result<Linker<StoreState>, RuntimeError> {
     let mut config = Config::new();
     config.strategy(strategy);
+    // Cranelift's mid-end moves code to where it runs more often than fuel pays for: from an untaken branch to before its
+    // loop, or with `enable_licm = false` from before a loop into it. Register allocation gives most of the speed.
+    config.cranelift_opt_level(OptLevel::None);
     if borrows_memories {
         config.with_host_memory(Arc::new(MemoryLender));
     }
@@ -106,6 +109,15 @@ fn create_linker(strategy: Strategy, borrows_memories: bool) -> Result<Linker<St
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cranelift_moves_no_code_between_blocks() {
+        let runtime = Runtime::new().unwrap();
+        for borrows_memories in [false, true] {
+            let engine = runtime.get_cranelift(borrows_memories).unwrap().engine();
+            assert_eq!(engine.get_cranelift_opt_level(), Some(OptLevel::None));
+        }
+    }
 
     #[test]
     fn module_that_winch_refuses_loads_with_cranelift() {

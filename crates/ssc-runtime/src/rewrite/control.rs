@@ -78,9 +78,9 @@ impl ControlSink for InstructionSink<'_> {
     fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self {
         self.load_counter(Counter::Fuel);
         // The cost is summed first, so that only one subtraction depends on the previous charge.
-        self.i64_const(charge.cost as i64);
-        if charge.load_count > 0 {
-            self.load_counter(Counter::LoadSurcharge).i64_const(charge.load_count as i64).i64_mul().i64_add();
+        self.i64_const(charge.cost);
+        if charge.load_count != 0 {
+            self.load_counter(Counter::LoadSurcharge).i64_const(charge.load_count).i64_mul().i64_add();
         }
         self.i64_sub()
     }

@@ -70,16 +70,14 @@ pub fn rewrite_function(function: &ParsedFunction, index: usize, layout: Layout)
         rewriter.get_sink().mark_function(index);
     }
     if plan.counts_against_stack() {
-        rewriter.emit_prologue(compute_frame_bytes(&function.complexity), plan.entry_charge);
-    } else if plan.entry_charge != Charge::default() {
-        rewriter.emit_charge(plan.entry_charge, true);
+        rewriter.emit_prologue(compute_frame_bytes(&function.complexity));
     }
-    let (mut reachability, mut charges) = (ReachabilityTracker::default(), plan.charges.iter().rev().peekable());
+    let (mut reachability, mut charges) = (ReachabilityTracker::default(), plan.charges.iter().peekable());
     for (position, (operator, encoding)) in instructions.iter().enumerate() {
         let charge = charges.next_if(|charge| charge.index == position);
         if reachability.handle_operator(operator) {
-            rewriter.emit_instruction(operator, encoding);
             charge.into_iter().for_each(|inner| rewriter.emit_charge(inner.charge, inner.is_checked));
+            rewriter.emit_instruction(operator, encoding);
         }
     }
 
@@ -111,15 +109,12 @@ impl FunctionRewriter<'_> {
         self.guest_local_count + position as u32
     }
 
-    /// Charges the fuel and the frame, with one branch for both checks.
-    fn emit_prologue(&mut self, frame_bytes: i64, charge: Charge) {
-        let (fuel, stack) = (self.get_local(InjectedLocal::Fuel), self.get_local(InjectedLocal::Stack));
+    /// Charges the frame, and checks the stack and the fuel with one branch.
+    fn emit_prologue(&mut self, frame_bytes: i64) {
+        let stack = self.get_local(InjectedLocal::Stack);
         let mut sink = self.get_sink();
         sink.load_counter(Counter::Stack).i64_const(frame_bytes).i64_sub().local_tee(stack);
-        if charge != Charge::default() {
-            sink.compute_remaining_fuel(charge).local_tee(fuel).store_counter(Counter::Fuel, fuel).i64_or();
-        }
-        sink.i64_const(0).i64_lt_s().if_(BlockType::Empty);
+        sink.load_counter(Counter::Fuel).i64_or().i64_const(0).i64_lt_s().if_(BlockType::Empty);
         sink.store_counter(Counter::Stack, stack).unreachable().end();
     }
 

@@ -1,11 +1,11 @@
 //! Plans the fuel charges and stack checks of all functions, callees before their callers.
 //!
-//! A small function then needs no injected code but its barriers: its callers pay its fuel, and it does not count against
-//! the stack. The plan depends on the module alone, so all tiers share it.
+//! A small function without calls then needs no injected code but its barriers: its callers pay its fuel, and it does not
+//! count against the stack. The plan depends on the module alone, so all tiers share it.
 
 use wasmparser::{BinaryReaderError, Operator};
 
-use super::metering::{Charge, InnerCharge, MAX_PREPAID_COST, compute_charges};
+use super::metering::{InnerCharge, MeterState, compute_charges};
 use crate::fuel;
 use crate::validate::{ParsedFunction, ParsedModule};
 
@@ -15,11 +15,9 @@ const MAX_UNCOUNTED_INSTRUCTION_COUNT: u32 = 1024;
 /// The default is that of a function whose planning has not ended, as its callers within a recursion see it.
 #[derive(Clone, Default)]
 pub struct FunctionPlan {
-    /// What each caller pays for the function.
-    prepaid: Charge,
-    /// What the function charges at its start.
-    pub entry_charge: Charge,
-    /// The last one is first.
+    /// What each caller takes over, unless the function pays for itself.
+    exit: Option<MeterState>,
+    /// In the order of the code.
     pub charges: Vec<InnerCharge>,
     /// The instructions of the longest chain of calls, unless the function counts against the stack.
     uncounted_instruction_count: Option<u32>,
@@ -64,21 +62,15 @@ fn plan_function<'a>(
 ) -> Result<FunctionPlan, BinaryReaderError> {
     let operators = function.body.get_operators_reader()?.into_iter().collect::<Result<Vec<_>, _>>()?;
     let entry_cost = fuel::compute_entry_cost(function.complexity.local_count);
-    let get_prepaid = |index| get_plan(index).map(|plan| plan.prepaid).unwrap_or_default();
-    let mut charges = compute_charges(&operators, entry_cost, get_prepaid)?;
     let uncounted_instruction_count = (function.callees.iter().filter_map(|index| get_plan(*index)))
         .try_fold(0, |count, callee| Some(callee.uncounted_instruction_count?.max(count)))
         .map(|count| count + function.complexity.instruction_count + function.complexity.local_count)
         .filter(|count| *count <= MAX_UNCOUNTED_INSTRUCTION_COUNT)
         .filter(|_| !operators.iter().any(|operator| matches!(operator, Operator::CallIndirect { .. })));
-    // Error paths call functions that count against the stack, and a branch should not prepay for those.
-    let (prepaid, entry_charge) =
-        if pays_for_itself || uncounted_instruction_count.is_none() || charges.entry.cost > MAX_PREPAID_COST {
-            (Charge::default(), charges.entry)
-        } else {
-            // The entry checks nothing, so a tree of such functions could otherwise run for exponential time.
-            charges.inner.iter_mut().for_each(|charge| charge.is_checked = true);
-            (charges.entry, Charge::default())
-        };
-    Ok(FunctionPlan { prepaid, entry_charge, charges: charges.inner, uncounted_instruction_count })
+    let has_guest_callee = function.callees.iter().any(|index| get_plan(*index).is_some());
+    let pays_for_itself = pays_for_itself || has_guest_callee || uncounted_instruction_count.is_none();
+    let get_exit = |index| get_plan(index).map_or(Some(MeterState::default()), |plan| plan.exit);
+    let charges = compute_charges(&operators, entry_cost, pays_for_itself, get_exit)?;
+    let exit = (!pays_for_itself).then_some(charges.exit);
+    Ok(FunctionPlan { exit, charges: charges.inner, uncounted_instruction_count })
 }

@@ -52,26 +52,61 @@ fn fuel_is_pinned_and_the_limit_is_exact() {
     }
 }
 
-/// Generates branches between runs of instructions that add their own cost to global 0.
+/// Returns code that adds its own cost and `cost` to global 0.
+fn build_counter_code(cost: u32) -> String {
+    format!("(global.set 0 (i32.add (global.get 0) (i32.const {})))", 4 + cost)
+}
+
+/// Generates branches and calls between runs of instructions. All add their cost in a memory of 2 MiB to global 0.
 fn generate_counted_code() -> impl Strategy<Value = String> {
-    // A pseudo-random number below 4, or 0 once global 0 is large, which ends every loop.
+    // A pseudo-random number below 4, or 0 once global 0 is large, which ends every loop. It counts one more unit.
     const RANDOM: &str = "(global.set 1 (i32.add (i32.mul (global.get 1) (i32.const 69069)) (i32.const 1)))
         (global.set 0 (i32.add (global.get 0) (i32.const 18)))
         (i32.mul (i32.shr_u (global.get 1) (i32.const 30)) (i32.lt_u (global.get 0) (i32.const 100000)))";
+    let count_code = |cost, code: &str| build_counter_code(cost) + code;
     let statement = prop_oneof![
-        4 => (1..30usize).prop_map(|count| "(global.set 0 (i32.add (global.get 0) (i32.const 4)))".repeat(count)),
-        3 => (0..3).prop_map(|depth| format!("(br_if {depth} {RANDOM})")),
-        1 => Just(format!("(block (br_table 0 1 2 3 {RANDOM}))")),
-        1 => Just("(call $callee)".to_owned()),
+        4 => (1..80usize).prop_map(|count| build_counter_code(0).repeat(count)),
+        2 => (1..40usize).prop_map(move |count| count_code(5, "(drop (i32.load (i32.const 0)))").repeat(count)),
+        5 => (0..3).prop_map(|depth| format!("(br_if {depth} {RANDOM})")),
+        1 => Just(count_code(3, &format!("(block (br_table 0 1 2 3 {RANDOM}))"))),
+        1 => (1..4).prop_map(|depth| format!("(if {RANDOM} (then {} (br {depth})))", build_counter_code(1))),
+        1 => Just(format!("(if {RANDOM} (then $return))")),
+        2 => Just(count_code(4 + 2, "(call $callee)")),
+        1 => Just(count_code(1 + 10 + 2, "(call_indirect (i32.const 0))")),
     ];
     let join = |inner| prop::collection::vec(inner, 1..4).prop_map(|statements: Vec<String>| statements.concat());
-    statement.prop_recursive(4, 30, 3, move |inner| {
+    let construct = statement.prop_recursive(4, 30, 3, move |inner| {
         prop_oneof![
             join(inner.clone()).prop_map(|body| format!("(block {body})")),
-            join(inner.clone()).prop_map(|body| format!("(loop {body})")),
+            join(inner.clone()).prop_map(move |body| count_code(1, &format!("(loop {body})"))),
+            join(inner.clone()).prop_map(|body| format!("(if {RANDOM} (then {body}))")),
             (join(inner.clone()), join(inner))
                 .prop_map(|(first, second)| format!("(if {RANDOM} (then {first}) (else {second}))")),
         ]
+    });
+    join(construct.boxed())
+}
+
+/// Generates operands, and code that passes them on with the instructions that cost no fuel by themselves.
+fn generate_free_code() -> impl Strategy<Value = (String, String)> {
+    let types = prop::collection::vec(prop::sample::select(&["i32", "i64", "f32", "f64"][..]), 1..=8);
+    (types, prop::collection::vec((0..5, 1..20usize), 1..50)).prop_map(|(types, runs)| {
+        let operands = String::from_iter(types.iter().map(|name| format!("{name}.const 1 ")));
+        let (block, mut depth) = (format!("block (param {0}) (result {0}) ", types.join(" ")), 0);
+        let code = String::from_iter(runs.into_iter().map(|(kind, count)| match kind {
+            0 => "nop ".repeat(count),
+            1 => "block ".repeat(count) + &"end ".repeat(count),
+            2 => {
+                depth += count;
+                block.repeat(count)
+            }
+            _ => {
+                let count = count.min(depth);
+                depth -= count;
+                if kind == 3 { "end " } else { "end block nop end " }.repeat(count)
+            }
+        }));
+        (operands, code + &"end ".repeat(depth))
     })
 }
 
@@ -79,18 +114,64 @@ proptest! {
     #![proptest_config(create_config())]
 
     #[test]
-    fn every_executed_instruction_is_paid_for(caller in generate_counted_code(), callee in generate_counted_code()) {
-        let mut guest = TestGuest::load_fields(&format!(
+    fn exactly_the_executed_instructions_are_paid_for(bodies in prop::array::uniform4(generate_counted_code())) {
+        let counted_return = build_counter_code(1) + "(return)";
+        let [element, leaf, middle, entry] = &bodies;
+        // This code costs as much as the calls that it replaces.
+        let inline_code = "(drop (i32.const 0))".repeat(3);
+        let remove_calls = |body: &str| {
+            let indirect_code = inline_code.repeat(2) + "(loop)";
+            body.replace("(call $callee)", &inline_code).replace("(call_indirect (i32.const 0))", &indirect_code)
+        };
+        let functions = format!(
+            "(func $element (block (block {}))) (func $leaf (block (block {}))) (func $callee (block (block {})))",
+            remove_calls(element),
+            remove_calls(leaf),
+            middle.replace("$callee", "$leaf"),
+        );
+        let mut guest = TestGuest::load_wasm(&build_wasm(32, &format!(
             r#"(global (mut i32) (i32.const 0)) (global (mut i32) (i32.const 0x9e3779b9))
-               (func $callee (block (block {})))
-               (func (export "ssc_query_run") (block (block (block {caller})))
+               (table funcref (elem $element)) {}
+               (func (export "ssc_query_run") (block (block (block {})))
                  (i32.store (i32.const 0) (global.get 0)) (call $reply (i32.const 0) (i32.const 4) (i32.const 0)))"#,
-            callee.replace("(call $callee)", "")
-        ));
+            functions.replace("$return", &counted_return),
+            entry.replace("$return", ""),
+        )));
         let transaction = guest.run_method("run");
-        let (start, instructions, reply, dirty_line) = (200 + 3 * 8, 2 + 3 + 7, 40 + 8, 24);
-        let counted_fuel = transaction.fuel_used - (start + instructions + reply + dirty_line);
-        prop_assert!(counted_fuel >= get_i32_reply(transaction) as u64);
+        let (start, instructions, reply, dirty_line) = (200 + 34 * 8, 2 + 3 + 7, 40 + 8, 24);
+        let expected = start + instructions + reply + dirty_line + get_i32_reply(transaction.clone()) as u64;
+        prop_assert_eq!(transaction.fuel_used, expected);
+        guest.fuel_limit = expected;
+        prop_assert_eq!(guest.run_method("run"), transaction);
+    }
+
+    /// The code has no branch, so its size bounds its time.
+    #[test]
+    fn free_instructions_add_no_machine_code((operands, code) in generate_free_code()) {
+        let engine = wasmtime::Engine::new(wasmtime::Config::new().strategy(wasmtime::Strategy::Winch)).unwrap();
+        let [(first_bytes, first_fuel), (second_bytes, second_fuel)] = ["", &code.repeat(20)].map(|code| {
+            let wasm = build_wasm(1, &format!(
+                r#"(func (export "ssc_query_run") {operands} {code} (return (call $reply_i32 (i32.const 0))))"#
+            ));
+            let module = wasmtime::Module::from_binary(&engine, &wasm).unwrap();
+            let code_bytes: usize = module.functions().map(|function| function.len).sum();
+            (code_bytes as u64, TestGuest::load_wasm(&wasm).run_method("run").fuel_used)
+        });
+        prop_assert!(second_bytes <= first_bytes + 256 + 16 * (second_fuel - first_fuel), "{second_bytes} bytes");
+    }
+}
+
+#[test]
+fn trap_in_a_deep_recursion_pays_for_all_frames() {
+    let padding = "(drop (i32.const 0))".repeat(100);
+    for (body, min_fuel) in [(padding.clone(), 200_000), (format!("(if (i32.const 0) (then {padding}))"), 10_000)] {
+        let mut guest = TestGuest::load_fields(&format!(
+            r#"(func $recurse (param i32) {body}
+                 (if (i32.eqz (local.get 0)) (then unreachable)) (call $recurse (i32.sub (local.get 0) (i32.const 1))))
+               (func (export "ssc_query_run") (call $recurse (i32.const 1000)))"#
+        ));
+        let fuel_used = guest.run_method("run").fuel_used;
+        assert!((min_fuel..min_fuel + 20_000).contains(&fuel_used), "fuel_used = {fuel_used}");
     }
 }
 
