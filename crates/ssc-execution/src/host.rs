@@ -17,8 +17,8 @@ use ssc_runtime::{
 };
 use ssc_store::StateTree;
 use ssc_types::{
-    Bytes, Caller, Direction, FailureReason, GroupId, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry, RouteTable,
-    ScanVisitor, ServiceName, StateError, StateRead, Timestamp,
+    Bytes, Caller, Direction, FailureReason, GroupId, KeySelector, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry,
+    RouteTable, ScanVisitor, ServiceName, StateError, StateRead, Timestamp,
 };
 
 use crate::error_reports::Refusals;
@@ -173,6 +173,17 @@ impl StateRead for TreeAccess<'_> {
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
         self.get_tree()?.scan(start, end, direction, visit)
+    }
+
+    fn scan_selected(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        select: &mut KeySelector,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), StateError> {
+        self.get_tree()?.scan_selected(start, end, direction, select, visit)
     }
 }
 

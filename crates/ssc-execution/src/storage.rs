@@ -1,9 +1,10 @@
 //! The view that one transaction has of its service's storage: the write log over the row cache and the state tree.
 
+use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use ssc_runtime::{HostError, StorageValue};
-use ssc_types::{Direction, FailureReason, ScanVisitor, StateError, StateRead};
+use ssc_types::{Direction, FailureReason, ScanVisitor, StateError, StateRead, select_all};
 
 use crate::cost::ENTRY_OVERHEAD_BYTES;
 use crate::keys::Key;
@@ -95,31 +96,35 @@ impl<'a, State: StateRead> StorageView<'a, State> {
 
     pub fn scan_values(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
         if self.effects.write_range.end == 0 {
-            return Ok(self.rows.scan_values(key_range, visit)?);
+            return Ok(self.rows.scan_values(key_range, &mut select_all, visit)?);
         }
         let (is_forward, mut range) = (key_range.direction == Direction::Forward, self.log.iter_range(key_range));
         let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
-        let mut merge_entry = |stored: Option<(&[u8], &[u8])>| {
+        // The visitor, and whether it continues.
+        let visitor = RefCell::new((visit, ControlFlow::Continue(())));
+        let visit_entry = |key: &[u8], value: &[u8]| {
+            let (visit, flow) = &mut *visitor.borrow_mut();
+            *flow = visit(key, value);
+            *flow
+        };
+        // Visits the writes up to `stored_key`, and returns whether none hides it. No fuel would cover reading a hidden value.
+        let mut merge_writes = |stored_key: Option<&[u8]>| {
             let is_next =
-                |key: &[u8]| stored.is_none_or(|(stored, _)| if is_forward { key <= stored } else { key >= stored });
+                |key: &[u8]| stored_key.is_none_or(|stored| if is_forward { key <= stored } else { key >= stored });
             while let Some((key, index, value)) = writes.next_if(|(key, ..)| is_next(key)) {
                 match value {
-                    Some(value) => visit(key, &value)?,
+                    Some(value) => visit_entry(key, &value)?,
                     None => self.skipped_count += u64::from(index >= self.effects.write_range.start),
                 }
-                if stored.is_some_and(|(stored, _)| stored == key) {
-                    return ControlFlow::Continue(());
+                if stored_key == Some(key) {
+                    return ControlFlow::Continue(false);
                 }
             }
-            stored.map_or(ControlFlow::Continue(()), |(key, value)| visit(key, value))
+            ControlFlow::Continue(true)
         };
-        let mut flow = ControlFlow::Continue(());
-        self.rows.scan_values(key_range, &mut |key, value| {
-            flow = merge_entry(Some((key, value)));
-            flow
-        })?;
-        if flow.is_continue() {
-            let _ = merge_entry(None);
+        self.rows.scan_values(key_range, &mut |key| merge_writes(Some(key)), &mut &visit_entry)?;
+        if visitor.borrow().1.is_continue() {
+            let _ = merge_writes(None);
         }
         if self.skipped_count > MAX_SKIPPED_ENTRY_COUNT {
             let message =
@@ -139,9 +144,11 @@ mod tests {
     use ssc_types::{Bytes, Limits, StateWrite, Timestamp};
 
     use super::*;
-    use crate::keys::build_storage_prefix;
+    use crate::keys::{build_storage_key, build_storage_prefix};
     use crate::service_state::ServiceStates;
     use crate::services::Service;
+
+    const DIRECTIONS: [Direction; 2] = [Direction::Forward, Direction::Reverse];
 
     fn open_tree() -> StateTree {
         let settings = TreeSettings { cache_bytes: 1 << 20, ..TreeSettings::default() };
@@ -153,6 +160,47 @@ mod tests {
 
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
+    }
+
+    #[test]
+    fn scans_read_no_large_value_that_they_do_not_return() {
+        let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
+        let settings = TreeSettings { cache_bytes: 0, ..TreeSettings::default() };
+        let mut tree = StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &limits).unwrap();
+        for height in 1..20 {
+            tree.begin_block(BlockInfo { height, time: Timestamp(height), log_bytes: 0, executes_nothing: false });
+            (1..=20).for_each(|key| tree.put(&build_storage_key(height, &[key]), vec![0; 100_000].into()));
+            tree.finish_block();
+            tree.commit_block(height, Bytes::new());
+            while let Some(job) = tree.poll_job() {
+                tree.handle_job_result(job.run()).unwrap();
+            }
+        }
+        for (cache_bytes, direction) in
+            [0, 1 << 20].into_iter().flat_map(|bytes| DIRECTIONS.map(|value| (bytes, value)))
+        {
+            let (mut states, service) = (ServiceStates::new(cache_bytes), Service { id: 1, ..Service::default() });
+            states.activate_service(&mut tree, service.id).unwrap();
+            let mut view = states.begin_transaction(&tree, &service).unwrap();
+            // These reads load the pages, if the row cache has space.
+            (0..1000).for_each(|index| assert!(view.get_value(&[(index % 22) as u8]).is_ok()));
+            // Only key 10 keeps its large value, and the scans end just before it.
+            for key in (1..=20).filter(|key| *key != 10) {
+                view.set_value(&[key], [9, 11].contains(&key).then_some(b"small")).unwrap();
+            }
+            let start_count = tree.get_statistics().block_read_count;
+            for _ in 0..100 {
+                let mut values = Vec::new();
+                let mut take_first = |_: &[u8], value: &[u8]| {
+                    values.push(value.to_vec());
+                    ControlFlow::Break(())
+                };
+                view.scan_values(KeyRange { start: &[], end: None, direction }, &mut take_first).unwrap();
+                assert_eq!(values, [b"small"]);
+            }
+            let read_count = tree.get_statistics().block_read_count - start_count;
+            assert!(start_count >= 900 && read_count < 10, "{start_count} and {read_count} reads, {direction:?}");
+        }
     }
 
     proptest! {

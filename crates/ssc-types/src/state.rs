@@ -30,6 +30,15 @@ pub enum Direction {
 /// Receives the key and value of each entry of a scan, until it breaks.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
+/// Receives each key of a scan before its value is read, and returns whether to visit that entry, or ends the scan. It may
+/// receive a key whose value has expired.
+pub type KeySelector<'a> = dyn FnMut(&[u8]) -> ControlFlow<(), bool> + 'a;
+
+/// The [`KeySelector`] that accepts every key.
+pub fn select_all(_: &[u8]) -> ControlFlow<(), bool> {
+    ControlFlow::Continue(true)
+}
+
 /// Reads the newest state, including the writes of uncertified blocks and of the current block.
 pub trait StateRead {
     /// Returns the value of `key`.
@@ -37,6 +46,20 @@ pub trait StateRead {
 
     /// Visits the entries with `start <= key < end`.
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError>;
+
+    /// Like [`Self::scan`], for the entries that `select` accepts. The state tree reads no other large value.
+    fn scan_selected(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        select: &mut KeySelector,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), StateError> {
+        self.scan(start, end, direction, &mut |key, value| {
+            if select(key)? { visit(key, value) } else { ControlFlow::Continue(()) }
+        })
+    }
 }
 
 /// Writes the state of the current block.

@@ -13,7 +13,7 @@ use std::ops::{ControlFlow, Range};
 use page::{Page, RowValue};
 pub use page::{RowHint, is_large_value};
 use ssc_runtime::StorageValue;
-use ssc_types::{Direction, ScanVisitor, StateError, StateRead, prefetch_value};
+use ssc_types::{Direction, KeySelector, ScanVisitor, StateError, StateRead, prefetch_value, select_all};
 
 use crate::keys::{Key, build_storage_end, build_storage_key, read_required};
 use crate::services::Service;
@@ -49,12 +49,16 @@ impl<State: StateRead> KeySpace<'_, State> {
         build_storage_key(self.service_id, key)
     }
 
-    fn scan_tree(&self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
+    fn scan_tree(&self, range: KeyRange, select: &mut KeySelector, visit: &mut ScanVisitor) -> Result<(), StateError> {
         let end = range.end.map_or_else(|| build_storage_end(self.service_id), |end| self.build_key(end));
         let prefix_length = self.get_prefix_length();
-        self.state.scan(&self.build_key(range.start), &end, range.direction, &mut |key, value| {
-            visit(&key[prefix_length..], value)
-        })
+        self.state.scan_selected(
+            &self.build_key(range.start),
+            &end,
+            range.direction,
+            &mut |key| select(&key[prefix_length..]),
+            &mut |key, value| visit(&key[prefix_length..], value),
+        )
     }
 }
 
@@ -314,8 +318,13 @@ impl<'a, State: StateRead> RowReader<'a, State> {
         })
     }
 
-    /// Visits the entries of `range` until `visit` breaks. From the first uncached key on, it scans the state tree.
-    pub fn scan_values(&mut self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
+    /// Visits the entries of `range` that `select` accepts. From the first uncached key on, it scans the state tree.
+    pub fn scan_values(
+        &mut self,
+        range: KeyRange,
+        select: &mut KeySelector,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), StateError> {
         let mut position: Option<Key> = None;
         loop {
             let remainder = match (&position, range.direction) {
@@ -327,9 +336,9 @@ impl<'a, State: StateRead> RowReader<'a, State> {
                 return Ok(());
             }
             let Some(page) = self.cache.find_or_load_page(self.budget, &self.space, remainder)? else {
-                return self.space.scan_tree(remainder, visit);
+                return self.space.scan_tree(remainder, select, visit);
             };
-            match scan_page(&self.space, page, remainder, visit)? {
+            match scan_page(&self.space, page, remainder, select, visit)? {
                 Some(bound) => position = Some(Key::from_slice(bound)),
                 None => return Ok(()),
             }
@@ -341,7 +350,7 @@ impl<'a, State: StateRead> RowReader<'a, State> {
 fn read_page(space: &KeySpace<impl StateRead>, range: KeyRange) -> Result<(Page, usize), StateError> {
     let expected_bytes = space.storage_bytes.min(PAGE_BYTES as u64 * 9 / 8) as usize;
     let (mut page, mut read_bytes) = (Page::new(range.start, range.end, expected_bytes), 0);
-    space.scan_tree(range, &mut |key, value| {
+    space.scan_tree(range, &mut select_all, &mut |key, value| {
         read_bytes += key.len() + value.len();
         page.push_row(key, value);
         if page.get_row_count() < PAGE_ROW_COUNT && read_bytes < PAGE_BYTES {
@@ -362,6 +371,7 @@ fn scan_page<'a>(
     space: &KeySpace<impl StateRead>,
     page: &'a Page,
     range: KeyRange,
+    select: &mut KeySelector,
     visit: &mut ScanVisitor,
 ) -> Result<Option<&'a [u8]>, StateError> {
     let is_forward = range.direction == Direction::Forward;
@@ -378,8 +388,9 @@ fn scan_page<'a>(
         prefetch_next();
         let (key, value) = page.get_row(index);
         let is_outside = if is_forward { range.end.is_some_and(|end| end <= key) } else { key < range.start };
+        let selection = if is_outside { ControlFlow::Break(()) } else { select(key) };
         let flow = match value {
-            _ if is_outside => ControlFlow::Break(()),
+            _ if selection != ControlFlow::Continue(true) => selection.map_continue(drop),
             RowValue::Inline(value) => visit(key, value),
             RowValue::Large => visit(key, &read_required(space.state, &space.build_key(key))?),
         };
@@ -447,8 +458,13 @@ mod tests {
                         let range = KeyRange { start: &key, end: end.as_deref(), direction };
                         let max_count = random.random_range(1..40);
                         assert_eq!(
-                            collect_entries(max_count, |visit| reader.scan_values(range, visit).unwrap()),
-                            collect_entries(max_count, |visit| reader.space.scan_tree(range, visit).unwrap()),
+                            collect_entries(max_count, |visit| reader
+                                .scan_values(range, &mut select_all, visit)
+                                .unwrap()),
+                            collect_entries(max_count, |visit| reader
+                                .space
+                                .scan_tree(range, &mut select_all, visit)
+                                .unwrap()),
                             "seed {seed}"
                         );
                     }

@@ -8,7 +8,7 @@ use ssc_types::Direction;
 use super::block::Block;
 use super::index::TableIndex;
 use super::reader::OpenTable;
-use super::{BlockLocation, Entry, Table, TableReader, compare_keys};
+use super::{BlockLocation, Entry, MAX_SHARED_BLOCK_BYTES, Table, TableReader, compare_keys};
 use crate::StoreError;
 
 /// A block, and the index of the current entry in it.
@@ -87,6 +87,15 @@ impl<'a> BlockPosition<'a> {
         }
     }
 
+    /// If the block is too long to have several entries, returns the key of its entry without reading it.
+    #[inline]
+    pub fn find_large_entry_key(&self) -> Option<Vec<u8>> {
+        (u64::from(self.get_location().length) > MAX_SHARED_BLOCK_BYTES).then(|| match self {
+            Self::Pinned { index, block_index } => index.build_last_key(*block_index),
+            Self::Stored(positions) => positions[1].block.build_key(positions[1].index),
+        })
+    }
+
     fn is_first(&self) -> bool {
         match self {
             Self::Pinned { block_index, .. } => *block_index == 0,
@@ -115,7 +124,7 @@ impl<'a> BlockPosition<'a> {
     }
 }
 
-/// A position at an entry of a run.
+/// A position at an entry of a run. It reads a large value only on demand, so stepping over one takes constant time.
 pub(crate) struct RunCursor<'a> {
     reader: &'a TableReader,
     direction: Direction,
@@ -123,7 +132,8 @@ pub(crate) struct RunCursor<'a> {
     table_index: usize,
     table: OpenTable<'a>,
     block_position: BlockPosition<'a>,
-    data: Position,
+    /// `None` at a large entry, until [`Self::read_entry`].
+    data: Option<Position>,
     key: SmallVec<[u8; 64]>,
 }
 
@@ -143,13 +153,12 @@ impl<'a> RunCursor<'a> {
         };
         let Some(table) = run.get(table_index).map(|table| reader.open_table(table)) else { return Ok(None) };
         let block_position = BlockPosition::at_key(table, key)?;
-        let data = Position::at_key(table.read_block(block_position.get_location())?, key);
         let mut cursor =
-            Self { reader, direction, run, table_index, table, block_position, data, key: SmallVec::new() };
+            Self { reader, direction, run, table_index, table, block_position, data: None, key: SmallVec::new() };
+        cursor.enter_data_block(|block| Position::at_key(block, key))?;
         if direction == Direction::Reverse && compare_keys(key, &run[table_index].last_key).is_le() {
             return Ok(cursor.advance()?.then_some(cursor));
         }
-        cursor.load_key();
         Ok(Some(cursor))
     }
 
@@ -157,21 +166,32 @@ impl<'a> RunCursor<'a> {
         &self.key
     }
 
-    pub fn get_entry(&self) -> Entry<'_> {
-        self.data.block.get_entry(self.data.index)
+    /// Returns the current entry, unless it is large and has not been read.
+    pub fn get_entry(&self) -> Option<Entry<'_>> {
+        self.data.as_ref().map(|data| data.block.get_entry(data.index))
+    }
+
+    /// Makes [`Self::get_entry`] return the current entry.
+    pub fn read_entry(&mut self) -> Result<(), StoreError> {
+        if self.data.is_none() {
+            self.data = Some(Position { block: self.table.read_block(self.block_position.get_location())?, index: 0 });
+        }
+        Ok(())
     }
 
     /// Returns the current table, if the cursor is at its first entry.
     pub fn get_starting_table(&self) -> Option<&'a Arc<Table>> {
-        (self.data.index == 0 && self.block_position.is_first()).then(|| &self.run[self.table_index])
+        (self.data.as_ref().is_none_or(|data| data.index == 0) && self.block_position.is_first())
+            .then(|| &self.run[self.table_index])
     }
 
     /// Moves to the next entry. Returns false at the end of the run, after which the cursor must not be used.
     pub fn advance(&mut self) -> Result<bool, StoreError> {
-        if self.data.advance(self.direction) {
+        let direction = self.direction;
+        if self.data.as_mut().is_some_and(|data| data.advance(direction)) {
             self.load_key();
         } else if self.block_position.advance(self.table, self.direction)? {
-            self.enter_data_block()?;
+            self.enter_data_block(|block| Position::at_start(block, direction))?;
         } else {
             return self.skip_table();
         }
@@ -184,18 +204,23 @@ impl<'a> RunCursor<'a> {
         let Some(table) = self.run.get(self.table_index) else { return Ok(false) };
         self.table = self.reader.open_table(table);
         self.block_position = BlockPosition::at_start(self.table, self.direction)?;
-        self.enter_data_block().map(|()| true)
+        let direction = self.direction;
+        self.enter_data_block(|block| Position::at_start(block, direction)).map(|()| true)
     }
 
-    fn enter_data_block(&mut self) -> Result<(), StoreError> {
-        self.data = Position::at_start(self.table.read_block(self.block_position.get_location())?, self.direction);
+    fn enter_data_block(&mut self, find_position: impl FnOnce(Block) -> Position) -> Result<(), StoreError> {
+        match self.block_position.find_large_entry_key() {
+            Some(key) => (self.key, self.data) = (key.into(), None),
+            None => self.data = Some(find_position(self.table.read_block(self.block_position.get_location())?)),
+        }
         self.load_key();
         Ok(())
     }
 
     fn load_key(&mut self) {
+        let Some(data) = &self.data else { return };
         self.key.clear();
-        self.key.extend_from_slice(self.data.block.get_prefix());
-        self.key.extend_from_slice(self.data.block.get_suffix(self.data.index));
+        self.key.extend_from_slice(data.block.get_prefix());
+        self.key.extend_from_slice(data.block.get_suffix(data.index));
     }
 }

@@ -84,6 +84,18 @@ impl TableIndex {
         BlockLocation { offset: offset.into(), length }
     }
 
+    /// Returns the last key of a data block.
+    pub fn build_last_key(&self, block_index: usize) -> Vec<u8> {
+        let mut key = self.prefix.to_vec();
+        key.extend(self.leaves[block_index].window.iter_bytes());
+        key.extend_from_slice(self.get_tail(block_index));
+        key
+    }
+
+    fn get_tail(&self, block_index: usize) -> &[u8] {
+        &self.tails[self.tail_offsets[block_index] as usize..self.tail_offsets[block_index + 1] as usize]
+    }
+
     /// Returns the index of the first data block whose last key is at least `key`, or else of the last one.
     pub fn find_block(&self, key: &[u8]) -> usize {
         let last_index = self.leaves.len() - 1;
@@ -105,9 +117,7 @@ impl TableIndex {
             let mut high = last_index;
             while low < high {
                 let middle = (low + high) / 2;
-                let other_tail =
-                    &self.tails[self.tail_offsets[middle] as usize..self.tail_offsets[middle + 1] as usize];
-                if self.leaves[middle].window == window && compare_keys(other_tail, tail).is_lt() {
+                if self.leaves[middle].window == window && compare_keys(self.get_tail(middle), tail).is_lt() {
                     low = middle + 1;
                 } else {
                     high = middle;
@@ -140,6 +150,7 @@ mod tests {
             for key in (0..2000).map(|_| draw_key()).chain(keys) {
                 let expected = blocks.partition_point(|(last_key, _)| *last_key < key).min(blocks.len() - 1);
                 assert_eq!(index.find_block(&key), expected, "{key:?}");
+                assert_eq!(index.build_last_key(expected), blocks[expected].0);
             }
         }
     }

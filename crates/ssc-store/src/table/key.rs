@@ -43,6 +43,12 @@ impl KeyWindow {
         window[WINDOW_BYTES] = length as u8;
         Self(u128::from_be_bytes(window))
     }
+
+    /// Iterates over the bytes of the key.
+    pub fn iter_bytes(self) -> impl Iterator<Item = u8> {
+        let window = { self.0 }.to_be_bytes();
+        window.into_iter().take(window[WINDOW_BYTES].into())
+    }
 }
 
 /// A key that needs no allocation up to 48 bytes.

@@ -28,6 +28,10 @@ use ssc_types::{Digest, Limits, Timestamp};
 pub(crate) use writer::TableWriter;
 
 const MIN_TABLE_BYTES: u64 = 1 << 10;
+const MAX_BLOCK_BYTES: u64 = 4 << 10;
+/// A longer data block has one entry. An entry adds at most 10 bytes to what it counts against [`Geometry::block_bytes`], and
+/// all but 257 entries of a block count at least 3 bytes.
+const MAX_SHARED_BLOCK_BYTES: u64 = 5 * MAX_BLOCK_BYTES;
 
 /// The expiry of entries that do not expire.
 pub(crate) const NO_EXPIRY: Timestamp = Timestamp(u64::MAX);
@@ -109,7 +113,7 @@ pub(crate) struct Geometry {
 impl Geometry {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            block_bytes: (limits.flush_bytes / 32).clamp(128, 4 << 10) as usize,
+            block_bytes: (limits.flush_bytes / 32).clamp(128, MAX_BLOCK_BYTES) as usize,
             chunk_bytes: (limits.flush_bytes / 8).clamp(1 << 10, 256 << 10) as usize,
             table_bytes: limits.flush_bytes.clamp(MIN_TABLE_BYTES, 256 << 20),
         }

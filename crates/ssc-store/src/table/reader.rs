@@ -303,7 +303,11 @@ impl OpenTable<'_> {
     /// Returns the value of `key` at block time `time`, or `None` if the table has no entry for it.
     /// `key` must lie in the range of the table.
     fn find_value(self, key: &[u8], time: Timestamp) -> Result<Option<Option<Bytes>>, StoreError> {
-        Ok(self.read_block(BlockPosition::at_key(self, key)?.get_location())?.find_value(key, time))
+        let position = BlockPosition::at_key(self, key)?;
+        if position.find_large_entry_key().is_some_and(|other| other != key) {
+            return Ok(None);
+        }
+        Ok(self.read_block(position.get_location())?.find_value(key, time))
     }
 
     /// Returns the key of the entry at `offset` of the file, and its expiry unless it is a tombstone. The filter counts

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use parking_lot::{RwLock, RwLockReadGuard};
-use ssc_types::{Direction, ScanVisitor, StateError, StateRead, StateWrite, Timestamp};
+use ssc_types::{Direction, KeySelector, ScanVisitor, StateError, StateRead, StateWrite, Timestamp, select_all};
 
 use super::StateTree;
 use super::empty_ranges::{EmptyRange, EmptyRanges, compute_successor};
@@ -15,17 +15,21 @@ use super::record_arena::{Write, WrittenValue};
 use super::write_buffer::{WriteBuffer, borrow_applied_buffer};
 use super::write_set::WRITE_SET_KIND;
 use crate::StoreError;
-use crate::table::{NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
+use crate::table::{Entry, NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
 
 /// A scan consults the cache of empty ranges once per this many consecutive entries without a value.
 const GAP_LOOKUP_INTERVAL: u64 = 16;
 /// Stepping over fewer entries is about as fast as a seek.
 const MIN_CACHED_GAP_ENTRY_COUNT: u64 = 64;
+/// In a gap, this many bytes of the entries that were read count as one more entry.
+const GAP_BYTES_PER_ENTRY: usize = 256;
 
 /// The entries without a value that a scan has passed since the last one with a value.
 #[derive(Default)]
 struct Gap {
     entry_count: u64,
+    /// The entry count at the last lookup, or 0 before the first.
+    lookup_entry_count: u64,
     /// The key of the entry at the first lookup.
     first_key: Bytes,
     has_skipped_range: bool,
@@ -35,13 +39,18 @@ impl Gap {
     /// Adds the entry of `key`, and returns a range to skip.
     fn add_entry(&mut self, ranges: &RwLock<EmptyRanges>, key: &[u8]) -> Option<EmptyRange> {
         self.entry_count += 1;
-        if !self.entry_count.is_multiple_of(GAP_LOOKUP_INTERVAL) {
+        if self.entry_count < self.lookup_entry_count + GAP_LOOKUP_INTERVAL {
             return None;
         }
-        if self.entry_count == GAP_LOOKUP_INTERVAL {
+        if std::mem::replace(&mut self.lookup_entry_count, self.entry_count) == 0 {
             self.first_key = Bytes::copy_from_slice(key);
         }
         ranges.read().find_range(key).cloned().inspect(|_| self.has_skipped_range = true)
+    }
+
+    /// Adds the size of the last entry and of the older ones that it shadows.
+    fn add_bytes(&mut self, size_bytes: usize) {
+        self.entry_count += (size_bytes / GAP_BYTES_PER_ENTRY) as u64;
     }
 
     /// Resets the gap, and caches it if it is long. `compute_bound` returns its end, or in reverse its start.
@@ -53,7 +62,8 @@ impl Gap {
         compute_bound: impl FnOnce() -> Bytes,
     ) {
         let entry_count = std::mem::take(&mut self.entry_count);
-        if std::mem::take(&mut self.has_skipped_range) || entry_count >= MIN_CACHED_GAP_ENTRY_COUNT {
+        let is_long = std::mem::take(&mut self.has_skipped_range) || entry_count >= MIN_CACHED_GAP_ENTRY_COUNT;
+        if std::mem::take(&mut self.lookup_entry_count) > 0 && is_long {
             let (start, end) = match direction {
                 Direction::Forward => (self.first_key.clone(), compute_bound()),
                 Direction::Reverse => (compute_bound(), compute_successor(&self.first_key)),
@@ -116,7 +126,18 @@ impl StateTree {
         Ok(self.reader.find_value(tables, key, self.chain.time)?.flatten())
     }
 
+    /// Returns an eager cursor.
     pub(super) fn seek_range<'a>(
+        &'a self,
+        memtable: &'a Memtable,
+        start: &'a [u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> Result<MergingCursor<'a>, StoreError> {
+        self.seek_keys(memtable, start, end, direction)?.into_eager()
+    }
+
+    fn seek_keys<'a>(
         &'a self,
         memtable: &'a Memtable,
         start: &'a [u8],
@@ -164,6 +185,7 @@ impl StateTree {
         end: &[u8],
         direction: Direction,
         mut gap: Gap,
+        select: &mut KeySelector,
         visit: &mut ScanVisitor,
     ) -> Result<ControlFlow<()>, StoreError> {
         let WriteBuffer { memtable, empty_ranges, .. } = &*self.borrow_buffer(start);
@@ -181,21 +203,31 @@ impl StateTree {
                 None => (start, end),
             };
             if start < end {
-                let mut cursor = self.seek_range(memtable, start, end, direction)?;
-                while let Some((key, entry)) = cursor.get_current().filter(|(key, _)| !is_forward || *key < end) {
-                    if let Some(value) = entry.get_live_value(self.chain.time) {
-                        gap.cache_range(empty_ranges, direction, || {
-                            if is_forward { Bytes::copy_from_slice(key) } else { compute_successor(key) }
-                        });
-                        if visit(key, value).is_break() {
-                            return Ok(ControlFlow::Break(()));
-                        }
-                    } else {
+                let mut cursor = self.seek_keys(memtable, start, end, direction)?;
+                let is_absent = |entry: Entry| entry.get_live_value(self.chain.time).is_none();
+                while let Some((key, entry)) = cursor.peek_current().filter(|(key, _)| !is_forward || *key < end) {
+                    let selection = (!entry.is_some_and(is_absent)).then(|| select(key));
+                    let is_selected = selection == Some(ControlFlow::Continue(true));
+                    let (key, entry) =
+                        if is_selected && entry.is_none() { cursor.read_current()? } else { (key, entry) };
+                    if let Some(entry) = entry.filter(|entry| is_absent(*entry)) {
                         self.skipped_entry_count.fetch_add(1, Ordering::Relaxed);
                         if let Some(range) = gap.add_entry(empty_ranges, key) {
                             skipped_bound = Some(if is_forward { range.end } else { range.start });
                             continue 'seek;
                         }
+                        let entry_bytes = key.len() + entry.value.map_or(0, <[u8]>::len);
+                        gap.add_bytes(entry_bytes + cursor.advance()?);
+                        continue;
+                    }
+                    gap.cache_range(empty_ranges, direction, || {
+                        if is_forward { Bytes::copy_from_slice(key) } else { compute_successor(key) }
+                    });
+                    let value = entry.and_then(|entry| entry.value).filter(|_| is_selected);
+                    if selection == Some(ControlFlow::Break(()))
+                        || value.is_some_and(|value| visit(key, value).is_break())
+                    {
+                        return Ok(ControlFlow::Break(()));
                     }
                     cursor.advance()?;
                 }
@@ -224,9 +256,20 @@ impl StateRead for StateTree {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], direction: Direction, visit: &mut ScanVisitor) -> Result<(), StateError> {
+        self.scan_selected(start, end, direction, &mut select_all, visit)
+    }
+
+    fn scan_selected(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        select: &mut KeySelector,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), StateError> {
         let (mut parts, mut gap) = (split_range(start, end), Gap::default());
         while let Some((start, end)) = take_next(&mut parts, direction)
-            && self.scan_part(start, end, direction, gap, visit)?.is_continue()
+            && self.scan_part(start, end, direction, gap, select, visit)?.is_continue()
         {
             // A gap may continue in the next part, so its first entry is looked up.
             gap = Gap { entry_count: GAP_LOOKUP_INTERVAL - 1, ..Gap::default() };

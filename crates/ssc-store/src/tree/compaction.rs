@@ -145,7 +145,7 @@ pub(crate) fn run_merge_step(
         let cursor = RunCursor::seek(&reader, run, lower_bound, Direction::Forward)?;
         sources.extend(cursor.map(|cursor| Source::Run { cursor, lower_bound }));
     }
-    let mut cursor = MergingCursor::new(sources, Direction::Forward);
+    let mut cursor = MergingCursor::new(sources, Direction::Forward).into_eager()?;
     let (time, older_levels) = (manifest.chain.time, &manifest.levels[level_index + 1..]);
     let mut writer = RunWriter::new(directory, geometry, format!("merge-{level_index}"), time, older_levels);
     let min_table_bytes = writer.get_min_table_bytes();

@@ -1,12 +1,17 @@
 //! Scans over long runs of tombstones and expired entries.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{BlockInfo, MemoryFileSystem};
-use ssc_types::{Direction, Limits, MemoryState, StateWrite, Timestamp};
+use ssc_store::{BlockInfo, MemoryFileSystem, StateTree, TreeSettings};
+use ssc_types::{Direction, Limits, MemoryState, StateRead, StateWrite, Timestamp};
 
-use crate::harness::{Block, MAX_KEY, Operation, Replica, scan_entries};
+use crate::harness::{
+    Block, MAX_KEY, Operation, Replica, apply_write, compare_reads, generate_key, generate_value, scan_all,
+    scan_entries,
+};
 
 const VALUE: Bytes = Bytes::from_static(b"value");
 
@@ -78,5 +83,79 @@ fn scans_across_deleted_ranges_match_the_oracle_after_writes_and_rollbacks() {
                 committed_state = state;
             }
         }
+    }
+}
+
+#[test]
+fn block_reads_are_bounded_by_the_returned_entries_whatever_those_shadow() {
+    const KEY_COUNT: u16 = 60;
+    let limits = Limits { flush_bytes: 256 << 10, ..Limits::default() };
+    for seed in 0..40 {
+        let (mut random, file_system) = (ChaCha8Rng::seed_from_u64(seed), MemoryFileSystem::new());
+        let settings = TreeSettings { cache_bytes: 0, ..TreeSettings::default() };
+        let tree = StateTree::open(Arc::new(file_system.clone()), settings, &limits).unwrap();
+        let mut replica =
+            Replica { file_system, tree, limits: limits.clone(), random: random.clone(), jobs: Vec::new() };
+        let value_bytes = [4_000, 16_000, 21_000, 100_000][seed as usize % 4];
+        let value = generate_value(&mut random, value_bytes);
+        // The blocks after the first move its values into tables.
+        for height in 1..=4 {
+            let keys = (0..KEY_COUNT).map(|index| 1000 * (height - 1) + index);
+            replica.apply_block(&build_block(height.into(), keys, Operation::Put(value.clone()))).unwrap();
+        }
+        let count_reads = |tree: &StateTree, read: &mut dyn FnMut()| {
+            let start_count = tree.get_statistics().block_read_count;
+            read();
+            tree.get_statistics().block_read_count - start_count
+        };
+        assert!(count_reads(&replica.tree, &mut || _ = replica.tree.get(&[0, 0])) > 0);
+        let is_overwritten = value_bytes > 20_480 && random.random();
+        if is_overwritten {
+            // The filters admit some of these absent keys.
+            let tree = &replica.tree;
+            let mut keys = (0..KEY_COUNT as u8).flat_map(|index| (0..=255).map(move |suffix| [0, index, suffix]));
+            assert_eq!(count_reads(tree, &mut || assert!(keys.all(|key| tree.get(&key) == Ok(None)))), 0);
+        }
+        let operation = if is_overwritten { Operation::Put(VALUE) } else { Operation::Delete };
+        replica.apply_block(&build_block(5, 0..KEY_COUNT, operation)).unwrap();
+        let read_count = count_reads(&replica.tree, &mut || {
+            for _ in 0..100 {
+                let [start, end] = [0..10, 50..KEY_COUNT].map(|range| random.random_range(range));
+                let direction = if random.random() { Direction::Forward } else { Direction::Reverse };
+                let entries = scan_entries(&replica.tree, &start.to_be_bytes(), &end.to_be_bytes(), direction, 100);
+                let values = Vec::from_iter(entries.unwrap().into_iter().map(|(_, value)| value));
+                assert_eq!(values, vec![VALUE; if is_overwritten { usize::from(end - start) } else { 0 }]);
+            }
+        });
+        let max_count = if value_bytes > 20_480 { 0 } else { 500 };
+        assert!(read_count <= max_count, "seed {seed}: 100 scans read {read_count} blocks of {value_bytes} bytes");
+    }
+}
+
+#[test]
+fn reads_of_large_and_tiny_entries_match_the_oracle() {
+    let limits = Limits { flush_bytes: 256 << 10, ..Limits::default() };
+    for seed in 0..10 {
+        let (mut random, mut state) = (ChaCha8Rng::seed_from_u64(seed), MemoryState::default());
+        let mut replica = Replica::open(&MemoryFileSystem::new(), &limits, seed).unwrap();
+        for height in 1..100 {
+            // These entries fill the longest blocks that have several.
+            let tiny_keys = if height % 50 == 1 { 0x8000..0x9000 } else { 0..0 };
+            let mut block = build_block(height, tiny_keys, Operation::Put(Bytes::new()));
+            block.writes.extend((0..8).map(|_| {
+                let length = [10, 20_450, 20_470, 50_000][random.random_range(0..4)];
+                let (key, value) = (generate_key(&mut random, height), generate_value(&mut random, length));
+                match random.random_range(0..4) {
+                    0 => (key, Operation::Delete),
+                    1 => (key, Operation::PutExpiring(value, Timestamp(height + random.random_range(0..20)))),
+                    _ => (key, Operation::Put(value)),
+                }
+            }));
+            state.set_time(block.info.time);
+            block.writes.iter().for_each(|(key, operation)| apply_write(&mut state, key, operation));
+            replica.apply_block(&block).unwrap();
+            compare_reads(&replica.tree, &state, &mut random);
+        }
+        assert!(scan_all(&replica.tree) == scan_all(&state), "seed {seed}");
     }
 }
