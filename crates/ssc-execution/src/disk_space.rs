@@ -1,25 +1,37 @@
-//! What a group refuses as its state approaches the capacity of its disks. `journal/full-disks.md` has the reasons.
+//! What a group refuses or defers as its state approaches the capacity of its disks. `journal/full-disks.md` has the reasons.
 //!
-//! | Refused from the first to the last | While the disks lack room for |
-//! |---|---|
-//! | Growth by a new invocation, and calls from other groups to a paused service | The state with the garbage of sustained overwrites |
-//! | Its large overwrites, large reply, calls, suspension and idempotency key | The files and a reserve |
-//! | Large writes of a started invocation or a timer | The files |
-//! | Further growth of the storage, of the outcomes, or of calls and suspensions | An allowance beyond the reserve |
+//! **Invariant:** accepted work reserves only a small fixed outcome. Every other byte is compared with a [`DiskLevel`] before it
+//! is written, together with the earlier writes of the open block. Small overwrites and deletions are never refused.
 //!
-//! Each size includes the log and the space that merges need. Small overwrites and deletions are never refused.
+//! | Bytes | Level | If they do not fit |
+//! |---|---|---|
+//! | Growth by a new invocation | `Growth` | It fails |
+//! | Calls from other groups | `Growth` | They stay in the stream of their source: see [`calls`] |
+//! | Preimages; the pages of a move | `Growth` | The snapshot is dropped; the move fails |
+//! | Large overwrites, calls, suspension and idempotency key of a new invocation | `Reserve` | It fails |
+//! | A large reply to a client | `Reserve` | The update fails; after an await, only its reply does |
+//! | Unacknowledged messages to one group | A share of `Reserve` | Its invocations wait: see [`responses`]. Moves to it fail |
+//! | Large writes of a started invocation or a timer | `Files` | It fails |
+//! | A large response | `Files` | It is replaced by a failure |
+//! | A handoff | `Files` | The source fails the move; the destination defers the message |
+//!
+//! Another program can take any amount of space at once, so accepted work also has an *allowance* beyond these levels.
+
+mod calls;
+mod responses;
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use ssc_store::{SizeScale, StateTree, estimate_headroom_bytes};
-use ssc_types::{CallOutcome, FailureReason, Limits, ServiceName, StateError, StateWrite, codec};
+use ssc_types::{GroupId, Limits, StateError, StateWrite, codec};
 
+use self::calls::CallAdmission;
 use crate::Payload;
 use crate::context::BlockContext;
 use crate::disk_report::{MemberCapacities, UNLIMITED_CAPACITY_BYTES};
 use crate::group_state::GroupState;
 use crate::keys::{Table, read_record};
-use crate::task::compute_task_bytes;
-use crate::transaction::build_failure;
 
 /// The size of the log, in units of the scaled `flush_log_bytes`. Its unused segments take an unscaled one.
 const LOG_FLUSH_COUNT: u64 = 3;
@@ -28,9 +40,32 @@ const MAX_SPACE_FACTOR: u64 = 5;
 /// An overwrite of this size adds little more than the record of its request.
 const SMALL_OVERWRITE_BYTES: u64 = 4 << 10;
 /// A transaction of a started invocation with at most this size may use the allowance of an [`Exhaustion`].
-const SMALL_STEP_BYTES: u64 = 64 << 10;
+pub const SMALL_STEP_BYTES: u64 = 64 << 10;
 /// That allowance, as a fraction of the capacity.
 const ALLOWANCE_DIVISOR: u64 = 64;
+/// The stream to one group leaves this multiple of its size free, so that an outage of that group does not stop growth.
+const STREAM_SHARE_FACTOR: u64 = 3;
+
+/// How much space must remain after a write. Work at a later level continues when that at an earlier one is refused.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskLevel {
+    /// An eighth of the files, for the garbage of overwrites.
+    Growth,
+    /// 1/32 of the files, for started work.
+    Reserve,
+    /// Only the space for the log and the merges.
+    Files,
+}
+
+impl DiskLevel {
+    fn add_margin(self, file_bytes: u64, added_bytes: u64) -> u64 {
+        match self {
+            Self::Growth => (file_bytes + added_bytes) * 9 / 8,
+            Self::Reserve => file_bytes * 33 / 32 + added_bytes,
+            Self::Files => file_bytes + added_bytes,
+        }
+    }
+}
 
 /// What a transaction adds to the disks if it commits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,9 +78,15 @@ pub struct DiskDemand {
     pub retained_bytes: u64,
 }
 
-/// The sizes at the time when the reserve ran out. Each may grow by an allowance, because another program can take any
+impl DiskDemand {
+    fn compute_added_bytes(self) -> u64 {
+        self.written_bytes.max(self.growth_bytes.max(0) as u64) + self.retained_bytes
+    }
+}
+
+/// The lowest sizes since the reserve ran out. Each may grow by an allowance, because another program can take any
 /// amount of space at once, and refunds and deletions must still finish.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Exhaustion {
     storage_bytes: u64,
     outcome_bytes: u64,
@@ -62,15 +103,56 @@ pub struct DiskState {
     capacity_bytes: u64,
     #[serde(skip)]
     size_scale: SizeScale,
-    /// Whether calls and suspensions had used their allowance at the start of the open block.
+    /// The size of the files, plus what the open block has added so far.
     #[serde(skip)]
-    is_pending_allowance_used: bool,
+    file_bytes: u64,
+    /// The storage with its allowance.
+    #[serde(skip)]
+    max_storage_bytes: u64,
+    /// The unused allowance of calls, responses and suspensions.
+    #[serde(skip)]
+    pending_allowance_bytes: u64,
+    /// The unused part of the allowance of the outcomes that large replies may take.
+    #[serde(skip)]
+    reply_allowance_bytes: u64,
+    #[serde(skip)]
+    call_admission: CallAdmission,
+    /// The groups with an entry in [`Table::DeferredResume`].
+    #[serde(skip)]
+    deferred_groups: BTreeSet<GroupId>,
 }
 
 impl DiskState {
     pub fn load(tree: &StateTree) -> Result<Self, StateError> {
         let state: Self = read_record(tree, &Table::Disk.build_key(&[]))?.unwrap_or_default();
-        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, ..state })
+        let deferred_groups = responses::list_deferred_groups(tree)?;
+        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, deferred_groups, ..state })
+    }
+
+    /// Counts `bytes` that the open block writes.
+    pub fn add_written_bytes(&mut self, bytes: u64) {
+        self.file_bytes += bytes;
+    }
+
+    /// Returns whether the stream to one group may hold `stored_bytes` and `added_bytes` more.
+    pub fn has_stream_space(&self, limits: &Limits, stored_bytes: u64, added_bytes: u64) -> bool {
+        self.has_space(limits, DiskLevel::Reserve, STREAM_SHARE_FACTOR * stored_bytes + added_bytes)
+    }
+
+    pub fn compute_allowance_bytes(&self) -> u64 {
+        (self.capacity_bytes / ALLOWANCE_DIVISOR).max(SMALL_STEP_BYTES)
+    }
+
+    fn use_pending_allowance(&mut self, bytes: u64) {
+        self.pending_allowance_bytes = self.pending_allowance_bytes.saturating_sub(bytes);
+    }
+
+    fn has_space(&self, limits: &Limits, level: DiskLevel, added_bytes: u64) -> bool {
+        self.compute_required_bytes(limits, level, added_bytes) <= self.capacity_bytes
+    }
+
+    fn compute_required_bytes(&self, limits: &Limits, level: DiskLevel, added_bytes: u64) -> u64 {
+        compute_peak_bytes(limits, self.size_scale, level.add_margin(self.file_bytes, added_bytes))
     }
 }
 
@@ -85,15 +167,21 @@ fn compute_peak_bytes(limits: &Limits, scale: SizeScale, file_bytes: u64) -> u64
 impl GroupState {
     /// Returns the capacity that the group needs to accept `growth_bytes` from a new invocation.
     pub fn compute_required_disk_bytes(&self, tree: &StateTree, scale: SizeScale, growth_bytes: u64) -> u64 {
-        let file_bytes = (tree.get_file_bytes() + growth_bytes) * 9 / 8;
+        self.compute_growth_peak_bytes(tree.get_file_bytes(), scale, growth_bytes)
+    }
+
+    fn compute_growth_peak_bytes(&self, file_bytes: u64, scale: SizeScale, growth_bytes: u64) -> u64 {
+        let file_bytes = DiskLevel::Growth.add_margin(file_bytes, growth_bytes);
         let overwritten_bytes = (self.counters.storage_bytes + growth_bytes) * 11 / 8 + self.requests.usage.get_bytes();
         compute_peak_bytes(&self.history.get_registry().limits, scale, file_bytes.max(overwritten_bytes))
     }
 
-    /// Returns the size of the queued calls, the open calls and the suspended invocations.
+    /// Returns the size of the open calls, the unacknowledged responses and the suspended invocations. The calls from other
+    /// groups have their own allowance.
     fn measure_pending_bytes(&self) -> u64 {
-        self.scheduler.measure_calls().1
-            + self.credits.compute_open_bytes()
+        let groups = self.history.get_registry().iter_groups();
+        self.credits.compute_open_bytes()
+            + groups.map(|(group, _)| self.streams.get_unacknowledged_response_bytes(group)).sum::<u64>()
             + self.invocations.get_total_suspended_bytes()
     }
 }
@@ -108,72 +196,107 @@ impl BlockContext<'_> {
         }
         disk.capacity_bytes = disk.capacities.compute_group_bytes(group);
         disk.size_scale = self.tree.adapt_checkpoints(self.group, disk.capacity_bytes);
-        let is_exhausted = self.check_reserve(0).is_err();
-        let pending_bytes = if is_exhausted { self.state.measure_pending_bytes() } else { 0 };
-        let max_pending_bytes = self
-            .state
-            .disk
-            .exhaustion
-            .map_or(u64::MAX, |exhaustion| exhaustion.pending_bytes + self.compute_allowance_bytes());
-        self.state.disk.is_pending_allowance_used = pending_bytes > max_pending_bytes;
-        let GroupState { disk, counters, requests, .. } = &mut *self.state;
-        if is_exhausted != disk.exhaustion.is_some() {
-            let exhaustion = Exhaustion {
-                pending_bytes,
-                storage_bytes: counters.storage_bytes,
-                outcome_bytes: requests.usage.get_bytes(),
+        (disk.file_bytes, disk.call_admission) = (self.tree.get_file_bytes(), CallAdmission::default());
+        if self.update_exhaustion() || has_changed {
+            self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
+        }
+    }
+
+    /// Computes the allowances of the open block, and returns whether the [`Exhaustion`] has changed.
+    fn update_exhaustion(&mut self) -> bool {
+        let allowance_bytes = self.state.disk.compute_allowance_bytes();
+        let (mut exhaustion, mut pending_growth_bytes, mut outcome_growth_bytes) = (None, 0, 0);
+        if !self.has_disk_space(DiskLevel::Reserve, 0) {
+            let current = Exhaustion {
+                storage_bytes: self.state.counters.storage_bytes,
+                outcome_bytes: self.state.requests.usage.get_bytes(),
+                pending_bytes: self.state.measure_pending_bytes(),
             };
-            (disk.exhaustion, has_changed) = (is_exhausted.then_some(exhaustion), true);
+            // What has been deleted takes space until its merge, so it does not enlarge an allowance.
+            let mut lowest = self.state.disk.exhaustion.unwrap_or(current);
+            lowest.storage_bytes = lowest.storage_bytes.min(current.storage_bytes);
+            lowest.outcome_bytes = lowest.outcome_bytes.min(current.outcome_bytes);
+            // Large responses can take the whole reserve, after which refunds still need their allowance.
+            if current.pending_bytes < lowest.pending_bytes || self.has_disk_space(DiskLevel::Files, 0) {
+                lowest.pending_bytes = current.pending_bytes;
+            }
+            pending_growth_bytes = current.pending_bytes - lowest.pending_bytes;
+            outcome_growth_bytes = current.outcome_bytes - lowest.outcome_bytes;
+            exhaustion = Some(lowest);
         }
-        if has_changed {
-            self.tree.put(&Table::Disk.build_key(&[]), codec::encode(disk));
-        }
+        let GroupState { disk, counters, .. } = &mut *self.state;
+        disk.max_storage_bytes =
+            exhaustion.map_or(counters.storage_bytes, |lowest| lowest.storage_bytes) + allowance_bytes;
+        disk.pending_allowance_bytes = allowance_bytes.saturating_sub(pending_growth_bytes);
+        disk.reply_allowance_bytes = (allowance_bytes / 2).saturating_sub(outcome_growth_bytes);
+        std::mem::replace(&mut disk.exhaustion, exhaustion) != exhaustion
     }
 
     /// Checks that the disks have room for `growth_bytes` of new work.
     pub fn check_disk_growth(&self, growth_bytes: i64) -> Result<(), String> {
         let Ok(growth_bytes @ 1..) = u64::try_from(growth_bytes) else { return Ok(()) };
+        let DiskState { file_bytes, size_scale, .. } = self.state.disk;
         self.check_required_bytes(
             growth_bytes,
-            self.state.compute_required_disk_bytes(self.tree, self.state.disk.size_scale, growth_bytes),
+            self.state.compute_growth_peak_bytes(file_bytes, size_scale, growth_bytes),
         )
     }
 
     /// Checks that the disks have room for `demand`. `is_started` marks work that the group has promised to run.
     pub fn check_disk_demand(&self, demand: DiskDemand, is_started: bool) -> Result<(), String> {
-        let DiskDemand { growth_bytes, written_bytes, retained_bytes } = demand;
-        let freed_bytes = growth_bytes.min(0).unsigned_abs();
-        let added_bytes = written_bytes.max(growth_bytes.max(0) as u64) + retained_bytes;
+        let DiskDemand { growth_bytes, retained_bytes, .. } = demand;
+        let (freed_bytes, added_bytes) = (growth_bytes.min(0).unsigned_abs(), demand.compute_added_bytes());
         if growth_bytes <= 0 && retained_bytes <= freed_bytes && added_bytes <= freed_bytes + SMALL_OVERWRITE_BYTES {
             return Ok(());
         }
         if !is_started {
-            return self.check_disk_growth(growth_bytes).and_then(|()| self.check_reserve(added_bytes));
+            self.check_disk_growth(growth_bytes)?;
+            return self.check_disk_space(DiskLevel::Reserve, added_bytes);
         }
         let storage_bytes = self.state.counters.storage_bytes.saturating_add_signed(growth_bytes);
-        let has_allowance = |exhaustion: Exhaustion| {
-            (growth_bytes <= 0 || storage_bytes <= exhaustion.storage_bytes + self.compute_allowance_bytes())
-                && (retained_bytes == 0 || !self.state.disk.is_pending_allowance_used)
-        };
-        if added_bytes <= SMALL_STEP_BYTES && self.state.disk.exhaustion.is_none_or(has_allowance) {
+        let has_storage_allowance = growth_bytes <= 0 || storage_bytes <= self.state.disk.max_storage_bytes;
+        if added_bytes <= SMALL_STEP_BYTES
+            && has_storage_allowance
+            && retained_bytes <= self.state.disk.pending_allowance_bytes
+        {
             return Ok(());
         }
-        let file_bytes = self.tree.get_file_bytes() + added_bytes;
-        self.check_required_bytes(added_bytes, compute_peak_bytes(self.limits, self.state.disk.size_scale, file_bytes))
+        self.check_disk_space(DiskLevel::Files, added_bytes)
     }
 
-    /// Checks that the disks have space to queue a call from another group. Otherwise, returns its outcome.
-    #[inline]
-    pub fn check_queued_call(&self, callee: &ServiceName, argument_bytes: usize) -> Result<(), CallOutcome> {
-        let bytes = compute_task_bytes(argument_bytes);
-        let result = if self.state.disk.is_pending_allowance_used {
-            self.check_reserve(bytes.into())
-        } else if self.state.scheduler.is_paused(callee) {
-            self.check_disk_growth(bytes.into())
-        } else {
-            return Ok(());
-        };
-        result.map_err(|message| build_failure(FailureReason::StorageFull, false, message))
+    /// Counts `demand`, which has passed [`Self::check_disk_demand`].
+    pub fn add_disk_demand(&mut self, demand: DiskDemand) {
+        self.state.disk.add_written_bytes(demand.compute_added_bytes());
+        if demand.retained_bytes > 0 && !self.has_disk_space(DiskLevel::Files, 0) {
+            self.state.disk.use_pending_allowance(demand.retained_bytes);
+        }
+    }
+
+    /// Counts a large outcome of a request that has committed, or returns why the disks have no space for its `bytes`.
+    pub fn reserve_outcome_space(&mut self, bytes: u64) -> Result<(), String> {
+        if let Err(message) = self.check_disk_space(DiskLevel::Reserve, bytes) {
+            let allowance_bytes = &mut self.state.disk.reply_allowance_bytes;
+            *allowance_bytes = allowance_bytes.checked_sub(bytes).ok_or(message)?;
+        }
+        self.state.disk.add_written_bytes(bytes);
+        Ok(())
+    }
+
+    /// Returns whether temporary records of `stored_bytes` may grow by `added_bytes`. They leave as much space for growth
+    /// as they take, unless they are within one allowance.
+    pub fn has_temporary_space(&self, stored_bytes: u64, added_bytes: u64) -> bool {
+        self.has_disk_space(DiskLevel::Growth, stored_bytes + 2 * added_bytes)
+            || stored_bytes < self.state.disk.compute_allowance_bytes()
+    }
+
+    /// Returns whether [`Self::check_disk_space`] passes.
+    pub fn has_disk_space(&self, level: DiskLevel, added_bytes: u64) -> bool {
+        self.state.disk.has_space(self.limits, level, added_bytes)
+    }
+
+    /// Checks that the files, the writes of the open block and `added_bytes` leave the space that `level` requires.
+    pub fn check_disk_space(&self, level: DiskLevel, added_bytes: u64) -> Result<(), String> {
+        self.check_required_bytes(added_bytes, self.state.disk.compute_required_bytes(self.limits, level, added_bytes))
     }
 
     pub fn get_disk_capacity_bytes(&self) -> u64 {
@@ -182,16 +305,7 @@ impl BlockContext<'_> {
 
     /// Returns the size of the retained outcomes for which the disks have room, if the reserve has run out.
     pub fn find_outcome_allowance_bytes(&self) -> Option<u64> {
-        Some(self.state.disk.exhaustion?.outcome_bytes + self.compute_allowance_bytes())
-    }
-
-    fn compute_allowance_bytes(&self) -> u64 {
-        (self.state.disk.capacity_bytes / ALLOWANCE_DIVISOR).max(SMALL_STEP_BYTES)
-    }
-
-    fn check_reserve(&self, added_bytes: u64) -> Result<(), String> {
-        let file_bytes = self.tree.get_file_bytes() * 33 / 32 + added_bytes;
-        self.check_required_bytes(added_bytes, compute_peak_bytes(self.limits, self.state.disk.size_scale, file_bytes))
+        Some(self.state.disk.exhaustion?.outcome_bytes + self.state.disk.compute_allowance_bytes())
     }
 
     fn check_required_bytes(&self, added_bytes: u64, required_bytes: u64) -> Result<(), String> {

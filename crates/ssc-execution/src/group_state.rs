@@ -15,6 +15,7 @@ use ssc_types::{
 pub use self::open_calls::OpenCalls;
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
+use crate::disk_space::DiskState;
 use crate::host::CallLedgers;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, decode_record};
@@ -22,6 +23,7 @@ use crate::modules::ResidentModules;
 use crate::scheduler::Scheduler;
 use crate::service_state::ServiceStates;
 use crate::services::ServiceTable;
+use crate::task::LaneId;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
 
@@ -80,7 +82,7 @@ pub struct GroupState {
     pub key_generations: crate::key_generation::KeyGenerations,
     pub counters: Counters,
     pub clock: GroupClock,
-    pub disk: crate::disk_space::DiskState,
+    pub disk: DiskState,
     pub requests: crate::requests::RequestLedger,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
@@ -117,7 +119,7 @@ impl GroupState {
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
             clock: GroupClock::load(tree, counters.block_time)?,
             counters,
-            disk: crate::disk_space::DiskState::load(tree)?,
+            disk: DiskState::load(tree)?,
             requests: crate::requests::RequestLedger::load(tree)?,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,
@@ -179,8 +181,11 @@ impl GroupState {
     /// Returns the timer time at which a block without batches has work.
     pub fn compute_next_work_time(&self, registry: &Registry, own_group: GroupId) -> Option<Timestamp> {
         let (counters, limits) = (&self.counters, &registry.limits);
-        let is_blocked = |group| is_group_blocked(&self.streams, limits, own_group, group);
-        if counters.deleted_service_count > 0 || self.scheduler.has_runnable_task(is_blocked) {
+        let is_blocked = |lane_id| is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id);
+        if counters.deleted_service_count > 0
+            || self.disk.has_runnable_resumption(&self.streams, limits)
+            || self.scheduler.has_runnable_task(is_blocked)
+        {
             return Some(counters.block_time);
         }
         // While an acknowledgement is outstanding, blocks must follow without a gap for its timeout to run.
@@ -201,9 +206,19 @@ impl GroupState {
     }
 }
 
-/// Returns whether so many responses to `group` are unacknowledged that none of its calls may start.
-pub fn is_group_blocked(streams: &Streams, limits: &Limits, own_group: GroupId, group: GroupId) -> bool {
-    group != own_group && streams.get_unacknowledged_response_bytes(group) >= limits.max_unacknowledged_response_bytes
+/// Returns whether so many responses to the source of the lane `id` are unacknowledged that none of its calls may start.
+#[inline]
+pub fn is_lane_blocked(streams: &Streams, disk: &DiskState, limits: &Limits, own_group: GroupId, id: LaneId) -> bool {
+    let (group, max_bytes) = match id {
+        LaneId::Calls(group) => (group, limits.max_unacknowledged_response_bytes),
+        // The calls from all groups wait behind a sealed lane, so only the disks stop it.
+        LaneId::SealedGroupCalls(_, group) => (group, u64::MAX),
+        _ => return false,
+    };
+    group != own_group
+        && (streams.get_unacknowledged_response_bytes(group) >= max_bytes
+            || !disk.has_response_space(streams, limits, group))
+        && !disk.is_deadlocked(group)
 }
 
 #[cfg(test)]

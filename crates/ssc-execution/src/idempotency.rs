@@ -233,7 +233,7 @@ pub fn run_keyed_update(
             KeyState::Completed { outcome, .. }
                 if context.state.requests.usage.has_retry_capacity(measure_outcome(&outcome)) =>
             {
-                outcome
+                return Ok(context.send_retry_outcome(origin, outcome)?);
             }
             KeyState::Completed { .. } => {
                 context.withdraw_request(&origin);
@@ -286,7 +286,7 @@ pub fn complete_idempotency_key(
             let is_withheld =
                 record.binding.device_use.is_read() && device.is_some() && device != record.binding.device;
             let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
-            context.send_outcome(Origin::Request(retry), outcome)?;
+            context.send_retry_outcome(retry, outcome)?;
         }
     }
     if is_refusal(outcome) {

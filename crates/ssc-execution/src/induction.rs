@@ -10,11 +10,10 @@ use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
-    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, is_handed_off_call, may_send_call, relay_response,
-    take_foreign_request,
+    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, may_send_call, relay_response, take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
-use crate::task::{CallOrigin, InvocationKey, Origin, Task};
+use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
 use crate::wire::{Incoming, MessageReader, iter_receivers};
 
 /// The invocations of more responses would not fit the CPU cache.
@@ -29,19 +28,24 @@ impl BlockContext<'_> {
         slices.iter().try_for_each(|slice| self.induct_slice(slice))
     }
 
-    /// Inducts the new messages of `slice`. A stale, forged or misaddressed slice changes nothing.
+    /// Inducts the new messages of `slice` for which the disks have space. A stale, forged or misaddressed slice changes nothing.
     fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
-        let messages = match self.state.streams.induct_slice(self.registry, slice, self.state.clock.timer_time) {
-            Ok(messages) => messages,
+        let induction = match self.state.streams.begin_induction(self.registry, slice) {
+            Ok(Some(induction)) => induction,
             Err(SliceError::Broken(_)) => {
                 self.state.counters.unavailable_groups.insert(source);
                 return Ok(());
             }
-            Err(_) => return Ok(()),
+            Ok(None) | Err(_) => return Ok(()),
         };
-        let mut verified_caller = None;
-        for message in messages {
+        let (mut verified_caller, mut message_count) = (None, 0);
+        for message in induction.messages.clone() {
+            if !self.admit_message(source, &message)? {
+                self.detect_stream_deadlock(slice)?;
+                break;
+            }
+            message_count += 1;
             if message.first() == Some(&MOVE_MESSAGE_TAG) {
                 induct_move_message(self, source, &message)?;
                 continue;
@@ -66,11 +70,8 @@ impl BlockContext<'_> {
                                 continue;
                             }
                         }
-                        if let Err(outcome) = self.check_queued_call(&callee, call.payload.argument.len())
-                            && !is_handed_off_call(self, source, &callee)
-                        {
-                            self.send_response(call.origin, outcome)?;
-                        } else if self.state.moves.may_divert_calls() {
+                        self.state.disk.add_written_bytes(compute_task_bytes(call.payload.argument.len()).into());
+                        if self.state.moves.may_divert_calls() {
                             dispatch_call(self, callee, call, None)?;
                         } else {
                             self.state.scheduler.push_task(&callee, Task::Call(call));
@@ -79,6 +80,7 @@ impl BlockContext<'_> {
                 }
             }
         }
+        self.state.streams.finish_induction(self.registry, induction, message_count, self.state.clock.timer_time);
         Ok(())
     }
 
@@ -101,6 +103,18 @@ impl BlockContext<'_> {
         Ok(())
     }
 
+    /// Sends the outcome of an earlier update to the retry `origin`. Without space for that copy, the retry may be repeated.
+    pub fn send_retry_outcome(&mut self, origin: RequestOrigin, outcome: CallOutcome) -> Result<(), StateError> {
+        if let Some(relay) = take_foreign_request(self, &origin.id) {
+            return self.send_outcome(Origin::Call(relay), outcome);
+        }
+        if self.reserve_outcome_copy(&outcome) {
+            return self.send_outcome(Origin::Request(origin), outcome);
+        }
+        self.withdraw_request(&origin);
+        Ok(())
+    }
+
     fn send_response(&mut self, origin: CallOrigin, mut outcome: CallOutcome) -> Result<(), StateError> {
         #[cfg(feature = "injection")]
         self.state.injections.iter().for_each(|injections| injections.replace_response(origin, &mut outcome));
@@ -110,6 +124,8 @@ impl BlockContext<'_> {
         if origin.group != self.group {
             // A repair has ended the calls of earlier generations, and a new call may have the ID of one.
             if origin.generation == self.state.streams.get_generation(origin.group) {
+                let stored_bytes = self.state.streams.get_unacknowledged_response_bytes(origin.group);
+                let outcome = self.limit_response(outcome, stored_bytes);
                 self.state.outbox.push_response(&mut self.state.streams, origin, outcome);
             }
         } else if let Some(callee) = self.deliver_response(self.group, origin.invocation, origin.handle, outcome)? {
@@ -124,7 +140,7 @@ impl BlockContext<'_> {
         source: GroupId,
         key: InvocationKey,
         handle: Handle,
-        outcome: CallOutcome,
+        mut outcome: CallOutcome,
     ) -> Result<Option<Callee>, StateError> {
         let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
             return relay_response(self, source, key, handle, outcome).map(|()| None);
@@ -134,9 +150,9 @@ impl BlockContext<'_> {
         if callee.group != source {
             return Ok(None);
         }
-        if slot.is_dropped
-            && let Some(cause) = describe_error(&outcome)
-        {
+        if !slot.is_dropped {
+            outcome = self.limit_response(outcome, self.state.invocations.get_suspended_bytes(key.service_id));
+        } else if let Some(cause) = describe_error(&outcome) {
             let name = invocation.service.clone();
             self.report_errors(&name, key.service_id, ErrorKind::DiscardedError, cause, 1);
             if !matches!(outcome, CallOutcome::Replied(_)) {

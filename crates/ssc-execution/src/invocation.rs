@@ -142,9 +142,14 @@ impl Slots {
 
     /// Returns what these slots count against `max_suspended_bytes` together with `continuation`.
     pub fn compute_suspended_bytes(&self, continuation: &[u8]) -> u64 {
-        let open_slots = self.entries.iter().filter(|slot| !slot.is_dropped);
-        let outcome_bytes: u64 = open_slots.map(|slot| slot.state.get_outcome_bytes()).sum();
-        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES + outcome_bytes
+        continuation.len() as u64
+            + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
+            + self.measure_untaken_outcomes()
+    }
+
+    /// Returns the size of the outcomes that the guest has not taken or dropped.
+    pub fn measure_untaken_outcomes(&self) -> u64 {
+        self.entries.iter().filter(|slot| !slot.is_dropped).map(|slot| slot.state.get_outcome_bytes()).sum()
     }
 
     /// Marks `handles` as awaited and returns how many must become ready, or the first handle that is not open.

@@ -39,7 +39,7 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// The times of the group.
     Clock = 0x71,
-    /// The disk space that the members have reported.
+    /// Nothing → the disk space that the members have reported. Group → the header of its last deferred slice.
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
     OutcomeUsage = 0x7b,
@@ -65,6 +65,8 @@ pub enum Table {
     AbortingService = 0x37,
     /// Service ID → the next key of a deleted service to delete.
     ErasingService = 0x38,
+    /// Group, invocation ID → the service and the key of an invocation that resumes once the stream to that group has space.
+    DeferredResume = 0x3a,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

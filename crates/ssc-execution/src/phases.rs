@@ -38,6 +38,7 @@ pub fn execute_payloads(
     reclaim_unused(context)?;
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
+    context.queue_deferred_resumptions()?;
     context.fire_timers()?;
     let admission = Admission::admit_requests(context, payloads)?;
     prefetch_state(context, admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));

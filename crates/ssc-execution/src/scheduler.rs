@@ -27,7 +27,7 @@ mod moving;
 mod start_share;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
@@ -120,14 +120,16 @@ impl QueueRecord {
         &self,
         last_lane_id: LaneId,
         prefers_starts: bool,
-        is_blocked: impl Fn(GroupId) -> bool,
+        is_blocked: impl Fn(LaneId) -> bool,
         mut has_task: impl FnMut(usize) -> bool,
     ) -> Option<(usize, bool)> {
         let has_resumption = self.lanes.first()?.id == LaneId::Resumes && has_task(0);
         let ends_sealed = |lanes: &[Lane]| lanes.last().is_some_and(|lane| lane.id.is_sealed());
         let is_runnable = |&index: &usize| match self.lanes[index].id {
-            LaneId::Calls(group) => !self.is_paused && !is_blocked(group) && !ends_sealed(&self.lanes),
-            LaneId::SealedCalls(_) => !self.is_paused && !ends_sealed(&self.lanes[..index]),
+            id @ LaneId::Calls(_) => !self.is_paused && !is_blocked(id) && !ends_sealed(&self.lanes),
+            id @ (LaneId::SealedCalls(_) | LaneId::SealedGroupCalls(..)) => {
+                !self.is_paused && !is_blocked(id) && !ends_sealed(&self.lanes[..index])
+            }
             LaneId::Timers => !self.is_paused,
             LaneId::Requests => true,
             LaneId::Resumes => false,
@@ -215,6 +217,16 @@ impl Scheduler {
         records.fold((0, 0), |(count, bytes), record| (count + record.call_count, bytes + record.call_bytes))
     }
 
+    /// Returns the size of the queued calls to services that are not paused, and the groups that have sent them.
+    pub fn measure_unpaused_calls(&self) -> (u64, BTreeSet<GroupId>) {
+        let records = self.queues.iter().map(|queue| &queue.record).filter(|record| !record.is_paused);
+        let groups = records.clone().flat_map(|record| &record.lanes).filter_map(|lane| match lane.id {
+            LaneId::Calls(group) | LaneId::SealedGroupCalls(_, group) => Some(group),
+            _ => None,
+        });
+        (records.map(|record| record.call_bytes).sum(), groups.collect())
+    }
+
     /// Returns the number of queued calls to `service`.
     pub fn get_call_count(&self, service: &ServiceName) -> u64 {
         self.find_record(service).map_or(0, |record| record.call_count)
@@ -256,7 +268,7 @@ impl Scheduler {
     }
 
     /// Returns whether the next block can run a task.
-    pub fn has_runnable_task(&self, is_blocked: impl Fn(GroupId) -> bool) -> bool {
+    pub fn has_runnable_task(&self, is_blocked: impl Fn(LaneId) -> bool) -> bool {
         let mut records = self.heap.iter().map(|Reverse((.., index))| &self.queues[*index].record);
         records.any(|record| record.select_lane(record.last_lane_id, false, &is_blocked, |_| true).is_some())
     }
@@ -393,7 +405,7 @@ impl Scheduler {
     pub fn iter_turn_tasks(
         &self,
         index: QueueIndex,
-        is_blocked: impl Fn(GroupId) -> bool,
+        is_blocked: impl Fn(LaneId) -> bool,
     ) -> impl Iterator<Item = (usize, LaneId, &Task)> {
         let Queue { record, start_share, .. } = &self.queues[index];
         let mut lanes: SmallVec<[_; 2]> = record.lanes.iter().map(|lane| lane.iter_wave_tasks().peekable()).collect();
@@ -417,7 +429,7 @@ impl Scheduler {
         index: QueueIndex,
         state: &mut impl StateWrite,
         max_block_fuel: u64,
-        is_blocked: impl Fn(GroupId) -> bool,
+        is_blocked: impl Fn(LaneId) -> bool,
     ) -> Result<Option<Task>, StateError> {
         // The budget grows with the other work, so that a block that is long anyway does not starve the heavy queues.
         let has_heavy_budget = self.heavy_fuel < max_block_fuel / HEAVY_BUDGET_DIVISOR + self.light_fuel;

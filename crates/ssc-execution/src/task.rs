@@ -125,13 +125,15 @@ pub enum LaneId {
     Calls(GroupId),
     Timers,
     Requests,
-    /// Calls that precede those of a higher rank and all in [`Self::Calls`], because their path has changed.
+    /// [`Self::SealedGroupCalls`] as protocol version 2 stored it, without the group.
     SealedCalls(u32),
+    /// Calls from one group that precede those of a higher rank and all in [`Self::Calls`], because their path has changed.
+    SealedGroupCalls(u32, GroupId),
 }
 
 impl LaneId {
     pub fn is_sealed(self) -> bool {
-        matches!(self, Self::SealedCalls(_))
+        matches!(self, Self::SealedCalls(_) | Self::SealedGroupCalls(..))
     }
 }
 

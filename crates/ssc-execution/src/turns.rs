@@ -6,7 +6,7 @@ use ssc_types::prefetch_value;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::TASK_FUEL;
-use crate::group_state::{GroupState, is_group_blocked};
+use crate::group_state::{GroupState, is_lane_blocked};
 use crate::scheduler::QueueIndex;
 use crate::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::task::Task;
@@ -61,8 +61,8 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
     let service = context.state.scheduler.get_service(index).clone();
     let (max_turn_fuel, mut turn_fuel) = (context.state.scheduler.get_turn_fuel(index), 0);
     while turn_fuel < max_turn_fuel && has_budget(context, budget) {
-        let GroupState { scheduler, streams, .. } = &mut *context.state;
-        let is_blocked = |group| is_group_blocked(streams, context.limits, context.group, group);
+        let GroupState { scheduler, streams, disk, .. } = &mut *context.state;
+        let is_blocked = |lane_id| is_lane_blocked(streams, disk, context.limits, context.group, lane_id);
         let Some(task) = scheduler.pop_task(index, context.tree, context.limits.max_block_fuel, is_blocked)? else {
             break;
         };
@@ -71,7 +71,10 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         }
         let start_fuel = context.output.statistics.fuel_used;
         context.charge_fuel(TASK_FUEL);
-        context.run_task(&service, task)?;
+        match task {
+            Task::Resume(key) if context.defer_resumption(&service, key)? => {}
+            task => context.run_task(&service, task)?,
+        }
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
         context.state.scheduler.charge_fuel(index, fuel, context.limits.max_block_fuel);

@@ -28,7 +28,8 @@ pub(crate) fn build_segment_key(destination: GroupId, start_index: StreamIndex) 
 
 pub(crate) fn decode_segment<'a>(key: &[u8], value: &'a [u8]) -> Result<Segment<'a>, StateError> {
     let (segment, digest): (Segment, _) = decode_entry(key, value)?;
-    Ok(Segment { summary: SegmentSummary { digest, ..segment.summary }, ..segment })
+    let message_bytes = segment.messages.len() as u64;
+    Ok(Segment { summary: SegmentSummary { digest, message_bytes, ..segment.summary }, ..segment })
 }
 
 /// The fields of a segment that acknowledgement needs.
@@ -42,6 +43,9 @@ pub(crate) struct SegmentSummary {
     /// Identifies the stream up to `end_index`. It is the extension of the entry. Without it, any head matches.
     #[serde(skip)]
     pub digest: Option<HeadDigest>,
+    /// The size of [`Segment::messages`].
+    #[serde(skip)]
+    pub message_bytes: u64,
 }
 
 /// A stored segment.
@@ -131,6 +135,7 @@ impl SegmentBuilder {
         append_message(&mut self.messages, message);
         frontier.push_message(message, |node| self.right_children.extend_from_slice(&node.0));
         self.summary.end_index += 1;
+        self.summary.message_bytes = self.messages.len() as u64;
         self.summary.response_bytes += response_bytes;
     }
 

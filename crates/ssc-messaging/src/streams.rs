@@ -15,11 +15,12 @@ use ssc_types::{
     Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp,
 };
 
+use crate::accumulator::Frontier;
 use crate::continuity::truncate_accumulator;
 use crate::record::{decode_entry, write_entry};
 use crate::segment::{SegmentBuilder, SegmentSummary, build_segment_key, decode_segment};
 use crate::snapshot::{IncomingState, OutgoingState, PairSnapshot, PendingAck};
-use crate::{Continuity, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamSnapshot};
+use crate::{Continuity, HeadId, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamSnapshot};
 
 /// The first key byte of the [`OutgoingState`] of a peer group. A new format takes a new prefix.
 const OUTGOING_PREFIX: u8 = 0x10;
@@ -66,6 +67,7 @@ struct Pair {
     /// The number of leading `segments` that the current block acknowledged.
     acknowledged_segment_count: usize,
     new_segments: Vec<SegmentBuilder>,
+    unacknowledged_bytes: u64,
     unacknowledged_response_bytes: u64,
     is_changed: bool,
 }
@@ -91,6 +93,7 @@ impl Pair {
                 ControlFlow::Continue(())
             })?;
             pair.segments = summaries.into_iter().collect::<Result<_, _>>()?;
+            pair.unacknowledged_bytes = pair.segments.iter().map(|segment| segment.message_bytes).sum();
             pair.unacknowledged_response_bytes = pair.segments.iter().map(|segment| segment.response_bytes).sum();
         }
         Ok(pair)
@@ -125,6 +128,7 @@ impl Pair {
         let segments = self.segments.range(self.acknowledged_segment_count..);
         for segment in segments.take_while(|segment| segment.end_index <= head.ack_index) {
             incoming.history.acknowledged_heads.push((segment.end_index, segment.digest));
+            self.unacknowledged_bytes -= segment.message_bytes;
             self.unacknowledged_response_bytes -= segment.response_bytes;
             self.acknowledged_segment_count += 1;
         }
@@ -172,6 +176,17 @@ impl Pair {
         self.is_changed = false;
         PairSnapshot { outgoing: self.outgoing.clone(), head, incoming: self.incoming.clone(), recent_segments }
     }
+}
+
+/// The verified new messages of a slice, between [`Streams::begin_induction`] and [`Streams::finish_induction`].
+#[derive(Debug)]
+pub struct Induction {
+    /// The messages, in order.
+    pub messages: MessageList,
+    source: GroupId,
+    head: HeadId,
+    /// The frontier after all of `messages`.
+    frontier: Frontier,
 }
 
 /// The streams of one group: a cache of their replicated state, which must be loaded again after a rollback.
@@ -231,19 +246,30 @@ impl Streams {
         }
         let response_bytes = if is_response { message.len() as u64 } else { 0 };
         pair.unacknowledged_response_bytes += response_bytes;
-        pair.new_segments.last_mut().expect("a segment is open").push_message(frontier, message, response_bytes);
+        let segment = pair.new_segments.last_mut().expect("a segment is open");
+        let previous_bytes = segment.summary.message_bytes;
+        segment.push_message(frontier, message, response_bytes);
+        pair.unacknowledged_bytes += segment.summary.message_bytes - previous_bytes;
     }
 
-    /// Applies the acknowledgement of `slice` and returns its messages that were not inducted before, in order.
-    /// If its head proves a rollback of either group, both streams stop until [`Self::start_generation`].
-    ///
-    /// The caller must have verified [`Slice::get_signed_statement`] for this group.
+    /// Calls [`Self::begin_induction`], and inducts and returns all new messages.
     pub fn induct_slice(
         &mut self,
         registry: &Registry,
         slice: &Slice,
         time: Timestamp,
     ) -> Result<MessageList, InductionError> {
+        let Some(induction) = self.begin_induction(registry, slice)? else { return Ok(MessageList::default()) };
+        let messages = induction.messages.clone();
+        self.finish_induction(registry, induction, messages.iter().count() as u64, time);
+        Ok(messages)
+    }
+
+    /// Applies the acknowledgement of `slice` and returns its messages that were not inducted before, if it has any.
+    /// If its head proves a rollback of either group, both streams stop until [`Self::start_generation`].
+    ///
+    /// The caller must have verified [`Slice::get_signed_statement`] for this group.
+    pub fn begin_induction(&mut self, registry: &Registry, slice: &Slice) -> Result<Option<Induction>, InductionError> {
         slice.check_addressing(registry, self.own_group)?;
         let (source, head) = (slice.source, &slice.head);
         let pair = self.pairs.get(source.to_index()).ok_or(SliceError::InvalidSource(source))?;
@@ -263,22 +289,34 @@ impl Streams {
             return Err(error);
         }
         let new_messages = slice.verify_new_messages(&pair.incoming.frontier)?;
-        let has_new_ack = head.ack_index > pair.incoming.ack_index;
-        if !has_new_ack && new_messages.is_none() {
-            return Ok(MessageList::default());
-        }
-        let pair = self.mark_changed(source);
-        if has_new_ack {
+        if head.ack_index > pair.incoming.ack_index {
+            let pair = self.mark_changed(source);
             pair.apply_ack(head);
+            Arc::make_mut(&mut pair.incoming).trim_acknowledged_heads();
         }
+        Ok(new_messages.map(|(messages, frontier)| Induction { messages, source, head: head.get_id(), frontier }))
+    }
+
+    /// Inducts the first `message_count` messages of `induction`, which is the last one that has begun for its source. The
+    /// others stay unacknowledged in the source, and a later slice delivers them again.
+    pub fn finish_induction(&mut self, registry: &Registry, induction: Induction, message_count: u64, time: Timestamp) {
+        if message_count == 0 {
+            return;
+        }
+        let Induction { messages, source, head, frontier } = induction;
+        let pair = self.mark_changed(source);
         let incoming = Arc::make_mut(&mut pair.incoming);
-        let messages = new_messages.map(|(messages, frontier)| {
-            (incoming.frontier, incoming.history.inducted_head) = (frontier, Some(head.get_id()));
-            messages
-        });
+        let mut message_bytes = messages.0.len() as u64;
+        if incoming.frontier.get_end_index() + message_count == frontier.get_end_index() {
+            incoming.frontier = frontier;
+        } else {
+            for message in messages.iter().take(message_count as usize) {
+                incoming.frontier.push_message(message, |_| {});
+            }
+            message_bytes -= messages.skip_messages(message_count).0.len() as u64;
+        }
+        incoming.history.inducted_head = Some(head);
         incoming.trim_acknowledged_heads();
-        let Some(messages) = messages else { return Ok(MessageList::default()) };
-        let message_bytes = messages.0.len() as u64;
         incoming.inducted_bytes += message_bytes;
         let deadline = time.add_ms(registry.limits.stream_ack_delay_ms);
         let ack = pair.pending_ack.get_or_insert(PendingAck { deadline, message_bytes: 0 });
@@ -286,7 +324,6 @@ impl Streams {
         if ack.message_bytes >= registry.limits.stream_ack_bytes {
             ack.deadline = time;
         }
-        Ok(messages)
     }
 
     /// Discards both streams with `peer`, and starts empty ones. It must precede all other changes of its block.
@@ -343,6 +380,11 @@ impl Streams {
     /// Returns the snapshot of the last finished block.
     pub fn get_snapshot(&self) -> Arc<StreamSnapshot> {
         self.snapshot.clone()
+    }
+
+    /// Returns the size of all stored messages to `destination`, including those of the current block.
+    pub fn get_unacknowledged_bytes(&self, destination: GroupId) -> u64 {
+        self.pairs[destination.to_index()].unacknowledged_bytes
     }
 
     /// Returns the size of the stored responses to `destination`, including those of the current block.

@@ -16,6 +16,7 @@ use super::module_store::read_module_digest;
 use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
+use crate::disk_space::DiskLevel;
 use crate::idempotency::{KeyStore, open_key_store};
 use crate::keys::{
     Key, Table, build_storage_end, build_storage_prefix, decode_record, join_key, read_key_number, read_record,
@@ -56,6 +57,11 @@ fn build_preimage_key(snapshot_id: u64, key: &[u8]) -> Key {
 
 fn build_head_key(snapshot_id: u64) -> Key {
     Table::Snapshot.build_key(&[snapshot_id, 0])
+}
+
+/// Returns the key of the total size of the preimages.
+fn build_usage_key(snapshot_id: u64) -> Key {
+    Table::Snapshot.build_key(&[snapshot_id, 1])
 }
 
 pub(super) fn start_export(context: &mut BlockContext, name: &ServiceName, allows_incomplete: bool) -> CommandResult {
@@ -124,6 +130,8 @@ pub fn save_preimages(
         return Ok(());
     };
     let min_free_bytes = snapshot.free_bytes.saturating_sub(MAX_TRANSACTION_PREIMAGE_BYTES);
+    let usage_key = build_usage_key(service.snapshot_id);
+    let mut saved_bytes: u64 = read_record(context.tree, &usage_key)?.unwrap_or(0);
     for key in keys {
         context.charge_fuel(STATE_ENTRY_FUEL);
         let preimage_key = build_preimage_key(service.snapshot_id, &key);
@@ -133,14 +141,20 @@ pub fn save_preimages(
         let value = context.tree.get(&key)?;
         let bytes = measure_entry(&key, value.as_ref()) as u64;
         context.charge_fuel(bytes * DATA_BYTE_FUEL);
-        let Some(free_bytes) = snapshot.free_bytes.checked_sub(bytes).filter(|bytes| *bytes >= min_free_bytes) else {
+        if snapshot.free_bytes < min_free_bytes + bytes
+            || !context.has_temporary_space(saved_bytes, bytes)
+            || !context.has_disk_space(DiskLevel::Files, bytes)
+        {
             service.snapshot_id = 0;
             return Ok(());
-        };
-        snapshot.free_bytes = free_bytes;
+        }
+        snapshot.free_bytes -= bytes;
+        saved_bytes += bytes;
+        context.state.disk.add_written_bytes(bytes);
         context.tree.put_expiring(&preimage_key, codec::encode(&value), snapshot.expiry);
     }
     context.tree.put_expiring(&snapshot_key, codec::encode(&snapshot), snapshot.expiry);
+    context.tree.put_expiring(&usage_key, codec::encode(&saved_bytes), snapshot.expiry);
     Ok(())
 }
 
@@ -153,7 +167,9 @@ pub(super) fn read_snapshot(
 ) -> CommandResult<(SnapshotPage, usize)> {
     let service = require_service(context, name)?;
     let Some(head) = read_record(context.tree, &build_head_key(id))?.filter(|_| service.snapshot_id == id) else {
-        let message = format!("snapshot {id} of {name} has expired, was outgrown by writes or was replaced");
+        let message = format!(
+            "snapshot {id} of {name} has expired, was outgrown by writes, was dropped on full disks or was replaced"
+        );
         return Err(build_command_error(RejectionReason::Conflict, message));
     };
     let storage_prefix = build_storage_prefix(service.id);

@@ -8,12 +8,13 @@ use std::ops::ControlFlow;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, StateError, StateRead, Timestamp};
+use ssc_types::{Bytes, GroupId, StateError, StateRead, Timestamp};
 
 use super::key_expiry::compute_lifetime_ms;
 use super::messages::SourceMessage;
 use super::source::{
-    Member, OutgoingMove, Stage, parse_service_key, send_to_destination, store_move, take_moves, write_members,
+    Member, OutgoingMove, Stage, StepResult, abort_move, parse_service_key, send_to_destination, store_move,
+    take_moves, write_members,
 };
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
@@ -213,11 +214,44 @@ pub fn mirror_writes(context: &mut BlockContext) -> Result<(), StateError> {
         if outgoing.batch.members.last().is_some_and(|member| !member_indices.contains_key(&member.id)) {
             write_members(context, &outgoing);
         }
-        if !keys.is_empty() {
-            let entries = keys.iter().map(|key| read_copied_entry(context, key)).collect::<Result<_, _>>()?;
-            send_to_destination(context, &mut outgoing, SourceMessage::Entries(entries));
+        match mirror_entries(context, &mut outgoing, keys)? {
+            Ok(()) => store_move(context, outgoing),
+            Err(cause) => abort_move(context, outgoing, cause),
         }
-        store_move(context, outgoing);
     }
     Ok(())
+}
+
+/// Sends the entries `keys` in pages, so that the destination stores no large incomplete message.
+fn mirror_entries(context: &mut BlockContext, outgoing: &mut OutgoingMove, mut keys: BTreeSet<Key>) -> StepResult {
+    let (destination, mut entries, mut page_bytes) = (outgoing.status.destination, Vec::new(), 0);
+    while let Some(key) = keys.pop_first() {
+        let entry = read_copied_entry(context, &key)?;
+        page_bytes += compute_entry_bytes(&key, entry.value.as_deref().unwrap_or_default());
+        entries.push(entry);
+        if page_bytes < MAX_PAGE_BYTES && !keys.is_empty() {
+            continue;
+        }
+        if !has_mirror_space(context, destination, std::mem::take(&mut page_bytes)) {
+            let (source, stored_bytes) = (context.group, context.state.streams.get_unacknowledged_bytes(destination));
+            return Ok(Err(format!(
+                "group {destination} is {stored_bytes} bytes behind the writes, and the disks of group {source} cannot hold more"
+            )));
+        }
+        send_to_destination(context, outgoing, SourceMessage::Entries(std::mem::take(&mut entries)));
+    }
+    Ok(Ok(()))
+}
+
+/// Returns whether the stream to `destination` has space for `added_bytes`. A full group can still move its services away, so
+/// all its streams together have an allowance.
+fn has_mirror_space(context: &BlockContext, destination: GroupId, added_bytes: u64) -> bool {
+    let streams = &context.state.streams;
+    let stream_sizes = context
+        .registry
+        .iter_groups()
+        .map(|(group, _)| streams.get_unacknowledged_bytes(group) - streams.get_unacknowledged_response_bytes(group));
+    context.state.disk.has_stream_space(context.limits, streams.get_unacknowledged_bytes(destination), added_bytes)
+        || streams.get_unacknowledged_bytes(destination) < WINDOW_BYTES
+        || stream_sizes.sum::<u64>() < context.state.disk.compute_allowance_bytes()
 }

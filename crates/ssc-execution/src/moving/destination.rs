@@ -1,7 +1,7 @@
 //! A batch in its destination before the handoff. Entries are *staged* under new service IDs to which no name refers.
 //!
-//! Only the source decides. So after accepting an offer, the destination stores all that arrives even if it has asked
-//! for an abort, which bounds its excess by one window and the writes of one round trip.
+//! Only the source decides. So after accepting an offer, the destination stores what arrives even if it has asked
+//! for an abort, until so much is unconfirmed that the source cannot hand the batch off. That bounds its excess.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +15,12 @@ use super::key_expiry::STAGING_TIME;
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
 use super::orders::{has_permit, write_permit};
 use super::read_records;
+use super::source::MAX_BYTES_BEFORE_HANDOFF;
 use super::trust::exchange_successors;
 use crate::clock::MAX_TIMER_ADVANCE_MS;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
+use crate::disk_space::DiskLevel;
 use crate::idempotency::open_key_store;
 use crate::keys::{Key, Table, join_key, read_record};
 use crate::management::{allocate_service, release_module, store_moved_module};
@@ -64,6 +66,11 @@ impl IncomingBatch {
         Table::IncomingBatch.build_key(&[self.source.0.into(), self.id])
     }
 
+    /// Returns whether no handoff can follow: a refused batch gets no further receipt, and a handoff needs one.
+    fn is_abort_certain(&self) -> bool {
+        self.is_refused && self.receipt.bytes - self.confirmed_bytes > MAX_BYTES_BEFORE_HANDOFF
+    }
+
     pub fn build_staged_key(&self, source_service_id: u64) -> Key {
         Table::StagedService.build_key(&[self.source.0.into(), self.id, source_service_id])
     }
@@ -92,6 +99,7 @@ pub(super) fn handle_source_message(
         }
         _ if batch.confirmed_bytes == 0 => {}
         SourceMessage::Offer(_) => {}
+        SourceMessage::Module(..) | SourceMessage::Entries(_) if batch.is_abort_certain() => {}
         SourceMessage::Module(source_id, module) => match store_moved_module(context, module)? {
             Ok(module_id) => {
                 batch.module_ids.insert(source_id, module_id);
@@ -104,9 +112,10 @@ pub(super) fn handle_source_message(
                 stage_entries(context, &batch, entries)?;
             }
             // The entries already count, so one more byte tells whether they have fitted.
-            if let Err(cause) =
-                context.check_capacity((context.state.counters.storage_bytes > previous_bytes).into(), false)
-            {
+            let result = context.check_capacity((context.state.counters.storage_bytes > previous_bytes).into(), false);
+            let has_keys = entries.iter().any(|entry| entry.table == CopiedTable::Idempotency);
+            let level = if has_keys { DiskLevel::Growth } else { DiskLevel::Reserve };
+            if let Err(cause) = result.and(context.check_disk_space(level, 0)) {
                 refuse_batch(context, &mut batch, cause);
             }
         }
@@ -160,9 +169,15 @@ fn check_offer(
     let reserved_bytes =
         moves.incoming.values().map(|other| other.offer.storage_bytes.saturating_sub(other.receipt.bytes));
     let growth_bytes = reserved_bytes.fold(offer.storage_bytes, u64::saturating_add).min(1 << 60);
-    let pending_bytes = moves.incoming.values().map(|other| other.offer.pending_bytes).chain([offer.pending_bytes]);
-    let disk_bytes = pending_bytes.fold(growth_bytes, u64::saturating_add).min(1 << 60);
-    let result = context.check_capacity(growth_bytes as i64, false).and(context.check_disk_growth(disk_bytes as i64));
+    let offers = || moves.incoming.values().map(|other| &other.offer).chain([offer]);
+    let disk_bytes = offers().map(|offer| offer.pending_bytes).fold(growth_bytes, u64::saturating_add).min(1 << 60);
+    // Keys are written again when their retention resumes.
+    let key_bytes = offers().map(|offer| offer.idempotency_bytes.saturating_mul(2));
+    let file_bytes = key_bytes.fold(disk_bytes, u64::saturating_add).min(1 << 60);
+    let result = context
+        .check_capacity(growth_bytes as i64, false)
+        .and(context.check_disk_growth(disk_bytes as i64))
+        .and(context.check_disk_space(DiskLevel::Growth, file_bytes));
     Ok(result.and(open_key_store(context).check_imported_keys(offer.idempotency_bytes.min(1 << 60))?))
 }
 

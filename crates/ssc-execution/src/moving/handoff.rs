@@ -15,6 +15,7 @@ use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
+use crate::disk_space::{DiskLevel, SMALL_STEP_BYTES};
 use crate::idempotency::{MovedKeyTotals, RunningKey, open_key_store};
 use crate::invocation::{Invocation, SlotState};
 use crate::invocation_table::{build_blob_key, read_invocation};
@@ -77,6 +78,15 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     if bytes > MAX_HANDOFF_BYTES {
         return Ok(Err(format!(
             "timers, suspended invocations and queued calls exceed {MAX_HANDOFF_BYTES} bytes; let some finish"
+        )));
+    }
+    // The stream gets a copy of all of it, and the originals take space until their merge.
+    if bytes > SMALL_STEP_BYTES
+        && let Err(cause) = context.check_disk_space(DiskLevel::Files, bytes)
+    {
+        return Ok(Err(format!(
+            "group {} cannot store its timers, invocations and calls for the handoff: {cause}",
+            context.group
         )));
     }
     let module_ids = BTreeSet::from_iter(services.iter().flat_map(MovedService::iter_module_ids));
@@ -221,6 +231,7 @@ fn detach_origin(
 /// Empties the queue of a name that has been handed off.
 fn forward_queue(context: &mut BlockContext, name: ServiceName) -> Result<(), StateError> {
     let route = context.state.moves.routes.find_route(name.compute_hash());
+    context.state.disk.add_written_bytes(context.state.scheduler.get_call_bytes(&name));
     for task in context.state.scheduler.take_tasks(&name, context.tree)? {
         match task {
             Task::Call(call) => {

@@ -5,7 +5,7 @@
 //! those queues first, so no later call overtakes them in another lane.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, HashRanges, ServiceName, StateError, StateWrite, Timestamp};
+use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 
 use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
@@ -146,14 +146,6 @@ pub(super) fn find_unfinished_hold(context: &BlockContext, names: &HashRanges) -
         _ => hold.callees.has_overlap(names),
     };
     context.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
-}
-
-/// Returns whether a call from `source` may have been in the queue of `callee` at its handoff, and so is already accepted.
-pub fn is_handed_off_call(context: &BlockContext, source: GroupId, callee: &ServiceName) -> bool {
-    let mut holds = context.state.moves.holds.values();
-    holds.any(|hold| {
-        hold.kind == HoldKind::Arrival && hold.peer == source && hold.callees.contains_hash(callee.compute_hash())
-    })
 }
 
 /// Stores the call if a hold applies to it, and otherwise returns it.

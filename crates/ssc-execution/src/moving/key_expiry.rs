@@ -8,12 +8,15 @@ use std::ops::ControlFlow;
 use ssc_types::{Bytes, StateError, StateWrite, Timestamp};
 
 use crate::context::BlockContext;
+use crate::disk_space::DiskLevel;
 use crate::idempotency::KeyStore;
 use crate::keys::{Key, Table};
 use crate::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, advance_cursor, list_cursors};
 
 /// The expiry of a staged key is this time plus its remaining lifetime.
 pub(super) const STAGING_TIME: Timestamp = Timestamp(1 << 60);
+/// The interval of the blocks that an idle group makes while the conversion waits for disk space.
+const SPACE_POLL_INTERVAL_MS: u64 = 1_000;
 
 /// Returns the served time until an entry with `expiry` expires, whether it is staged or not.
 pub(super) fn compute_lifetime_ms(context: &BlockContext, expiry: Timestamp) -> u64 {
@@ -31,6 +34,11 @@ pub(super) fn convert_key_expiries(context: &mut BlockContext) -> Result<(), Sta
     if !context.state.moves.has_staged_keys {
         return Ok(());
     }
+    if !context.has_disk_space(DiskLevel::Files, STAGE_BUDGET_BYTES) {
+        context.state.moves.key_conversion_time = context.state.clock.timer_time.add_ms(SPACE_POLL_INTERVAL_MS);
+        return Ok(());
+    }
+    context.state.moves.key_conversion_time = Timestamp(0);
     let mut budget_bytes = STAGE_BUDGET_BYTES;
     for (service_id, cursor) in list_cursors(context, Table::StagedKeyCursor)? {
         let (end, mut entries, mut next_key) = (KeyStore::build_exported_key_range(service_id).1, Vec::new(), None);
@@ -46,6 +54,7 @@ pub(super) fn convert_key_expiries(context: &mut BlockContext) -> Result<(), Sta
             ControlFlow::Continue(())
         })?;
         for (key, value, lifetime_ms) in entries {
+            context.state.disk.add_written_bytes(value.len() as u64);
             context.tree.put_expiring(&key, value, context.state.clock.served_time.add_ms(lifetime_ms));
         }
         if !advance_cursor(context, Table::StagedKeyCursor, service_id, next_key) {

@@ -7,12 +7,13 @@ use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_source_message};
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
-use super::read_records;
 use super::source::handle_destination_message;
 use super::trust::{Announcement, handle_announcement};
+use super::{build_prefix_end, read_records};
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
-use crate::keys::Table;
+use crate::disk_space::{DiskLevel, SMALL_STEP_BYTES};
+use crate::keys::{Table, decode_record, scan_records};
 use crate::management::MovedModule;
 
 /// The first byte of a stream message with a [`MoveMessage`]. No message of calls or responses starts with it.
@@ -21,6 +22,10 @@ pub const MOVE_MESSAGE_TAG: u8 = 0x7f;
 /// The flags in the second byte. A large message is split into fragments.
 const HAS_EARLIER_FRAGMENT: u8 = 1;
 const HAS_LATER_FRAGMENT: u8 = 2;
+
+/// The first bytes of [`MoveMessage::Source`] and [`SourceMessage::Handoff`].
+const SOURCE_TAG: u8 = 4;
+const HANDOFF_TAG: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MoveMessage {
@@ -65,6 +70,7 @@ pub enum DestinationMessage {
 /// Sends `message` to `peer`, another group, and returns its size.
 pub(super) fn send_move_message(context: &mut BlockContext, peer: GroupId, message: &MoveMessage) -> u64 {
     let encoding = codec::encode(message);
+    context.state.disk.add_written_bytes(encoding.len() as u64);
     context.state.outbox.close_messages(&mut context.state.streams, peer);
     let last_index = (encoding.len() - 1) / MAX_PAYLOAD_BYTES;
     for (index, fragment) in encoding.chunks(MAX_PAYLOAD_BYTES).enumerate() {
@@ -72,6 +78,30 @@ pub(super) fn send_move_message(context: &mut BlockContext, peer: GroupId, messa
         context.state.streams.push_message(peer, [&[MOVE_MESSAGE_TAG, flags], fragment].concat(), false);
     }
     encoding.len() as u64
+}
+
+/// Returns whether the stream `message` from `peer` can be inducted. Only a handoff cannot be refused, so only it is deferred.
+#[cold]
+pub fn has_move_message_space(context: &BlockContext, peer: GroupId, message: &[u8]) -> Result<bool, StateError> {
+    let [_, flags, fragment @ ..] = message else { return Ok(true) };
+    let bytes = fragment.len() as u64;
+    if bytes <= SMALL_STEP_BYTES || context.has_disk_space(DiskLevel::Files, bytes) {
+        return Ok(true);
+    }
+    let mut is_deferred = is_handoff(fragment);
+    if flags & HAS_EARLIER_FRAGMENT != 0 {
+        let prefix = Table::Fragment.build_key(&[peer.0.into()]);
+        scan_records(context.tree, &prefix, &build_prefix_end(&prefix), |key, value| {
+            is_deferred = is_handoff(&decode_record::<Bytes>(key, value)?);
+            Ok(false)
+        })?;
+    }
+    Ok(!is_deferred)
+}
+
+/// Returns whether `first_fragment` starts the encoding of a [`SourceMessage::Handoff`].
+fn is_handoff(first_fragment: &[u8]) -> bool {
+    matches!(postcard::take_from_bytes::<(u8, u64, u8)>(first_fragment), Ok(((SOURCE_TAG, _, HANDOFF_TAG), _)))
 }
 
 /// Handles a stream message that starts with [`MOVE_MESSAGE_TAG`]. A malformed one changes nothing.
@@ -82,10 +112,12 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
     if flags & HAS_LATER_FRAGMENT != 0 {
         let key = Table::Fragment.build_key(&[peer.0.into(), context.state.counters.allocate_sequence()]);
         context.tree.put_new(&key, codec::encode(&Bytes::copy_from_slice(fragment)));
+        context.state.disk.add_written_bytes(fragment.len() as u64);
         return Ok(());
     }
     let mut encoding = if flags & HAS_EARLIER_FRAGMENT != 0 { take_fragments(context, peer)? } else { Vec::new() };
     encoding.extend_from_slice(fragment);
+    context.state.disk.add_written_bytes(encoding.len() as u64);
     match codec::decode(&encoding) {
         Ok(MoveMessage::Announcement(announcement)) => handle_announcement(context, peer, announcement),
         Ok(MoveMessage::Redirect(names)) => refresh_routes(context, peer, &names),
@@ -108,4 +140,17 @@ pub(super) fn take_fragments(context: &mut BlockContext, peer: GroupId) -> Resul
         encoding.extend_from_slice(&fragment);
     }
     Ok(encoding)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handoff_is_recognized_by_its_first_bytes() {
+        let (services, block_time, timer_time) = Default::default();
+        let handoff = SourceMessage::Handoff { services, last_service_id: 1, last_sequence: 2, block_time, timer_time };
+        assert!(is_handoff(&codec::encode(&MoveMessage::Source(300, handoff))));
+        assert!(!is_handoff(&codec::encode(&MoveMessage::Source(3, SourceMessage::Entries(Vec::new())))));
+    }
 }

@@ -17,6 +17,7 @@ mod orders;
 mod relays;
 mod routes;
 mod source;
+mod space;
 mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,9 +30,8 @@ use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError,
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
 use self::holds::Hold;
-pub use self::holds::is_handed_off_call;
 use self::messages::take_fragments;
-pub use self::messages::{MOVE_MESSAGE_TAG, induct_move_message};
+pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};
@@ -39,6 +39,7 @@ use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
 use self::source::{OutgoingMove, fail_moves_to};
 pub use self::source::{advance_moves, parse_service_key};
+pub use self::space::{may_hold_calls, measure_held_calls};
 pub use self::trust::may_send_call;
 use self::trust::{Trust, reset_trust};
 use crate::context::BlockContext;
@@ -59,6 +60,8 @@ pub struct Moves {
     incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
     /// Whether [`Table::StagedKeyCursor`] has an entry.
     has_staged_keys: bool,
+    /// The timer time until which their conversion needs no block, because it waits for disk space.
+    key_conversion_time: Timestamp,
     /// The routes along which this block has forwarded the calls of each group.
     redirects: BTreeMap<GroupId, BTreeSet<HashRange>>,
 }
@@ -110,6 +113,7 @@ impl Moves {
         })?;
         Ok(Self {
             has_staged_keys,
+            key_conversion_time: Timestamp(0),
             routes: routes.into(),
             has_changed_routes,
             holds: holds.into_iter().map(|(key, hold)| (key_by_id(key), hold)).collect(),
@@ -135,7 +139,7 @@ impl Moves {
 
     /// Returns the timer time at which a move needs a block.
     pub fn get_next_work_time(&self) -> Option<Timestamp> {
-        let conversion_time = self.has_staged_keys.then_some(Timestamp(0));
+        let conversion_time = self.has_staged_keys.then_some(self.key_conversion_time);
         let fence_times = self.holds.values().map(Hold::get_next_fence_time);
         self.outgoing.values().map(|outgoing| outgoing.next_work_time).chain(fence_times).chain(conversion_time).min()
     }

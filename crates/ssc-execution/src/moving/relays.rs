@@ -87,7 +87,10 @@ fn complete_relay(context: &mut BlockContext, relay_key: &[u8], outcome: CallOut
     let Some(target) = read_record(context.tree, relay_key)? else { return Ok(()) };
     context.tree.delete(relay_key);
     match target {
-        RelayTarget::Origin(Origin::Request(origin)) => context.complete_request(&origin, outcome),
+        RelayTarget::Origin(Origin::Request(origin)) => {
+            let outcome = context.limit_relayed_outcome(outcome);
+            context.complete_request(&origin, outcome);
+        }
         RelayTarget::Origin(origin) => context.send_outcome(origin, outcome)?,
         RelayTarget::Slot { source, invocation, handle } => {
             context.deliver_response(source, invocation, handle, outcome)?;

@@ -30,8 +30,8 @@ const MAX_MEMBER_COUNT: usize = 8 * MAX_BATCH_SERVICE_COUNT;
 const MAX_SCANNED_SERVICE_COUNT: usize = 8192;
 /// A move fails once the writes of its services have left this much without a receipt.
 const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
-/// A handoff travels behind at most this much.
-const MAX_BYTES_BEFORE_HANDOFF: u64 = 2 << 20;
+/// A handoff travels behind at most this much. A destination that has refused the batch relies on that.
+pub(super) const MAX_BYTES_BEFORE_HANDOFF: u64 = 2 << 20;
 /// The time that the destination gets to compile a new module in the background.
 const COMPILATION_DELAY_MS: u64 = 1_000;
 /// The interval of the blocks that an otherwise idle group makes for a waiting move.

@@ -21,10 +21,16 @@ impl Scheduler {
                 continue;
             }
             let lanes = &mut queue.record.lanes;
-            let next_rank =
-                if let Some(LaneId::SealedCalls(rank)) = lanes.last().map(|lane| lane.id) { rank + 1 } else { 0 };
-            for (rank, lane) in (next_rank..).zip(lanes.iter_mut().filter(|lane| matches!(lane.id, LaneId::Calls(_)))) {
-                lane.id = LaneId::SealedCalls(rank);
+            let mut next_rank = if let Some(LaneId::SealedGroupCalls(rank, _)) = lanes.last().map(|lane| lane.id) {
+                rank + 1
+            } else {
+                0
+            };
+            for lane in lanes.iter_mut() {
+                if let LaneId::Calls(group) = lane.id {
+                    lane.id = LaneId::SealedGroupCalls(next_rank, group);
+                    next_rank += 1;
+                }
             }
             lanes.sort_unstable_by_key(|lane| lane.id);
             queue.is_changed = true;

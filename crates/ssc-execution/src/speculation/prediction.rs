@@ -6,7 +6,7 @@ use ssc_types::ServiceName;
 
 use super::record::{Input, Resumption};
 use crate::context::BlockContext;
-use crate::group_state::{GroupState, is_group_blocked};
+use crate::group_state::{GroupState, is_lane_blocked};
 use crate::invocation::{CONTINUATION_HANDLE, SlotState};
 use crate::invocation_table::{InvocationTable, build_blob_key};
 use crate::keys::read_required;
@@ -34,12 +34,13 @@ pub(super) fn predict_turn(
     max_count: usize,
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
-    let (GroupState { scheduler, services, invocations, streams, .. }, tree) = (&mut *context.state, &*context.tree);
+    let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =
+        (&mut *context.state, &*context.tree);
     scheduler.decode_tasks(queue, tree, max_count).ok()?;
     let name = scheduler.get_service(queue);
     let service = services.find_service(tree, name).ok()??;
-    let tasks =
-        scheduler.iter_turn_tasks(queue, |group| is_group_blocked(streams, context.limits, context.group, group));
+    let tasks = scheduler
+        .iter_turn_tasks(queue, |lane_id| is_lane_blocked(streams, disk, context.limits, context.group, lane_id));
     let mut lent_counts = SmallVec::<[usize; 8]>::new();
     inputs.extend(tasks.take(max_count).map_while(|(lane_index, lane_id, task)| {
         let input = match (lane_id, task) {
@@ -48,7 +49,7 @@ pub(super) fn predict_turn(
                 lent_counts[lane_index] += 1;
                 Input::Lent { lane_index, task_index: lent_counts[lane_index] - 1 }
             }
-            (LaneId::SealedCalls(_), _) => return None,
+            (LaneId::SealedCalls(_) | LaneId::SealedGroupCalls(..), _) => return None,
             (_, task) => match *task {
                 Task::Resume(key) => predict_resumption(invocations, tree, key)?,
                 Task::Timer(service_id, key) => {

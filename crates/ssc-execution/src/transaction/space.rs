@@ -29,18 +29,25 @@ impl BlockContext<'_> {
             _ => None,
         };
         let mut demand = self.measure_demand(transaction, &verdict);
+        // An idempotency key stores a second copy of the reply.
+        let key_count = u64::from(request.is_some_and(|request| request.holds_idempotency_key));
+        let outcome_bytes = large_reply.map_or(0, |(_, bytes)| (1 + key_count) * bytes);
         if !has_committed {
-            let has_key = request.is_some_and(|request| request.holds_idempotency_key);
-            demand.retained_bytes +=
-                large_reply.map_or(0, |(_, bytes)| bytes) + u64::from(has_key) * RECORD_OVERHEAD_BYTES;
+            demand.retained_bytes += outcome_bytes + key_count * RECORD_OVERHEAD_BYTES;
         }
         if let Err(message) = self.check_disk_demand(demand, has_committed || matches!(frame.origin, Origin::Timer)) {
             return Ok(Verdict::Discard(fail(message)));
         }
+        self.add_disk_demand(demand);
         let Some((request, reply_bytes)) = large_reply else { return Ok(verdict) };
-        let retention_end = self.state.requests.compute_retention_end(request.expiry);
-        let usage = &mut self.state.requests.usage;
-        Ok(match usage.reserve_large_reply(self.tree, transaction.name, reply_bytes, retention_end, has_committed)? {
+        let mut result = if has_committed { self.reserve_outcome_space(outcome_bytes) } else { Ok(()) };
+        if result.is_ok() {
+            let retention_end = self.state.requests.compute_retention_end(request.expiry);
+            let usage = &mut self.state.requests.usage;
+            result =
+                usage.reserve_large_reply(self.tree, transaction.name, reply_bytes, retention_end, has_committed)?;
+        }
+        Ok(match result {
             Ok(()) => verdict,
             // The last transaction may be a refund.
             Err(cause) if has_committed => {
@@ -51,11 +58,12 @@ impl BlockContext<'_> {
     }
 
     fn measure_demand(&self, transaction: &TransactionState, verdict: &Verdict) -> DiskDemand {
-        let TransactionState { service, effects, .. } = transaction;
+        let TransactionState { service, effects, slots, .. } = transaction;
         let suspended_bytes = match verdict {
             Verdict::Discard(_) => return DiskDemand::default(),
             Verdict::Commit(_) => 0,
-            Verdict::Suspend { bytes, .. } => *bytes,
+            // Each untaken response has been counted at its arrival.
+            Verdict::Suspend { bytes, .. } => bytes - slots.measure_untaken_outcomes(),
         };
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);

@@ -10,35 +10,42 @@ const STORAGE_FULL: (FailureReason, bool) = (FailureReason::StorageFull, false);
 const OVERLOADED: RequestOutcome = RequestOutcome::Unknown(UnknownReason::Overloaded);
 
 impl Cluster {
-    fn sign_report(&self, capacity_bytes: u64) -> DiskReport {
+    fn sign_report(&self, group: usize, capacity_bytes: u64) -> DiskReport {
         let (_, keys) = ssc_crypto::deal_cluster(&vec![1; self.groups.len()], |id| id.to_string(), [3; 32]);
-        let height = self.groups[0].replica.executor.get_header().height;
-        DiskReport::sign(&keys[0][0].identity, self.registry.cluster, GroupId(0), height, capacity_bytes)
+        let height = self.groups[group].replica.executor.get_header().height;
+        DiskReport::sign(&keys[group][0].identity, self.registry.cluster, GroupId(group as u16), height, capacity_bytes)
     }
 
-    /// Orders `report`, and returns the capacity of the group.
-    fn order_report(&mut self, report: DiskReport) -> u64 {
-        self.run_block(0, Some(ssc_execution::Payload { disk_report: Some(Box::new(report)), ..Default::default() }));
-        self.groups[0].replica.executor.compute_disk_capacity_bytes()
+    /// Orders `report`, and returns the capacity of `group`.
+    fn order_report(&mut self, group: usize, report: DiskReport) -> u64 {
+        self.run_block(
+            group,
+            Some(ssc_execution::Payload { disk_report: Some(Box::new(report)), ..Default::default() }),
+        );
+        self.groups[group].replica.executor.compute_disk_capacity_bytes()
+    }
+
+    pub fn set_group_capacity(&mut self, group: usize, capacity_bytes: u64) {
+        assert_eq!(self.order_report(group, self.sign_report(group, capacity_bytes)), capacity_bytes);
     }
 
     pub fn set_capacity(&mut self, capacity_bytes: u64) {
-        assert_eq!(self.order_report(self.sign_report(capacity_bytes)), capacity_bytes);
+        self.set_group_capacity(0, capacity_bytes);
     }
 }
 
 #[test]
 fn forged_foreign_and_replayed_reports_change_nothing() {
     let (mut cluster, _) = Cluster::with_services(build_limits(), [0]);
-    let (early, mut forged) = (cluster.sign_report(1), cluster.sign_report(2));
+    let (early, mut forged) = (cluster.sign_report(0, 1), cluster.sign_report(0, 2));
     forged.capacity.capacity_bytes = 3;
     let foreign = DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4);
     for report in [forged, foreign] {
-        assert_eq!(cluster.order_report(report), UNLIMITED_CAPACITY_BYTES);
+        assert_eq!(cluster.order_report(0, report), UNLIMITED_CAPACITY_BYTES);
     }
     cluster.set_capacity(1 << 30);
-    assert_eq!(cluster.order_report(early), 1 << 30);
-    assert_eq!(cluster.order_report(cluster.sign_report(u64::MAX)), UNLIMITED_CAPACITY_BYTES);
+    assert_eq!(cluster.order_report(0, early), 1 << 30);
+    assert_eq!(cluster.order_report(0, cluster.sign_report(0, u64::MAX)), UNLIMITED_CAPACITY_BYTES);
     cluster.finish_test();
 }
 
@@ -81,7 +88,7 @@ fn started_work_and_deletions_finish_without_any_space() {
 }
 
 #[test]
-fn calls_to_a_paused_service_fail_before_they_fill_the_disks() {
+fn calls_to_a_paused_service_wait_or_are_refused_before_they_fill_the_disks() {
     let (mut cluster, [callee, caller]) = Cluster::with_services(build_limits(), [0, 1]);
     cluster.set_capacity(8 << 20);
     cluster.call_command::<()>(&callee, Command::Pause);
@@ -98,8 +105,8 @@ fn calls_to_a_paused_service_fail_before_they_fill_the_disks() {
     let results: Vec<Result<Result<(), String>, ssc_sdk::CallError>> =
         ids.into_iter().map(|id| cluster.wait_for_reply(id)).collect();
     let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
-    assert!((20..58).contains(&errors.len()), "{} calls failed", errors.len());
-    assert!(errors.iter().all(|error| format!("{error:?}").contains("the disks of the group are full")), "{errors:?}");
+    assert!(errors.len() < 10, "{} calls failed: {:?}", errors.len(), errors[0]);
+    assert!(errors.iter().all(|error| matches!(error, ssc_sdk::CallError::Refused(_))), "{errors:?}");
     cluster.finish_test();
 }
 

@@ -24,6 +24,13 @@ pub fn build_limits() -> Limits {
     Limits { flush_bytes: 32 << 10, ..Limits::default() }
 }
 
+/// Returns the seeds that `SSC_EXECUTION_SEEDS` selects, or the first `default_count`.
+pub fn read_seeds(default_count: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("SSC_EXECUTION_SEEDS") else { return 0..default_count };
+    let (start, end) = seeds.split_once("..").expect("SSC_EXECUTION_SEEDS has the form A..B");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
 pub fn encode_cbor(value: &impl Serialize) -> Bytes {
     ssc_sdk::cbor::encode(value).into()
 }

@@ -8,6 +8,7 @@ mod diagnostics;
 mod disk_space;
 mod events;
 mod fingerprint;
+mod full_disks;
 mod harness;
 mod identity;
 mod induction;

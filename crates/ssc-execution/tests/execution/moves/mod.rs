@@ -17,11 +17,11 @@ fn get_operator() -> PublicKey {
     ssc_crypto::SigningKey::from_seed(OPERATOR_SEED).get_public_key()
 }
 
-fn build_order(scope: MoveScope, destination: u16) -> MoveOrder {
+pub fn build_order(scope: MoveScope, destination: u16) -> MoveOrder {
     MoveOrder { scope, destination: GroupId(destination), max_bytes_per_second: DEFAULT_MOVE_BYTES_PER_SECOND }
 }
 
-fn build_scope(service: &str) -> MoveScope {
+pub fn build_scope(service: &str) -> MoveScope {
     MoveScope::Service(service.parse().unwrap())
 }
 
@@ -31,17 +31,17 @@ impl Cluster {
         self.wait_for_outcome(id)
     }
 
-    fn start_move(&mut self, source: GroupId, order: MoveOrder) -> MoveStatus {
+    pub fn start_move(&mut self, source: GroupId, order: MoveOrder) -> MoveStatus {
         decode_reply::<()>(&self.run_as_operator(order.destination, Action::PermitMove(order.scope.clone())));
         decode_reply(&self.run_as_operator(source, Action::StartMove(order)))
     }
 
-    fn describe_move(&mut self, status: &MoveStatus) -> MoveStatus {
+    pub fn describe_move(&mut self, status: &MoveStatus) -> MoveStatus {
         let outcome = self.run_as_operator(status.source, Action::Inspect(Inspection::DescribeMove(status.id)));
         decode_reply::<Option<_>>(&outcome).unwrap()
     }
 
-    fn wait_for_move(&mut self, status: &MoveStatus, is_reached: impl Fn(&MoveStatus) -> bool) -> MoveStatus {
+    pub fn wait_for_move(&mut self, status: &MoveStatus, is_reached: impl Fn(&MoveStatus) -> bool) -> MoveStatus {
         let found = (0..5000).map(|_| self.describe_move(status)).find(is_reached);
         found.unwrap_or_else(|| panic!("the move is stuck: {:?}", self.describe_move(status)))
     }
@@ -56,7 +56,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn move_service(&mut self, service: &str, destination: u16) {
+    pub fn move_service(&mut self, service: &str, destination: u16) {
         let status = self.start_move(self.route_name(service), build_order(build_scope(service), destination));
         assert_eq!(self.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
         assert_eq!(self.route_name(service), GroupId(destination));

@@ -1,0 +1,124 @@
+//! Which stream messages the disks have space for.
+//!
+//! A message whose calls do not fit is *deferred*: it and all later messages stay unacknowledged in their source, which
+//! refuses new calls after `acknowledgement_timeout_ms`. So no accepted call is dropped, and calls keep their order.
+//!
+//! Responses wait behind a deferred message. Two groups that defer each other's calls would therefore never start the queued
+//! ones, because their responses stay unacknowledged. A group that detects this starts them anyway.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ssc_messaging::{MAX_MESSAGE_BYTES, Slice};
+use ssc_types::{Bytes, Digest, GroupId, StateError, StateWrite, codec};
+
+use super::DiskLevel;
+use super::responses::MIN_STREAM_BYTES;
+use crate::context::BlockContext;
+use crate::keys::{Table, read_record};
+use crate::moving::{MOVE_MESSAGE_TAG, has_move_message_space, may_hold_calls, measure_held_calls};
+use crate::task::compute_task_bytes;
+use crate::wire::{Incoming, MessageReader};
+
+/// What a group without queued calls may add in one block, however large the queues of other groups are.
+const MIN_SOURCE_BYTES: u64 = 1 << 20;
+/// How long the header of a deferred slice is remembered. It exceeds the longest interval at which a puller repeats a slice.
+const DEFERRED_HEADER_LIFETIME_MS: u64 = 120_000;
+
+/// The state of the admission of calls during one block.
+#[derive(Debug, Default)]
+pub(super) struct CallAdmission {
+    /// It is measured only if the disks cannot hold all calls that the credits allow.
+    backlog: Option<CallBacklog>,
+    /// The groups whose calls start although their responses are unacknowledged.
+    pub deadlocked_groups: BTreeSet<GroupId>,
+}
+
+#[derive(Debug)]
+struct CallBacklog {
+    /// The size of the calls to paused services, and of held calls.
+    waiting_bytes: u64,
+    /// The size of the other queued calls.
+    runnable_bytes: u64,
+    /// How much of [`MIN_SOURCE_BYTES`] each group has used.
+    source_bytes: BTreeMap<GroupId, u64>,
+}
+
+impl BlockContext<'_> {
+    /// Returns whether the disks have space for what the induction of `message` from `source` stores.
+    #[inline]
+    pub fn admit_message(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
+        if message.first() == Some(&MOVE_MESSAGE_TAG) {
+            return has_move_message_space(self, source, message);
+        }
+        let max_queued_bytes = self.state.disk.file_bytes.min(self.limits.group_credit_bytes.saturating_mul(2));
+        if self.has_disk_space(DiskLevel::Growth, max_queued_bytes + 2 * MAX_MESSAGE_BYTES as u64) {
+            return Ok(true);
+        }
+        self.admit_calls(source, message)
+    }
+
+    #[cold]
+    fn admit_calls(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
+        let (mut waiting_bytes, mut runnable_bytes, mut forwarded_bytes) = (0, 0, 0);
+        for incoming in MessageReader::new(source, message) {
+            let Incoming::Call { callee, call } = incoming else { continue };
+            let bytes = u64::from(compute_task_bytes(call.payload.argument.len()));
+            let host = self.state.moves.routes.route_service(&callee);
+            if self.state.scheduler.is_paused(&callee) || may_hold_calls(self, &callee) {
+                waiting_bytes += bytes;
+            } else if host == self.group {
+                runnable_bytes += bytes;
+            } else if self.state.streams.get_unacknowledged_bytes(host) >= MIN_STREAM_BYTES {
+                forwarded_bytes += bytes;
+            }
+        }
+        if forwarded_bytes > 0 && !self.has_disk_space(DiskLevel::Files, forwarded_bytes) {
+            return Ok(false);
+        }
+        if waiting_bytes + runnable_bytes == 0 {
+            return Ok(true);
+        }
+        let mut backlog = self.state.disk.call_admission.backlog.take().map_or_else(|| self.measure_backlog(), Ok)?;
+        let source_bytes = backlog.source_bytes.entry(source).or_default();
+        let is_admitted = (waiting_bytes == 0 || self.has_temporary_space(backlog.waiting_bytes, waiting_bytes))
+            && (runnable_bytes == 0
+                || self.has_temporary_space(backlog.runnable_bytes, runnable_bytes)
+                || (*source_bytes < MIN_SOURCE_BYTES && self.has_disk_space(DiskLevel::Files, runnable_bytes)));
+        if is_admitted {
+            *source_bytes += runnable_bytes;
+            backlog.runnable_bytes += runnable_bytes;
+            backlog.waiting_bytes += waiting_bytes;
+        }
+        self.state.disk.call_admission.backlog = Some(backlog);
+        Ok(is_admitted)
+    }
+
+    fn measure_backlog(&self) -> Result<CallBacklog, StateError> {
+        let scheduler = &self.state.scheduler;
+        let (runnable_bytes, sources) = scheduler.measure_unpaused_calls();
+        Ok(CallBacklog {
+            waiting_bytes: scheduler.measure_calls().1 - runnable_bytes + measure_held_calls(self)?,
+            runnable_bytes,
+            source_bytes: sources.into_iter().map(|source| (source, MIN_SOURCE_BYTES)).collect(),
+        })
+    }
+
+    /// Examines a deferred `slice`. If its source makes blocks and does not advance its overdue acknowledgement,
+    /// then it defers the messages of this group too, and its queued calls start in this block.
+    #[cold]
+    pub fn detect_stream_deadlock(&mut self, slice: &Slice) -> Result<(), StateError> {
+        let source = slice.get_source();
+        if !self.state.counters.unavailable_groups.contains(&source)
+            || slice.head.ack_index != self.state.streams.get_snapshot().get_acknowledged_index(source)
+        {
+            return Ok(());
+        }
+        let key = Table::Disk.build_key(&[source.0.into()]);
+        if read_record::<Digest>(self.tree, &key)?.is_some_and(|digest| digest != slice.body_digest) {
+            self.state.disk.call_admission.deadlocked_groups.insert(source);
+        }
+        let expiry = self.state.clock.served_time.add_ms(DEFERRED_HEADER_LIFETIME_MS);
+        self.tree.put_expiring(&key, codec::encode(&slice.body_digest), expiry);
+        Ok(())
+    }
+}

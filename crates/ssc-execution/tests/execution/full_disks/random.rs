@@ -1,0 +1,140 @@
+//! Random workloads on small disks: large calls and replies in cycles, pauses, exports, moves and outages.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::identity::submit_keyed;
+use crate::moves::{build_order, build_scope};
+
+const GROUP_COUNT: usize = 3;
+const STEP_COUNT: usize = 120;
+
+/// A `send_calls` that was submitted.
+struct FanOut {
+    id: RequestId,
+    callee_index: usize,
+    is_one_way: bool,
+    has_callee_await: bool,
+}
+
+struct Workload {
+    cluster: Cluster,
+    services: [String; 6],
+    random: ChaCha8Rng,
+    fan_outs: Vec<FanOut>,
+    deletion_ids: Vec<RequestId>,
+}
+
+impl Workload {
+    fn submit_fan_out(&mut self, caller: &str) {
+        let random = &mut self.random;
+        let (call_count, max_bytes) =
+            *[(100, VALUE_BYTES), (20, VALUE_BYTES), (1000, 900), (500, 20_000)].choose(random).unwrap();
+        let (callee_index, is_one_way) = (random.random_range(0..self.services.len()), random.random_bool(0.3));
+        let has_callee_await = !is_one_way && random.random_bool(0.4);
+        let parameters = Parameters {
+            call_count: random.random_range(1..=call_count),
+            value_bytes: *[0, max_bytes, max_bytes].choose(random).unwrap(),
+            callee_delay_ms: if has_callee_await { random.random_range(1..2000) } else { 0 },
+            caller_delay_ms: random.random_range(0..3000),
+            padding_bytes: *[0, max_bytes].choose(random).unwrap(),
+            is_one_way,
+            key: 0,
+            callee: &self.services[callee_index],
+        };
+        let id = self.cluster.submit_guest_update(caller, "send_calls", parameters);
+        self.fan_outs.push(FanOut { id, callee_index, is_one_way, has_callee_await });
+    }
+
+    fn run_step(&mut self) {
+        let service = self.services.choose(&mut self.random).unwrap().clone();
+        let Self { cluster, random, .. } = self;
+        let large_value = Parameters { value_bytes: VALUE_BYTES, ..Default::default() };
+        match random.random_range(0..20) {
+            0..3 => (0..random.random_range(1..40)).for_each(|key| {
+                cluster.submit_guest_update(&service, "write_value", Parameters { key, ..large_value });
+            }),
+            3 if !cluster.groups[cluster.route_name(&service).to_index()].is_down => {
+                self.deletion_ids.extend((0..random.random_range(1..40)).map(|key| {
+                    cluster.submit_guest_update(&service, "delete_value", Parameters { key, ..large_value })
+                }))
+            }
+            4 => (0..random.random_range(1..30)).for_each(|_| {
+                let call = Parameters { callee_delay_ms: 500, ..large_value }.build_call(&service, "serve_call");
+                submit_keyed(cluster, USER, &random.random_range(0..8).to_string(), &call);
+                cluster.submit_action(cluster.route_name(&service), Some(USER), Action::Update(call));
+            }),
+            5 => _ = cluster.submit_command(OWNER, &service, Command::Pause),
+            6..8 => _ = cluster.submit_command(OWNER, &service, Command::Resume),
+            8 => _ = cluster.submit_command(OWNER, &service, Command::StartExport { allows_incomplete: true }),
+            9..11 => {
+                let order = build_order(build_scope(&service), random.random_range(0..GROUP_COUNT as u16));
+                cluster.submit_action(order.destination, Some(OWNER), Action::PermitMove(order.scope.clone()));
+                cluster.submit_action(cluster.route_name(&service), Some(OWNER), Action::StartMove(order));
+            }
+            11..13 => {
+                let stopped_index = random.random_range(0..2 * GROUP_COUNT);
+                cluster.groups.iter_mut().enumerate().for_each(|(index, group)| group.is_down = index == stopped_index);
+            }
+            _ => self.submit_fan_out(&service),
+        }
+        let round_count = *[1, 2, 10, 20, 200].choose(&mut self.random).unwrap();
+        self.cluster.run_checked_rounds(round_count);
+    }
+
+    /// Ends the outages and the pauses.
+    fn end_faults(&mut self) {
+        self.cluster.groups.iter_mut().for_each(|group| group.is_down = false);
+        for _ in 0..10 {
+            for service in &self.services {
+                self.cluster.submit_command(OWNER, service, Command::Resume);
+            }
+            self.cluster.run_checked_rounds(200);
+        }
+    }
+
+    /// Checks that each deletion has run, and that each accepted call has one response, which tells whether it has run.
+    fn check_outcomes(&mut self, mut expected_counts: [u32; 6]) {
+        for id in &self.deletion_ids {
+            match self.cluster.wait_for_checked_outcome(*id) {
+                RequestOutcome::Moved(_) | RequestOutcome::Completed(CallOutcome::Replied(_)) => {}
+                outcome => assert_eq!(expect_rejection(&outcome), RejectionReason::ServicePaused),
+            }
+        }
+        for &FanOut { id, callee_index, is_one_way, has_callee_await } in &self.fan_outs {
+            let outcome = self.cluster.wait_for_checked_outcome(id);
+            if let RequestOutcome::Completed(CallOutcome::Failed(_)) = outcome {
+                assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
+            }
+            if !is_replied(&outcome) {
+                continue;
+            }
+            let counts = CallCounts::from_outcome(&outcome);
+            let committed_count =
+                if is_one_way { counts.accepted } else { counts.replied + counts.failed_after_commit };
+            // Only a call that would suspend needs space to commit.
+            let failed_count = if has_callee_await { counts.failed_before_commit } else { 0 };
+            assert_eq!(committed_count + failed_count, counts.accepted, "{counts:?}");
+            expected_counts[callee_index] += committed_count;
+        }
+        self.cluster.drain_work();
+        assert_eq!(self.services.each_ref().map(|service| self.cluster.count_runs(service)), expected_counts);
+    }
+}
+
+#[test]
+fn random_workloads_fit_small_disks_and_lose_no_call() {
+    for seed in read_seeds(6) {
+        println!("seed {seed}");
+        let (mut cluster, services) = start_cluster([0, 0, 1, 1, 2, 2], &[0, 1, 2][..1 + seed as usize % GROUP_COUNT]);
+        let previous_counts = services.each_ref().map(|service| cluster.count_runs(service));
+        let (random, fan_outs, deletion_ids) = (ChaCha8Rng::seed_from_u64(seed), Vec::new(), Vec::new());
+        let mut workload = Workload { cluster, services, random, fan_outs, deletion_ids };
+        (0..STEP_COUNT).for_each(|_| workload.run_step());
+        workload.end_faults();
+        workload.check_outcomes(previous_counts);
+        workload.cluster.verify_replay(seed);
+    }
+}

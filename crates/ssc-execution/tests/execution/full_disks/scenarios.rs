@@ -1,0 +1,246 @@
+//! One test for each kind of bytes that can fill the disks.
+
+use super::*;
+use crate::identity::submit_keyed;
+use crate::moves::{build_order, build_scope};
+
+/// Their replies or arguments exceed [`CAPACITY_BYTES`].
+const CALL_COUNT: u32 = 200;
+
+fn build_fan_out(callee: &str) -> Parameters<'_> {
+    Parameters { callee, call_count: CALL_COUNT, value_bytes: VALUE_BYTES, ..Default::default() }
+}
+
+#[track_caller]
+fn expect_full_disks(cluster: &mut Cluster, status: &MoveStatus) {
+    let phase = cluster.describe_move(status).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("the disks of")), "{phase:?}");
+}
+
+#[test]
+fn replies_after_an_await_wait_for_a_group_without_quorum() {
+    let (mut cluster, [callee, caller]) = start_cluster([0, 1], &[0]);
+    let parameters = Parameters { callee_delay_ms: 500, ..build_fan_out(&callee) };
+    let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+    cluster.run_checked_rounds(10);
+    cluster.groups[1].is_down = true;
+    cluster.run_checked_rounds(200);
+    assert!(cluster.write_value(&callee, 0));
+    assert_eq!(cluster.groups[0].replica.executor.get_next_work_time(), None);
+    cluster.groups[1].is_down = false;
+    cluster.expect_all_replies(id, CALL_COUNT);
+    cluster.finish_test();
+}
+
+#[test]
+fn calls_of_a_moved_caller_wait_for_its_previous_group() {
+    let (mut cluster, [callee, caller, _]) = start_cluster([0, 1, 2], &[0]);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let id = cluster.submit_guest_update(&caller, "send_calls", build_fan_out(&callee));
+    cluster.move_service(&caller, 2);
+    cluster.run_checked_rounds(20);
+    cluster.groups[1].is_down = true;
+    cluster.call_command::<()>(&callee, Command::Resume);
+    cluster.run_checked_rounds(200);
+    assert!(cluster.write_value(&callee, 0));
+    cluster.groups[1].is_down = false;
+    cluster.expect_all_replies(id, CALL_COUNT);
+    cluster.count_runs(&callee);
+    cluster.finish_test();
+}
+
+#[test]
+fn untaken_responses_beyond_the_disks_fail_after_their_commit() {
+    for (callee_group, call_count, value_bytes) in [(1, CALL_COUNT, VALUE_BYTES), (0, 4000, 10_000)] {
+        let (mut cluster, [caller, callee]) = start_cluster([0, callee_group], &[0]);
+        let previous_count = cluster.count_runs(&callee);
+        let parameters = Parameters { call_count, value_bytes, caller_delay_ms: 5000, ..build_fan_out(&callee) };
+        let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+        cluster.run_checked_rounds(150);
+        assert!(cluster.write_value(&caller, 0));
+        let counts = CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id));
+        assert!(counts.replied * value_bytes > 16 << 20, "{counts:?}");
+        assert_eq!(counts.replied + counts.failed_after_commit, call_count);
+        assert_eq!(cluster.count_runs(&callee), previous_count + call_count);
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn large_replies_after_an_await_and_their_copies_leave_the_reserve() {
+    for attempt_count in [1, 6] {
+        let (mut cluster, services) = start_cluster([0; 4], &[0]);
+        cluster.fill_storage(&services[0]);
+        let parameters = Parameters { value_bytes: VALUE_BYTES, callee_delay_ms: 500, ..Default::default() };
+        let ids = Vec::from_iter((0..100 * attempt_count).map(|index| {
+            let call = parameters.build_call(&services[index % 4], "serve_call");
+            match attempt_count {
+                1 => cluster.submit_action(GroupId(0), Some(USER), Action::Update(call)),
+                _ => submit_keyed(&mut cluster, USER, &format!("key{}", index % 100), &call),
+            }
+        }));
+        let outcomes = Vec::from_iter(ids.into_iter().map(|id| cluster.wait_for_checked_outcome(id)));
+        assert!(outcomes.iter().any(is_replied));
+        for (index, outcome) in outcomes.iter().enumerate() {
+            if index < 100 {
+                assert!(is_replied(outcome) || expect_failure(outcome) == (FailureReason::StorageFull, true));
+            } else {
+                assert!(
+                    [&outcomes[index % 100], &RequestOutcome::Unknown(UnknownReason::Overloaded)].contains(&outcome)
+                );
+            }
+        }
+        assert!(is_replied(&cluster.run_guest_update(&services[0], "delete_value", Parameters::default())));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn writes_of_one_block_count_against_each_other() {
+    let (mut cluster, services) = start_cluster([0; 4], &[0]);
+    cluster.call_command::<()>(&services[0], Command::Pause);
+    let parameters = Parameters { call_count: 75, padding_bytes: VALUE_BYTES, ..build_fan_out(&services[0]) };
+    let ids = services[1..]
+        .iter()
+        .map(|caller| cluster.submit_guest_update(caller, "send_calls", Parameters { is_one_way: true, ..parameters }));
+    let outcomes = Vec::from_iter(ids).into_iter().map(|id| cluster.wait_for_checked_outcome(id));
+    assert_eq!(outcomes.filter(is_replied).count(), 1);
+    cluster.call_command::<()>(&services[0], Command::Resume);
+    cluster.finish_test();
+}
+
+#[test]
+fn calls_to_a_paused_service_wait_in_their_source_and_then_run() {
+    let (mut cluster, [callee, neighbour, caller, other_caller]) = start_cluster([0, 0, 1, 2], &[0]);
+    cluster.fill_storage(&neighbour);
+    let previous_count = cluster.count_runs(&callee);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let small_call = Parameters { callee: &neighbour, ..Default::default() };
+    let mut ids = Vec::new();
+    for (padding_bytes, expected_count) in [(0, 1), (VALUE_BYTES, 0)] {
+        let parameters = Parameters { callee: &callee, call_count: 100, padding_bytes, ..Default::default() };
+        ids.push(cluster.submit_guest_update(&caller, "send_calls", parameters));
+        cluster.run_checked_rounds(200);
+        // Only the source of the deferred calls refuses new ones.
+        for (service, expected_count) in [(&caller, expected_count), (&other_caller, 1)] {
+            let id = cluster.submit_guest_update(service, "send_calls", small_call);
+            cluster.expect_all_replies(id, expected_count);
+        }
+    }
+    cluster.call_command::<()>(&callee, Command::Resume);
+    ids.into_iter().for_each(|id| cluster.expect_all_replies(id, 100));
+    assert_eq!(cluster.count_runs(&callee), previous_count + 200);
+    cluster.finish_test();
+}
+
+#[test]
+fn groups_that_defer_the_calls_of_each_other_finish_them() {
+    let (mut cluster, services) = start_cluster([0, 1], &[0, 1]);
+    let ids = [0, 1].map(|index| {
+        let parameters =
+            Parameters { call_count: 90, padding_bytes: VALUE_BYTES, ..build_fan_out(&services[1 - index]) };
+        cluster.submit_guest_update(&services[index], "send_calls", parameters)
+    });
+    for id in ids {
+        let counts = CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id));
+        assert_eq!(counts.replied + counts.failed_after_commit, 90, "{counts:?}");
+    }
+    assert_eq!(services.each_ref().map(|service| cluster.count_runs(service)), [92, 92]);
+    cluster.finish_test();
+}
+
+#[test]
+fn deletions_on_full_disks_drop_a_snapshot_and_free_their_space() {
+    let (mut cluster, [service]) = start_cluster([0], &[0]);
+    let value_count = cluster.fill_storage(&service);
+    let snapshot: SnapshotDescription =
+        cluster.call_command(&service, Command::StartExport { allows_incomplete: false });
+    for key in 0..value_count {
+        assert!(is_replied(&cluster.run_guest_update(
+            &service,
+            "delete_value",
+            Parameters { key, ..Default::default() }
+        )));
+        if [0, value_count - 1].contains(&key) {
+            let inspection =
+                Inspection::ReadSnapshot { service: service.parse().unwrap(), id: snapshot.id, cursor: Bytes::new() };
+            let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Inspect(inspection));
+            assert_eq!(is_replied(&cluster.wait_for_checked_outcome(id)), key == 0);
+        }
+    }
+    cluster.run_checked_rounds(2400);
+    assert!(cluster.fill_storage(&service) > value_count * 3 / 4);
+    cluster.finish_test();
+}
+
+#[test]
+fn move_fails_if_its_idempotency_keys_exceed_the_disks_of_the_destination() {
+    for is_offer_complete in [true, false] {
+        let (mut cluster, [neighbour, service]) = start_cluster([0, 1], &[0]);
+        (0..10).for_each(|key| assert!(cluster.write_value(&service, key)));
+        let order = build_order(build_scope(&service), 0);
+        let status = (!is_offer_complete).then(|| {
+            let status = cluster.start_move(GroupId(1), order.clone());
+            cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying)
+        });
+        let call = Parameters { value_bytes: VALUE_BYTES, ..Default::default() }.build_call(&service, "serve_call");
+        let ids = Vec::from_iter((0..CALL_COUNT).map(|key| submit_keyed(&mut cluster, USER, &key.to_string(), &call)));
+        ids.into_iter().for_each(|id| assert!(is_replied(&cluster.wait_for_checked_outcome(id))));
+        let status = status.unwrap_or_else(|| cluster.start_move(GroupId(1), order));
+        cluster.run_checked_rounds(3000);
+        expect_full_disks(&mut cluster, &status);
+        assert_eq!(cluster.describe_move(&status).copied_bytes == 0, is_offer_complete);
+        assert!(cluster.write_value(&neighbour, 0));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn moves_fail_before_their_mirrored_writes_fill_the_disks_of_either_group() {
+    for small_group in [0, 1] {
+        let (mut cluster, [first, second, _]) = start_cluster([0, 0, 1], &[small_group]);
+        let statuses = [&first, &second].map(|service| {
+            (0..10).for_each(|key| assert!(cluster.write_value(service, key)));
+            let order = MoveOrder { max_bytes_per_second: 300_000, ..build_order(build_scope(service), 1) };
+            let status = cluster.start_move(GroupId(0), order);
+            cluster.wait_for_move(&status, |status| status.copied_bytes > VALUE_BYTES.into())
+        });
+        cluster.groups[1].is_down = true;
+        // These keys precede the cursor of the copy. Overwrites fill the source, and new values the destination.
+        (0..200).for_each(|index| {
+            _ = cluster.write_value([&first, &second][index % 2], (small_group * index * 256) as u32)
+        });
+        // The destination inducts the whole backlog before the source learns of a refusal.
+        cluster.groups[1].is_down = false;
+        for _ in 0..100 {
+            let slices = cluster.pull_slices(GroupId(1));
+            cluster.run_block(1, Some(ssc_execution::Payload { slices, ..Default::default() }));
+        }
+        cluster.run_checked_rounds(200);
+        statuses.iter().for_each(|status| expect_full_disks(&mut cluster, status));
+        assert!(cluster.write_value(&first, 10));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn handoff_waits_for_space_in_the_destination_and_needs_space_in_the_source() {
+    let (mut cluster, [service, callee]) = start_cluster([0, 1], &[0]);
+    let parameters = Parameters { call_count: 75, caller_delay_ms: 30_000, ..build_fan_out(&callee) };
+    let id = cluster.submit_guest_update(&service, "send_calls", parameters);
+    cluster.run_checked_rounds(100);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    cluster.run_checked_rounds(100);
+    expect_full_disks(&mut cluster, &status);
+
+    cluster.set_group_capacity(0, 1 << 30);
+    (0..60).for_each(|key| assert!(cluster.write_value(&callee, key)));
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Installing);
+    cluster.set_group_capacity(1, CAPACITY_BYTES);
+    cluster.run_checked_rounds(100);
+    assert_eq!(cluster.describe_move(&status).phase, MovePhase::Installing);
+    cluster.set_group_capacity(1, 1 << 30);
+    cluster.expect_all_replies(id, 75);
+    cluster.finish_test();
+}
