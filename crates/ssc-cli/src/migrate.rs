@@ -1,4 +1,4 @@
-//! `ssc migrate`: converts the data directories of protocol version 1.
+//! `ssc migrate`: converts the data directories of protocol version 1 or 2.
 
 use anyhow::Result;
 use serde_json::json;
@@ -15,7 +15,7 @@ pub fn run_migrate(arguments: MigrateArguments, printer: Printer) -> Result<Exit
                 format!("replica {id}: converted to checkpoint {} at height {}", checkpoint.root, checkpoint.height)
             }
             Outcome::NeedsSync => format!("replica {id}: fetches the state from its group when it starts"),
-            Outcome::Restored => format!("replica {id}: restored to version 1"),
+            Outcome::Restored => format!("replica {id}: restored to the old version"),
         });
     }
     let replicas = serde_json::Map::from_iter(outcomes.iter().map(|(id, outcome)| (id.to_string(), json!(outcome))));

@@ -11,7 +11,7 @@ pub struct MigrateArguments {
     /// The cluster file with which the replicas ran
     #[arg(long, env = "SSC_CLUSTER", value_name = "FILE", default_value = ".ssc/cluster.toml")]
     pub cluster: PathBuf,
-    /// The `ssc` binary of version 1, which executes the blocks after the last checkpoint
+    /// The `ssc` binary of version 1 or 2 with which the replicas ran. It executes the blocks after the last checkpoint
     #[arg(long, env = "SSC_V1", value_name = "FILE", required_unless_present = "cancel")]
     pub old_binary: Option<PathBuf>,
     /// The replicas to migrate.
@@ -23,7 +23,7 @@ pub struct MigrateArguments {
     /// How long to wait for the same command on the other hosts
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     pub timeout_s: u32,
-    /// Restore the directories of version 1, unless version 2 has logged a block in one of them
+    /// Restore the directories of the old version, unless the new one may have committed a block in one of them
     #[arg(long)]
     pub cancel: bool,
 }

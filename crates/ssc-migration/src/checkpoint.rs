@@ -1,4 +1,4 @@
-//! Writes the version 2 files of a member: the checkpoint of the migration block, and an empty log.
+//! Writes the new files of a member: the checkpoint of the migration block, and an empty log.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,25 +8,50 @@ use ssc_consensus::{BlockId, Rank};
 use ssc_execution::Executor;
 use ssc_replica::{MemberKeys, Replica, ReplicaConfig};
 use ssc_store::{OsFileSystem, StateTree, TreeSettings};
-use ssc_types::{CheckpointId, Digest, Handover, Header, StateWrite, codec};
+use ssc_types::{CheckpointId, Digest, Handover, Header, StateWrite, Timestamp, codec};
 
 use crate::conversions::{convert_state, put_entry};
 use crate::member::LocalMember;
 use crate::old_binary::TracedBlock;
-use crate::version1::read_levels;
+use crate::release::Release;
+use crate::version1::read_checkpoint;
 
-/// The directory at `path` has the files of the checkpoint that the last of `blocks` names, and `blocks` follow it.
+/// The record of version 2 that starts with the wall time, the block time, the timer time and the served time.
+const CLOCK_KEY: &[u8] = &[0x71];
+
+/// Returns the time against which entries expire after `block`, unless that has not changed it.
+fn find_tree_time(block: &TracedBlock, release: Release) -> Result<Option<Timestamp>> {
+    if release == Release::First {
+        return Ok(Some(block.header.time));
+    }
+    let clock = block.writes.iter().rfind(|write| write.key == CLOCK_KEY).and_then(|write| write.value.as_deref());
+    let times = clock.map(postcard::take_from_bytes::<[Timestamp; 4]>).transpose()?;
+    Ok(times.map(|([.., served_time], _)| served_time))
+}
+
+/// The directory at `path` has the files of the checkpoint `base`, and `blocks` follow it.
 pub fn write_files(
     member: &LocalMember,
     path: &Path,
+    base: CheckpointId,
     blocks: Vec<TracedBlock>,
     migration_block: BlockId,
 ) -> Result<CheckpointId> {
     let BlockId { rank: Rank { view, height }, digest: block_digest } = migration_block;
     let (file_system, registry) = (Arc::new(OsFileSystem::open(path)?), member.genesis.clone());
-    let parent = blocks.last().map(|block| block.header.clone()).unwrap_or_default();
-    let levels = read_levels(file_system.clone(), parent.checkpoint)?;
-    let mut tree = StateTree::begin_migration(file_system.clone(), &registry.limits, &levels, &parent)?;
+    let release = member.directory.release;
+    let base = read_checkpoint(file_system.clone(), base, release)?;
+    let (parent, mut time) = (blocks.last().map_or(base.header, |block| block.header.clone()), base.tree_time);
+    for block in &blocks {
+        time = time.max(find_tree_time(block, release)?.unwrap_or(time));
+    }
+    let mut tree = StateTree::begin_migration(
+        file_system.clone(),
+        &registry.limits,
+        (base.encoded_levels.0, &base.encoded_levels.1),
+        &parent,
+        time,
+    )?;
     for write in blocks.into_iter().flat_map(|block| block.writes) {
         match write.value {
             Some(value) => put_entry(&mut tree, &write.key, value, write.expiry),
@@ -34,7 +59,7 @@ pub fn write_files(
         }
         tree.flush_migration_writes()?;
     }
-    convert_state(&mut tree, &registry)?;
+    convert_state(&mut tree, &registry, release)?;
     let checkpoint = tree.finish_migration(|summary| {
         codec::encode(&Header {
             view,
@@ -44,7 +69,7 @@ pub fn write_files(
             state_digest: summary.state_digest,
             checkpoint: summary.checkpoint,
             reply_root: Digest::default(),
-            // If no member holds the certificate of this handover, version 2 certifies it.
+            // If no member holds the certificate of this handover, the new version certifies it.
             handover: parent.handover.clone().map(|handover| Handover { height, view, block_digest, ..handover }),
             ..parent
         })
@@ -54,9 +79,6 @@ pub fn write_files(
     Executor::open(registry.clone(), member.id.group, tree).context("the converted state does not open")?;
     // The initial safety record says that the member has signed nothing since the block from which consensus starts.
     let keys = MemberKeys::from_identity(member.identity.clone());
-    Replica::initialize(
-        file_system,
-        &ReplicaConfig { registry: registry.into(), id: member.id, keys, settings: Default::default() },
-    )?;
+    Replica::initialize(file_system, &ReplicaConfig { registry, id: member.id, keys, settings: Default::default() })?;
     Ok(checkpoint)
 }

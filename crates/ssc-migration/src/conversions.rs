@@ -16,21 +16,24 @@ use serde::de::DeserializeOwned;
 use ssc_store::{StateEntry, StateTree};
 use ssc_types::{Bytes, Registry, StateWrite, Timestamp, codec};
 
+use crate::release::Release;
+
 const PAGE_BYTES: usize = 256 << 10;
 
 type Conversion = fn(&mut StateTree, &Registry) -> Result<()>;
 
-/// They run in this order, and each reads the writes of those before it.
-const CONVERSIONS: &[Conversion] = &[
-    counters::convert_counters,
-    idempotency::convert_idempotency_keys,
-    requests::mark_request_records,
-    snapshots::convert_snapshots,
+/// Each with the newest release that needs it. They run in this order, and each reads the writes of those before it.
+const CONVERSIONS: &[(Release, Conversion)] = &[
+    (Release::First, idempotency::convert_idempotency_keys),
+    (Release::First, requests::mark_request_records),
+    (Release::First, snapshots::convert_snapshots),
+    (Release::Second, counters::convert_counters),
 ];
 
-/// Converts the state after the last block of version 1.
-pub fn convert_state(tree: &mut StateTree, genesis: &Registry) -> Result<()> {
-    CONVERSIONS.iter().try_for_each(|convert| convert(tree, genesis))
+/// Converts the state after the last block of `release`.
+pub fn convert_state(tree: &mut StateTree, genesis: &Registry, release: Release) -> Result<()> {
+    let mut conversions = CONVERSIONS.iter().filter(|(newest, _)| release.get_version() <= newest.get_version());
+    conversions.try_for_each(|(_, convert)| convert(tree, genesis))
 }
 
 /// Calls `visit` for each entry with `start <= key < end`, in bounded memory. It may write any key but the later ones of

@@ -1,7 +1,7 @@
 //! The steps that change a data directory. Each can be interrupted anywhere and repeated.
 //!
-//! From the freeze on, the subdirectory `version-1` has a hard link to each file that version 1 left, and nothing
-//! writes to those. Version 1 refuses the directory from then on, and version 2 until its marker exists.
+//! From the freeze on, the subdirectory `version-N` has a hard link to each file that the old version N left, and
+//! nothing writes to those. That version refuses the directory from then on, and the new one until it is converted.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -11,19 +11,26 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use ssc_client::replace_file;
-use ssc_node::{DirectoryVersion, MIGRATION_BACKUP_NAME, read_directory_version, write_version_marker};
+use ssc_consensus::{BlockId, Lock};
+use ssc_node::{DirectoryVersion, build_backup_name, read_directory_version, write_version_marker};
 use ssc_store::{OsFileSystem, ScratchFileSystem};
+use ssc_types::{Bytes, CheckpointId, PROTOCOL_VERSION, codec};
 use tempfile::TempDir;
 
-use crate::version1::{BLOB_PREFIX, POINTER_NAME, encode_frozen_pointer, read_log};
+use crate::release::Release;
+use crate::version1::{
+    BLOB_PREFIX, LOG_PREFIX, LogRecord, POINTER_NAME, encode_frozen_pointer, read_log, read_pointer,
+};
 
 const WORK_PREFIX: &str = "migration-work-";
-/// The first byte of a safety record in the log.
-const SAFETY_RECORD_TAG: u8 = 0;
+/// The file of a converted directory that names its migration block.
+pub const MIGRATION_BLOCK_NAME: &str = "migration-block";
 
 /// A data directory, locked against replicas and other migrations.
 pub struct DataDirectory {
     pub path: PathBuf,
+    /// The version from which it is migrated.
+    pub release: Release,
     file_system: OsFileSystem,
 }
 
@@ -59,13 +66,31 @@ fn remove_directory(path: &Path) -> Result<()> {
     }
 }
 
+fn find_release(path: &Path, binary_release: Option<Release>) -> Result<Release> {
+    let has_backup = |release: Release| {
+        ["", "partial"]
+            .iter()
+            .any(|extension| path.join(release.build_backup_name()).with_extension(extension).is_dir())
+    };
+    Ok(match read_directory_version(path)? {
+        _ if has_backup(Release::Second) => Release::Second,
+        DirectoryVersion::Second if !has_backup(Release::First) => Release::Second,
+        DirectoryVersion::First => Release::First,
+        DirectoryVersion::Current | DirectoryVersion::Empty if has_backup(Release::First) => Release::First,
+        // If version 2 has migrated the directory and applied no block, that migration can still be undone.
+        _ => binary_release.unwrap_or(Release::Second),
+    })
+}
+
 impl DataDirectory {
-    pub fn open(path: PathBuf) -> Result<Self> {
-        let directory = Self { file_system: OsFileSystem::open(&path).context("stop all replicas first")?, path };
+    /// `binary_release` is that of `--old-binary`. It decides only where the files fit both releases.
+    pub fn open(path: PathBuf, binary_release: Option<Release>) -> Result<Self> {
+        let file_system = OsFileSystem::open(&path).context("stop all replicas first")?;
+        let directory = Self { file_system, release: find_release(&path, binary_release)?, path };
         let (owner, user) = (directory.path.metadata()?.uid(), rustix::process::geteuid().as_raw());
         ensure!(owner == user, "{} belongs to user {owner}; run the command as that user", directory.path.display());
         if let DirectoryVersion::Other(name) = directory.read_version()? {
-            bail!("{} has neither version 1 nor the version of this build, but {name}", directory.path.display());
+            bail!("{} has neither a released version nor that of this build, but {name}", directory.path.display());
         }
         for entry in fs::read_dir(&directory.path)? {
             let entry = entry?;
@@ -82,24 +107,20 @@ impl DataDirectory {
     }
 
     pub fn get_backup_path(&self) -> PathBuf {
-        self.path.join(MIGRATION_BACKUP_NAME)
+        self.path.join(self.release.build_backup_name())
     }
 
     pub fn has_backup(&self) -> bool {
         self.get_backup_path().is_dir()
     }
 
-    pub fn has_pointer(&self) -> bool {
-        self.path.join(POINTER_NAME).exists()
-    }
-
     pub fn has_frozen_pointer(&self) -> bool {
         fs::read(self.path.join(POINTER_NAME)).is_ok_and(|content| content == encode_frozen_pointer())
     }
 
-    /// Returns whether the directory has data of version 1 that no migration has replaced yet.
+    /// Returns whether the directory has data of the old version that no migration has replaced yet.
     pub fn is_pending(&self) -> Result<bool> {
-        Ok(self.read_version()? == DirectoryVersion::First || self.has_frozen_pointer())
+        Ok(self.read_version()? == self.release.get_directory_version() || self.has_frozen_pointer())
     }
 
     /// Returns a temporary directory on the same file system.
@@ -115,11 +136,11 @@ impl DataDirectory {
         Ok(File::open(&self.path)?.sync_all()?)
     }
 
-    /// Creates the backup of a pending directory, and keeps version 1 from opening it.
+    /// Creates the backup of a pending directory, and keeps the old version from opening it.
     pub fn freeze_files(&self) -> Result<()> {
         let staged_path = self.get_backup_path().with_extension("partial");
         if !self.has_frozen_pointer() {
-            // Version 1 may have run since an earlier backup.
+            // The old version may have run since an earlier backup.
             remove_directory(&self.get_backup_path())?;
             remove_directory(&staged_path)?;
             link_files(&self.path, &staged_path, |_| true)?;
@@ -137,6 +158,7 @@ impl DataDirectory {
 
     /// Replaces all files with those of `source`. The frozen pointer is replaced last, which commits the change.
     fn replace_files(&self, source: &Path, is_current_version: bool) -> Result<()> {
+        self.save_votes()?;
         self.write_frozen_pointer()?;
         for name in list_files(&self.path)?.iter().filter(|name| *name != POINTER_NAME) {
             fs::remove_file(self.path.join(name))?;
@@ -152,27 +174,74 @@ impl DataDirectory {
         self.sync_names()
     }
 
-    /// Makes the files of `source` the version 2 content of a frozen directory.
+    /// Makes the files of `source` the content of a directory that has a backup.
     pub fn install_files(&self, source: &Path) -> Result<()> {
         self.replace_files(source, true)
     }
 
-    /// Returns whether the replica may have voted or answered in version 2.
+    /// Returns the migration block of a converted directory.
+    pub fn read_migration_block(&self) -> Result<Option<BlockId>> {
+        let path = self.path.join(MIGRATION_BLOCK_NAME);
+        if self.is_pending()? || !path.try_exists()? {
+            return Ok(None);
+        }
+        Ok(Some(codec::decode(&fs::read(&path)?).with_context(|| format!("{} is damaged", path.display()))?))
+    }
+
+    fn read_new_log(&self) -> Result<(Vec<Bytes>, bool)> {
+        let work = self.create_work_directory()?;
+        let (source, copy) = (work.path().join("source"), work.path().join("copy"));
+        link_files(&self.path, &source, |name| !is_blob(name))?;
+        read_log(Arc::new(ScratchFileSystem::create(&source, &copy)?))
+    }
+
+    /// Returns whether the replica may have a lock above its migration block, and so may have helped to commit a block.
     pub fn has_new_blocks(&self) -> Result<bool> {
         if self.is_pending()? {
             return Ok(false);
         }
-        let work = self.create_work_directory()?;
-        let (source, copy) = (work.path().join("source"), work.path().join("copy"));
-        link_files(&self.path, &source, |name| !is_blob(name))?;
-        let (records, is_intact) = read_log(Arc::new(ScratchFileSystem::create(&source, &copy)?))?;
-        Ok(records.iter().any(|record| record.first() != Some(&SAFETY_RECORD_TAG))
-            || (self.has_pointer() && !is_intact))
+        let (records, is_intact) = self.read_new_log()?;
+        let may_hold_lock = |record: &Bytes| match codec::decode(record) {
+            Ok(LogRecord::Safety(_, safety)) => !matches!(safety.lock, Lock::Genesis | Lock::Handover(_)),
+            Ok(LogRecord::Block(_) | LogRecord::Batches(..)) => false,
+            Ok(LogRecord::Certificate(_)) | Err(_) => true,
+        };
+        // The current pointer has the format of version 2.
+        let has_state = read_pointer(&self.path, Release::Second)? != Some(CheckpointId::default());
+        Ok(records.iter().any(may_hold_lock) || (has_state && !is_intact))
     }
 
-    /// Gives the directory the files that version 1 left.
+    fn build_votes_path(&self, block: BlockId) -> PathBuf {
+        self.path.join(format!("{}-{}", build_backup_name(PROTOCOL_VERSION), block.digest))
+    }
+
+    /// Keeps the log of a replica that has run on its migration block, for [`Self::restore_votes`].
+    fn save_votes(&self) -> Result<()> {
+        let Some(block) = self.read_migration_block()? else { return Ok(()) };
+        if self.read_new_log()?.0.len() > 1 {
+            remove_directory(&self.build_votes_path(block))?;
+            link_files(&self.path, &self.build_votes_path(block), |name| name.starts_with(LOG_PREFIX))?;
+            self.sync_names()?;
+        }
+        Ok(())
+    }
+
+    /// If the replica has run on `block` before, puts that log into `target`, so that it signs no second vote for a rank.
+    pub fn restore_votes(&self, block: BlockId, target: &Path) -> Result<()> {
+        if self.build_votes_path(block).try_exists()? {
+            let names = list_files(target)?;
+            names
+                .iter()
+                .filter(|name| name.starts_with(LOG_PREFIX))
+                .try_for_each(|name| fs::remove_file(target.join(name)))?;
+            link_files(&self.build_votes_path(block), target, |_| true)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the directory the files that the old version left.
     pub fn restore_backup(&self) -> Result<()> {
-        if self.has_frozen_pointer() || self.read_version()? == DirectoryVersion::Current {
+        if self.has_frozen_pointer() || self.read_version()? != self.release.get_directory_version() {
             self.replace_files(&self.get_backup_path(), false)?;
         }
         remove_directory(&self.get_backup_path())

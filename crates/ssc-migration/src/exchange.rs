@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ssc_client::sync_parent_directory;
+use ssc_client::{load_registry, sync_parent_directory};
 use ssc_crypto::RegistryHistory;
 use ssc_node::{choose_listen_address, get_execution_fingerprint, listen_at};
 use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, Event, EventKind, Priority, Remote};
@@ -22,7 +23,7 @@ use crate::member::LocalMember;
 use crate::report::build_report_path;
 
 const CHUNK_BYTES: usize = 512 << 10;
-/// A log of version 1 is much shorter, even while it is retained for a state sync.
+/// A log is much shorter, even while it is retained for a state sync.
 const MAX_REPORT_BYTES: u64 = 16 << 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,8 +62,11 @@ pub fn exchange_reports(
     report_progress: &(dyn Fn(String) + Sync),
 ) -> Result<RegistryHistory> {
     // The complement keeps replicas that already run from taking this process for their peer.
-    let settings = EndpointSettings { execution_fingerprint: !get_execution_fingerprint(), ..Default::default() };
-    let mut endpoint = Endpoint::new(member.genesis.clone(), Some((member.id, &member.identity)), settings)?;
+    let release = member.directory.release;
+    let execution_fingerprint = !get_execution_fingerprint() ^ u64::from(release.get_version());
+    let settings = EndpointSettings { execution_fingerprint, ..Default::default() };
+    let registry = Arc::new(load_registry(&arguments.cluster)?);
+    let mut endpoint = Endpoint::new(registry, Some((member.id, &member.identity)), settings)?;
     endpoint.merge_history(&member.history);
     let report_directory = arguments.get_report_directory();
     let mut exchange =
@@ -79,7 +83,7 @@ pub fn exchange_reports(
         let needs_reports = registry.get_member(member.id) == Some(own_entry);
         peers.retain(|&(id, key)| {
             !exchange.build_receipt_path(key).exists()
-                || (needs_reports && !build_report_path(&exchange.report_directory, id, key).exists())
+                || (needs_reports && !exchange.build_report_path(id, key).exists())
         });
         let now = Instant::now();
         if !peers.is_empty() {
@@ -110,9 +114,13 @@ pub fn exchange_reports(
 }
 
 impl Exchange<'_> {
+    fn build_report_path(&self, id: ReplicaId, key: PublicKey) -> PathBuf {
+        build_report_path(&self.report_directory, id, key, self.member.directory.release)
+    }
+
     /// Returns the path of the empty file which records that the member with `key` has stored the own report.
     fn build_receipt_path(&self, key: PublicKey) -> PathBuf {
-        self.report_directory.join(format!("{}-{key}.receipt", self.member.get_key()))
+        self.build_report_path(self.member.id, self.member.get_key()).with_extension(format!("{key}.receipt"))
     }
 
     fn dial_peers(&mut self, peers: &[(ReplicaId, PublicKey)]) {
@@ -148,7 +156,8 @@ impl Exchange<'_> {
         match (kind, remote, self.outgoing.get_mut(&connection)) {
             (EventKind::Closed(_), ..) => drop((self.outgoing.remove(&connection), self.incoming.remove(&connection))),
             (EventKind::Connected, _, Some((_, report))) => {
-                let path = build_report_path(&self.report_directory, self.member.id, self.member.get_key());
+                let LocalMember { id, directory, .. } = self.member;
+                let path = build_report_path(&self.report_directory, *id, self.member.get_key(), directory.release);
                 *report = Some(File::open(path)?);
             }
             (EventKind::Message(_), _, Some(&mut (key, _))) => {
@@ -173,7 +182,7 @@ impl Exchange<'_> {
         };
         file.write_all(chunk)?;
         if chunk.is_empty() {
-            let path = build_report_path(&self.report_directory, peer.strip_offset(), key);
+            let path = self.build_report_path(peer.strip_offset(), key);
             file.as_file().sync_all()?;
             file.persist(&path)?;
             sync_parent_directory(&path)?;

@@ -2,26 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use ssc_client::{build_history_path, replace_file, save_history};
 use ssc_crypto::RegistryHistory;
+use ssc_node::DirectoryVersion;
+use ssc_store::{OsFileSystem, select_checkpoint};
 use ssc_types::{CheckpointId, MemberIndex, PublicKey, ReplicaId, codec};
 
 use crate::MigrateArguments;
 use crate::checkpoint::write_files;
-use crate::directory::{is_blob, link_files};
+use crate::directory::{MIGRATION_BLOCK_NAME, is_blob, link_files};
 use crate::exchange::{exchange_reports, list_remote_members};
 use crate::member::{LocalMember, open_members};
 use crate::old_binary::OldBinary;
 use crate::plan::Plan;
+use crate::release::Release;
 use crate::report::{Report, build_report_path};
 use crate::version1::may_be_manifest;
-
-/// The file of a converted directory that names its migration block.
-const MIGRATION_BLOCK_NAME: &str = "migration-block";
 
 /// What the command did with one data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -33,7 +34,7 @@ pub enum Outcome {
     Converted(CheckpointId),
     /// The replica will fetch that checkpoint from its group, and rejoin.
     NeedsSync,
-    /// It has the files of version 1 again.
+    /// It has the files of the old version again.
     Restored,
 }
 
@@ -42,17 +43,21 @@ pub fn migrate_host(
     arguments: &MigrateArguments,
     report_progress: &(dyn Fn(String) + Sync),
 ) -> Result<Vec<(ReplicaId, Outcome)>> {
-    let mut members = open_members(arguments)?;
+    let old_binary =
+        arguments.old_binary.as_deref().map(|path| OldBinary::check(path, &arguments.cluster)).transpose()?;
+    let mut members = open_members(arguments, old_binary.as_ref().map(|binary| binary.release))?;
     if arguments.cancel {
         return cancel_migration(arguments, &members);
     }
-    if let Some(id) =
-        arguments.without.iter().find(|id| members.iter().any(|member| member.genesis.get_member(**id).is_none()))
+    if let Some(id) = arguments
+        .without
+        .iter()
+        .find(|id| members.iter().any(|member| member.history.get_registry().get_member(**id).is_none()))
     {
         bail!("--without names replica {id}, which the cluster does not have");
     }
-    let old_binary = arguments.old_binary.as_deref().context("the migration needs --old-binary")?;
-    let old_binary = OldBinary::check(old_binary, &arguments.cluster)?;
+    let old_binary = old_binary.context("the migration needs --old-binary")?;
+    members.iter().try_for_each(|member| check_release(member, old_binary.release))?;
     let is_same_group = |left: &LocalMember, right: &LocalMember| left.id.group == right.id.group;
     let mut senders = Vec::new();
     for group_members in members.chunk_by(is_same_group) {
@@ -80,6 +85,13 @@ pub fn migrate_host(
     Ok(members.iter().map(|member| member.id).zip(outcomes).collect())
 }
 
+fn check_release(LocalMember { id, directory, .. }: &LocalMember, binary_release: Release) -> Result<()> {
+    let is_second = directory.read_version()? == DirectoryVersion::Second && !directory.has_frozen_pointer();
+    let release = if is_second { Release::Second } else { directory.release };
+    ensure!(release == binary_release, "replica {id} ran with {release}, but --old-binary has {binary_release}");
+    Ok(())
+}
+
 fn run_in_threads<T: Sync, R: Send>(items: &[T], run: impl Fn(&T) -> Result<R> + Sync) -> Result<Vec<R>> {
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| run(item))));
@@ -99,7 +111,8 @@ fn freeze_member(arguments: &MigrateArguments, member: &LocalMember, group_membe
         && !list_remote_members(arguments, &member.history, group_members).is_empty()
         && !member.directory.has_new_blocks()?;
     if is_sender {
-        let path = build_report_path(&arguments.get_report_directory(), member.id, member.get_key());
+        let path =
+            build_report_path(&arguments.get_report_directory(), member.id, member.get_key(), member.directory.release);
         Report::read_member(member)?.save_file(&path)?;
     }
     Ok(is_sender)
@@ -115,18 +128,18 @@ fn collect_reports(
         if !arguments.without.contains(&member.id) {
             ensure!(
                 !member.directory.has_new_blocks()?,
-                "replica {} already runs version 2; pass the others with --without, so that they fetch its state",
+                "replica {} already runs the new version; pass the others with --without, so that they fetch its state",
                 member.id
             );
             let report = Report::read_member(member).with_context(|| format!("replica {}", member.id))?;
             reports.insert(member.get_key(), report);
         }
     }
-    let report_directory = arguments.get_report_directory();
+    let (report_directory, release) = (arguments.get_report_directory(), members[0].directory.release);
     loop {
         let mut missing = list_remote_members(arguments, &history, members);
         missing.retain(|(_, key)| !reports.contains_key(key));
-        let paths = missing.iter().map(|&(id, key)| (id, key, build_report_path(&report_directory, id, key)));
+        let paths = missing.iter().map(|&(id, key)| (id, key, build_report_path(&report_directory, id, key, release)));
         let Some((id, key, path)) = paths.into_iter().find(|(.., path)| path.exists()) else {
             let names = Vec::from_iter(missing.iter().map(|(id, _)| id.to_string())).join(",");
             ensure!(
@@ -157,30 +170,25 @@ fn migrate_group(
         !arguments.without.contains(&member.id)
             && history.get_registry().get_member(member.id).is_some_and(|entry| entry.key == member.get_key())
     };
-    let mut needs_plan = false;
-    for member in members {
-        needs_plan |= member.directory.is_pending()? && is_included(&member.history, member);
+    let (mut is_pending, mut has_backup, mut has_new_blocks) = (false, false, false);
+    for LocalMember { directory, .. } in members.iter().filter(|member| is_included(&member.history, member)) {
+        is_pending |= directory.is_pending()?;
+        has_backup |= directory.has_backup();
+        has_new_blocks |= directory.has_new_blocks()?;
     }
-    if !needs_plan {
-        return members.iter().map(reset_member).collect();
+    if !is_pending && (has_new_blocks || !has_backup) {
+        let reset_if_excluded = |member: &LocalMember| {
+            if is_included(&member.history, member) { Ok(Outcome::Unchanged) } else { reset_member(member) }
+        };
+        return members.iter().map(reset_if_excluded).collect();
     }
     let (group, (history, reports)) = (members[0].id.group, collect_reports(arguments, members)?);
     let entries = history.get_registry().iter_replicas().filter(|(id, _)| id.group == group);
     let reports: BTreeMap<MemberIndex, &Report> =
         entries.filter_map(|(id, entry)| Some((id.member, reports.get(&entry.key)?))).collect();
     let plan = Plan::compute(&history, group, &reports)?;
-    let encoded_block = codec::encode(&plan.migration_block);
-    for member in members {
-        ensure!(
-            member.directory.is_pending()?
-                || !fs::read(member.directory.path.join(MIGRATION_BLOCK_NAME))
-                    .is_ok_and(|block| block != encoded_block),
-            "replica {} was migrated with other reports; pass the same --without as then, or run `ssc migrate --cancel`",
-            member.id
-        );
-    }
     run_in_threads(members, |member| {
-        if !member.directory.is_pending()? {
+        if !member.directory.has_backup() {
             return Ok(Outcome::Unchanged);
         }
         if !history.get_records().is_empty() {
@@ -188,6 +196,9 @@ fn migrate_group(
         }
         if !is_included(&history, member) || !plan.converting_members.contains(&member.id.member) {
             return reset_member(member);
+        }
+        if member.directory.read_migration_block()? == Some(plan.migration_block) {
+            return Ok(Outcome::Unchanged);
         }
         convert_member(old_binary, member, reports[&member.id.member], &plan).with_context(|| {
             format!(
@@ -200,22 +211,31 @@ fn migrate_group(
 
 fn convert_member(old_binary: &OldBinary, member: &LocalMember, report: &Report, plan: &Plan) -> Result<Outcome> {
     let output = member.directory.create_work_directory()?;
-    let blocks = old_binary.replay_chain(member, report, plan, output.path())?;
-    let checkpoint = write_files(member, output.path(), blocks, plan.migration_block)?;
+    let (base, blocks) = old_binary.replay_chain(member, report, plan, output.path())?;
+    let checkpoint = write_files(member, output.path(), base, blocks, plan.migration_block)?;
+    member.directory.restore_votes(plan.migration_block, output.path())?;
     replace_file(&output.path().join(MIGRATION_BLOCK_NAME), &codec::encode(&plan.migration_block))?;
     member.directory.install_files(output.path())?;
     Ok(Outcome::Converted(checkpoint))
 }
 
-/// Leaves a pending `member` with its tables alone, most of which its state sync reuses.
+/// Leaves `member` with its old tables alone, most of which its state sync reuses.
+///
+/// It discards an earlier conversion, which the group may not share. A member that has applied a certified block of the
+/// new version has no backup any more, and keeps its state.
 fn reset_member(member: &LocalMember) -> Result<Outcome> {
-    if !member.directory.is_pending()? {
+    let directory = &member.directory;
+    if !directory.has_backup() || (!directory.is_pending()? && directory.read_migration_block()?.is_none()) {
         return Ok(Outcome::Unchanged);
     }
     let output = member.directory.create_work_directory()?;
-    // A handover certificate names a checkpoint of version 1, and a sync that found its manifest would fail.
+    // A handover certificate names an old checkpoint, and a sync that found its manifest would fail.
     let backup_path = member.directory.get_backup_path();
-    link_files(&backup_path, output.path(), |name| is_blob(name) && !may_be_manifest(&backup_path.join(name)))?;
+    link_files(&backup_path, output.path(), |name| {
+        is_blob(name) && !may_be_manifest(&backup_path.join(name), directory.release)
+    })?;
+    // Version 1 ignores the version marker, and refuses this pointer to the empty state.
+    select_checkpoint(Arc::new(OsFileSystem::open(output.path())?), CheckpointId::default())?;
     fs::File::create(output.path().join(ssc_store::SYNC_MARKER_NAME))?;
     member.directory.install_files(output.path())?;
     Ok(Outcome::NeedsSync)
@@ -225,7 +245,7 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
     for LocalMember { id, directory, .. } in members {
         ensure!(
             !directory.has_new_blocks()?,
-            "cannot cancel: replica {id} has blocks of version 2, which would be lost"
+            "cannot cancel: replica {id} has blocks of the new version, which would be lost"
         );
     }
     for entry in fs::read_dir(arguments.get_report_directory()).into_iter().flatten() {

@@ -1,8 +1,8 @@
-//! The offline migration of data directories from protocol version 1. It is the only code that knows that version.
+//! The offline migration of data directories from protocol version 1 or 2. It is the only code that knows those.
 //!
 //! For each group, the migration is a view change in which all members take part:
 //!
-//! 1. **Freeze.** Each member makes its directory unreadable for version 1, so it signs nothing more.
+//! 1. **Freeze.** Each member makes its directory unreadable for the old release, so it signs nothing more.
 //! 2. **Report.** The members exchange their safety records and the blocks of their logs.
 //! 3. **Plan.** Each picks the highest lock. Every certified block is that block or one of its ancestors.
 //! 4. **Replay.** The old binary executes the chain up to that block, and yields its writes.
@@ -11,6 +11,10 @@
 //!
 //! The digest of the migration block covers all reported safety records, and each member reads its own from its frozen
 //! directory. So a quorum can form on a migration block only if it reflects the final locks of that quorum.
+//!
+//! A member is bound to its migration block only by a lock above it, which precedes every share of a certificate. Until
+//! then, each run derives the block again from the reports and `--without`, and replaces a result that differs, and
+//! `--cancel` restores the old files. If any block is certified, f + 1 honest members are bound, and no other quorum forms.
 
 mod arguments;
 mod checkpoint;
@@ -21,6 +25,7 @@ mod host;
 mod member;
 mod old_binary;
 mod plan;
+mod release;
 mod report;
 mod version1;
 

@@ -1,25 +1,26 @@
 //! The replicas of this host.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ssc_client::load_secret_file;
 use ssc_cluster::HostDirectory;
-use ssc_crypto::{RegistryHistory, SigningKey};
-use ssc_node::load_replica_history;
+use ssc_crypto::{Genesis, RegistryHistory, SigningKey};
+use ssc_node::{find_replica_genesis, load_replica_history};
 use ssc_replica::MemberKeys;
-use ssc_types::{PublicKey, Registry, ReplicaId};
+use ssc_types::{PublicKey, ReplicaId};
 
 use crate::MigrateArguments;
 use crate::directory::DataDirectory;
+use crate::release::Release;
 
 /// A current, joining or replaced member whose key and data directory are on this host.
 pub struct LocalMember {
     pub id: ReplicaId,
     pub identity: SigningKey,
     pub key_path: PathBuf,
-    pub genesis: Arc<Registry>,
+    /// The registry with which its group started.
+    pub genesis: Genesis,
     /// The records in the history files and the handovers in the key files of this host.
     pub history: RegistryHistory,
     pub directory: DataDirectory,
@@ -30,31 +31,41 @@ impl LocalMember {
         self.identity.get_public_key()
     }
 
-    fn open(arguments: &MigrateArguments, id: ReplicaId, data_path: PathBuf) -> Result<Self> {
+    fn open(arguments: &MigrateArguments, id: ReplicaId, data_path: PathBuf, release: Option<Release>) -> Result<Self> {
         let default_path = || arguments.cluster.with_file_name(format!("keys/{id}.key"));
         let key_path = arguments.host.key_file.clone().unwrap_or_else(default_path);
-        let (genesis, mut history) = load_replica_history(&arguments.cluster, &key_path)?;
+        let (_, mut history) = load_replica_history(&arguments.cluster, &key_path)?;
+        let genesis = find_replica_genesis(&history, &arguments.cluster, id)?;
         let keys: MemberKeys = load_secret_file(&key_path)?;
         let key_history = keys.restore_history(genesis.clone(), id).with_context(|| {
             format!("{} does not hold the keys of replica {id} in {}", key_path.display(), arguments.cluster.display())
         })?;
         history.merge(&key_history);
-        Ok(Self { id, identity: keys.identity, key_path, genesis, history, directory: DataDirectory::open(data_path)? })
+        Ok(Self {
+            id,
+            identity: keys.identity,
+            key_path,
+            genesis,
+            history,
+            directory: DataDirectory::open(data_path, release)?,
+        })
     }
 }
 
 /// Locks the data directories of the replicas that `arguments` select. They are ordered by ID.
-pub fn open_members(arguments: &MigrateArguments) -> Result<Vec<LocalMember>> {
+pub fn open_members(arguments: &MigrateArguments, release: Option<Release>) -> Result<Vec<LocalMember>> {
     if let Some(id) = arguments.host.replica {
         let default_path = || arguments.cluster.with_file_name(format!("data/{id}"));
         return Ok(vec![LocalMember::open(
             arguments,
             id,
             arguments.host.data_dir.clone().unwrap_or_else(default_path),
+            release,
         )?]);
     }
     let host = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
-    let members = host.get_replicas().iter().map(|&id| LocalMember::open(arguments, id, host.get_data_path(id)));
+    let members =
+        host.get_replicas().iter().map(|&id| LocalMember::open(arguments, id, host.get_data_path(id), release));
     let (mut members, mut history) =
         (members.collect::<Result<Vec<_>>>()?, RegistryHistory::from(host.get_registry().clone()));
     for member in &members {

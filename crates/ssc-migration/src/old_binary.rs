@@ -1,4 +1,4 @@
-//! Executes blocks of version 1 with `ssc replay` of that release.
+//! Executes blocks of an old release with `ssc replay` of that release.
 //!
 //! That command cannot change, and this module relies on three of its properties:
 //!
@@ -17,16 +17,21 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use ssc_client::{build_history_path, save_history};
 use ssc_consensus::BlockId;
-use ssc_types::{Bytes, Certificate, ClusterId, GroupId, Header, Signature, Timestamp, codec};
+use ssc_node::VERSION_2_MARKER_NAME;
+use ssc_types::{Bytes, Certificate, CheckpointId, ClusterId, GroupId, Header, Signature, Timestamp, codec};
 
 use crate::directory::{is_blob, link_files};
 use crate::member::LocalMember;
 use crate::plan::Plan;
+use crate::release::Release;
 use crate::report::Report;
-use crate::version1::{LogRecord, POINTER_NAME, write_log};
+use crate::version1::{LogRecord, POINTER_NAME, read_pointer, write_log};
 
 const TRACE_MAGIC: [u8; 8] = *b"ssctrc01";
+/// Part of the output of `ssc migrate --help` in version 2, and in no later version.
+const VERSION_2_HELP: &str = "binary of version 1, which";
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
@@ -44,10 +49,11 @@ pub struct TracedBlock {
     pub writes: Vec<TracedWrite>,
 }
 
-/// The `ssc` of version 1, with the cluster file that it reads.
+/// The `ssc` of an old release, with the cluster file that it reads.
 pub struct OldBinary<'a> {
     path: &'a Path,
     cluster_path: &'a Path,
+    pub release: Release,
 }
 
 /// A running replay, which ends when it is dropped.
@@ -59,43 +65,62 @@ struct Replay {
 }
 
 impl<'a> OldBinary<'a> {
-    /// Fails unless the program at `path` has the commands of version 1.
+    /// Fails unless the program at `path` has the commands of version 1 or 2.
     pub fn check(path: &'a Path, cluster_path: &'a Path) -> Result<Self> {
-        let output = Command::new(path).arg("--help").stdin(Stdio::null()).output();
-        let help = output.with_context(|| format!("cannot run --old-binary {}", path.display()))?.stdout;
-        let has_command = |name| String::from_utf8_lossy(&help).contains(&format!("\n  {name} "));
+        let read_help = |arguments: &[&str]| {
+            let output = Command::new(path).args(arguments).stdin(Stdio::null()).output();
+            let output = output.with_context(|| format!("cannot run --old-binary {}", path.display()))?;
+            anyhow::Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        };
+        let help = read_help(&["--help"])?;
+        let has_command = |name| help.contains(&format!("\n  {name} "));
+        let release = if has_command("migrate") { Release::Second } else { Release::First };
+        // Both releases print the same `--version`.
         ensure!(
-            has_command("replay") && !has_command("migrate"),
-            "--old-binary {} is not version 1 of ssc",
+            has_command("replay")
+                && (release == Release::First || read_help(&["migrate", "--help"])?.contains(VERSION_2_HELP)),
+            "--old-binary {} is not version 1 of ssc, nor version 2",
             path.display()
         );
-        Ok(Self { path, cluster_path })
+        Ok(Self { path, cluster_path, release })
     }
 
     /// Executes the chain of `plan` from the checkpoint of `member`, whose own `report` has the certificates to check.
     ///
-    /// Returns the blocks after the checkpoint that the last one names, and links its files into `output_path`.
+    /// Returns the checkpoint that the last block names and the blocks after it, and links its files into `output_path`.
     pub fn replay_chain(
         &self,
         member: &LocalMember,
         report: &Report,
         plan: &Plan,
         output_path: &Path,
-    ) -> Result<Vec<TracedBlock>> {
-        let Some(last_block) = plan.last_block else { return Ok(Vec::new()) };
+    ) -> Result<(CheckpointId, Vec<TracedBlock>)> {
+        let backup_path = member.directory.get_backup_path();
+        let Some(last_block) = plan.last_block.filter(|block| Some(*block) != report.checkpoint_block) else {
+            link_files(&backup_path, output_path, is_blob)?;
+            let checkpoint = read_pointer(&backup_path, self.release)?.context("the checkpoint pointer is damaged")?;
+            return Ok((checkpoint, Vec::new()));
+        };
         let work = member.directory.create_work_directory()?;
         let [input_path, temporary_path] = ["input", "temporary"].map(|name| work.path().join(name));
         let placeholder =
             Header { height: last_block.rank.height, block_digest: last_block.digest, ..Header::default() };
-        link_files(&member.directory.get_backup_path(), &input_path, |name| is_blob(name) || name == POINTER_NAME)?;
+        link_files(&backup_path, &input_path, |name| is_blob(name) || name == POINTER_NAME)?;
+        if self.release == Release::Second {
+            File::create(input_path.join(VERSION_2_MARKER_NAME))?;
+        }
         write_log(&input_path, build_log_records(report, plan, &placeholder))?;
         fs::create_dir(&temporary_path)?;
+        // Only the history has the genesis of an added group.
+        let cluster_path = work.path().join("cluster.toml");
+        fs::copy(self.cluster_path, &cluster_path)?;
+        save_history(&build_history_path(&cluster_path), &member.history)?;
 
         let [trace_path, error_path] = ["trace", "errors"].map(|name| work.path().join(name));
         let mut command = Command::new(self.path);
         command.args(["replay", "--reference", "/dev/stdin", "--replica", &member.id.to_string()]);
         command.arg("--write-trace").arg(&trace_path).arg("--data-dir").arg(&input_path);
-        command.arg("--cluster").arg(self.cluster_path).env("TMPDIR", &temporary_path);
+        command.arg("--cluster").arg(&cluster_path).env("TMPDIR", &temporary_path);
         command.stdin(Stdio::piped()).stdout(File::create(&error_path)?);
         command.stderr(File::options().append(true).open(&error_path)?);
         let mut replay = Replay { child: command.spawn()?, trace_path, trace: None, error_path };
@@ -105,8 +130,9 @@ impl<'a> OldBinary<'a> {
 
         ensure!(
             trace_id == replay.read_record()?,
-            "{} writes another trace format than version 1",
-            self.path.display()
+            "{} writes another trace format than {}",
+            self.path.display(),
+            self.release
         );
         let mut blocks = Vec::<TracedBlock>::new();
         while blocks.last().is_none_or(|block| BlockId::from(&block.header) != last_block) {
@@ -127,7 +153,7 @@ impl<'a> OldBinary<'a> {
         link_files(&state_path, output_path, is_blob)?;
         // `wait` closes the pipe. The exit code is an error, because the reference is a placeholder.
         replay.child.wait()?;
-        Ok(blocks)
+        Ok((header.checkpoint, blocks))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Derives, from the reports of a group, the last block of version 1 and the migration block that follows it.
+//! Derives, from the reports of a group, the last block of the old version and the migration block that follows it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use ssc_consensus::{Block, BlockId, Lock, Rank, SafetyRecord, verify_signed_lock};
 use ssc_crypto::RegistryHistory;
-use ssc_types::{Bytes, Digest, Domain, GroupId, Height, MemberIndex, ReplicaId, View};
+use ssc_types::{Bytes, Digest, Domain, GroupId, Height, MemberIndex, PROTOCOL_VERSION, ReplicaId, View};
 
 use crate::report::Report;
 use crate::version1::has_all_batches;
 
-/// Signatures of version 1 exist for no view above the highest reported one plus 1.
+/// Signatures of the old version exist for no view above the highest reported one plus 1.
 const VIEW_INCREMENT: View = 2;
 
 /// What all members of a group derive from the same reports.
@@ -35,7 +35,8 @@ impl Plan {
         let registry = history.get_registry();
         let (scope, entry) = (registry.get_scope(group), &registry.groups[group.to_index()]);
         let handover = history.iter_handovers(group).next_back().and_then(|last| last.header.handover.as_ref());
-        let mut last_block = handover.map(BlockId::from);
+        let start_block = find_start_block(reports, entry.get_quorum_size());
+        let mut last_block = handover.map(BlockId::from).into_iter().chain(start_block).max_by_key(|block| block.rank);
         let mut view = 0;
         for (&member, report) in reports {
             let describe_fault =
@@ -49,7 +50,8 @@ impl Plan {
             let locks =
                 [safety.map(|safety| safety.lock.clone()), certificate.cloned().map(Box::new).map(Lock::Certified)];
             for lock in locks.into_iter().flatten() {
-                if lock.get_rank() > last_block.unwrap_or_default().rank {
+                let is_own_start = get_start_block(report).is_some_and(|block| lock == Lock::Handover(block));
+                if !is_own_start && lock.get_rank() > last_block.unwrap_or_default().rank {
                     verify_signed_lock(scope, entry, &lock).with_context(describe_fault)?;
                     last_block = lock.get_block();
                 }
@@ -58,28 +60,42 @@ impl Plan {
 
         let (chain, last_rank) = (collect_chain(last_block, reports), last_block.unwrap_or_default().rank);
         let reachable_heights = last_rank.height - chain.len() as Height..=last_rank.height.saturating_sub(1);
-        let is_complete = |safety: &SafetyRecord| safety.epoch < scope.epoch || !safety.is_recovering;
+        let is_complete = |safety: &SafetyRecord| !safety.is_recovering;
+        let is_ancestor = |id: BlockId| chain.iter().any(|(block, _)| block.get_parent_id() == id);
         let can_convert = |report: &Report| {
+            let has_last_block = report.checkpoint_height.is_some() && report.checkpoint_block == last_block;
+            let can_replay = report.checkpoint_height.is_some_and(|height| reachable_heights.contains(&height))
+                && report.checkpoint_block.is_none_or(is_ancestor);
             report.safety.as_ref().is_some_and(is_complete)
-                && report.checkpoint_height.is_some_and(|height| reachable_heights.contains(&height))
+                && if last_block == start_block { has_last_block } else { can_replay }
         };
         let converting_members = Vec::from_iter(reports.keys().copied().filter(|member| can_convert(reports[member])));
         ensure!(
             converting_members.len() >= entry.get_quorum_size(),
             "{} members need an intact safety record and a checkpoint from which the logs lead to height {}, but only \
-             the members {converting_members:?} have both; run `ssc migrate --cancel` on all hosts, and run version 1 \
-             until its members are serving",
+             the members {converting_members:?} have both; run `ssc migrate --cancel` on all hosts, and run the old \
+             version until its members are serving",
             entry.get_quorum_size(),
             last_rank.height
         );
         let safety_records = Vec::from_iter(reports.iter().map(|(member, report)| (member, &report.safety)));
-        let content = ("migration", registry.cluster, group, scope.epoch, last_block, safety_records);
+        let content = ("migration", PROTOCOL_VERSION, registry.cluster, group, scope.epoch, last_block, safety_records);
         let migration_block = BlockId {
             rank: Rank { view: view.max(last_rank.view) + VIEW_INCREMENT, height: last_rank.height + 1 },
             digest: Digest::hash_value(Domain::Genesis, &content),
         };
         Ok(Self { last_block, chain, migration_block, converting_members })
     }
+}
+
+fn get_start_block(report: &Report) -> Option<BlockId> {
+    report.checkpoint_block.filter(|_| report.is_at_migration_block)
+}
+
+/// Returns the block of a restore or of an earlier migration that a quorum reports. It has no signature to verify.
+fn find_start_block(reports: &BTreeMap<MemberIndex, &Report>, quorum_size: usize) -> Option<BlockId> {
+    let blocks = Vec::from_iter(reports.values().filter_map(|report| get_start_block(report)));
+    blocks.iter().copied().find(|block| blocks.iter().filter(|other| *other == block).count() >= quorum_size)
 }
 
 fn collect_chain(tip: Option<BlockId>, reports: &BTreeMap<MemberIndex, &Report>) -> Vec<(Arc<Block>, Vec<Bytes>)> {

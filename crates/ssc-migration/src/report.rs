@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use ssc_consensus::{Block, SafetyRecord};
+use ssc_consensus::{Block, BlockId, SafetyRecord};
 use ssc_store::ScratchFileSystem;
-use ssc_types::{Bytes, Certificate, Digest, Height, PublicKey, RegistryRecord, ReplicaId, codec};
+use ssc_types::{Bytes, Certificate, Digest, Height, PROTOCOL_VERSION, PublicKey, RegistryRecord, ReplicaId, codec};
 
 use crate::member::LocalMember;
-use crate::version1::{LogOwner, LogRecord, read_levels, read_log, read_pointer};
+use crate::release::Release;
+use crate::version1::{LogOwner, LogRecord, read_checkpoint, read_log, read_pointer};
 
 /// The default is the report of a member without data.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,6 +25,10 @@ pub struct Report {
     pub safety: Option<SafetyRecord>,
     /// `None` if the checkpoint is damaged.
     pub checkpoint_height: Option<Height>,
+    /// The block of that checkpoint, unless it is the genesis.
+    pub checkpoint_block: Option<BlockId>,
+    /// Whether a restore or an earlier migration has made that block, so that no certificate exists for it.
+    pub is_at_migration_block: bool,
     /// By block digest, like the following fields.
     pub blocks: BTreeMap<Digest, Arc<Block>>,
     pub batches: BTreeMap<Digest, Vec<Bytes>>,
@@ -31,8 +36,10 @@ pub struct Report {
 }
 
 /// Returns the path of the report of the member with `id` and `key`. Members of different epochs can share an ID.
-pub fn build_report_path(report_directory: &Path, id: ReplicaId, key: PublicKey) -> PathBuf {
-    report_directory.join(format!("{id}-{key}.report"))
+///
+/// The name has both versions, because the directory may still hold the reports of an earlier migration.
+pub fn build_report_path(report_directory: &Path, id: ReplicaId, key: PublicKey, release: Release) -> PathBuf {
+    report_directory.join(format!("{id}-{key}-{}-to-{PROTOCOL_VERSION}.report", release.get_version()))
 }
 
 impl Report {
@@ -45,14 +52,23 @@ impl Report {
         }
         let (backup_path, work) = (member.directory.get_backup_path(), member.directory.create_work_directory()?);
         let file_system = Arc::new(ScratchFileSystem::create(&backup_path, work.path())?);
-        let checkpoint = read_pointer(&backup_path)?.filter(|id| read_levels(file_system.clone(), *id).is_ok());
-        report.checkpoint_height = checkpoint.map(|id| id.height);
+        let release = member.directory.release;
+        if let Some(id) = read_pointer(&backup_path, release)?
+            && let Ok(checkpoint) = read_checkpoint(file_system.clone(), id, release)
+        {
+            report.checkpoint_height = Some(id.height);
+            report.checkpoint_block = (id.height > 0).then(|| BlockId::from(&checkpoint.header));
+            report.is_at_migration_block = checkpoint.header.is_migration();
+        }
         let (records, is_intact) = read_log(file_system)?;
         for record in records {
-            match codec::decode(&record).context("the log has a record that version 1 did not write")? {
+            match codec::decode(&record)
+                .with_context(|| format!("the log has a record that {release} did not write"))?
+            {
                 LogRecord::Safety(LogOwner { format_version, cluster, replica }, safety) => {
                     ensure!(
-                        (format_version, cluster, replica) == (1, member.genesis.cluster, member.id),
+                        (format_version, cluster, replica)
+                            == (release.get_version(), member.genesis.cluster, member.id),
                         "the log has version {format_version} and belongs to replica {replica} of cluster {cluster}; \
                          run `ssc migrate --cancel`"
                     );

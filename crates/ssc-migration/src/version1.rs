@@ -1,5 +1,6 @@
-//! The files of a version 1 data directory. Log segments, tables and the types of consensus have one encoding in both
-//! versions, so the current crates read those.
+//! The files of a version 1 data directory. Those of version 2 differ in their version numbers and in further fields of
+//! the manifest. Log segments, tables and the types of consensus have one encoding in all versions, so the current
+//! crates read those.
 
 use std::io::Read;
 use std::path::Path;
@@ -9,11 +10,13 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{Block, SafetyRecord};
 use ssc_store::{FileSystem, Log, LogRecovery, LogSettings, OsFileSystem, read_state_file};
-use ssc_types::{Bytes, Certificate, CheckpointId, ClusterId, Digest, Height, ReplicaId, Timestamp, codec};
+use ssc_types::{Bytes, Certificate, CheckpointId, ClusterId, Digest, Header, Height, ReplicaId, Timestamp, codec};
+
+use crate::release::Release;
 
 pub const POINTER_NAME: &str = "checkpoint";
 pub const BLOB_PREFIX: &str = "state-";
-const VERSION_PREFIX: [u8; 4] = 1u32.to_le_bytes();
+pub const LOG_PREFIX: &str = "log-";
 
 #[derive(Serialize, Deserialize)]
 pub struct LogOwner {
@@ -34,11 +37,21 @@ pub enum LogRecord {
 #[derive(Deserialize)]
 struct ManifestPrefix {
     height: Height,
-    _time: Timestamp,
+    time: Timestamp,
     _state_digest: Digest,
     _named_checkpoint: CheckpointId,
-    _annotation: Bytes,
+    annotation: Bytes,
     _step_bytes: u64,
+}
+
+/// What a migration needs from a checkpoint.
+pub struct OldCheckpoint {
+    /// The default at height 0.
+    pub header: Header,
+    /// The time against which entries expire.
+    pub tree_time: Timestamp,
+    /// The format version of the manifest, and its content from the levels on.
+    pub encoded_levels: (u32, Bytes),
 }
 
 /// Returns whether `batches` include each one whose digest and size the payload of `block` lists.
@@ -73,31 +86,39 @@ pub fn encode_frozen_pointer() -> Vec<u8> {
     [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat()
 }
 
-/// Returns the checkpoint that version 1 opens in the directory at `path`, or `None` if its pointer is damaged.
-pub fn read_pointer(path: &Path) -> Result<Option<CheckpointId>> {
+/// Returns the checkpoint that `release` opens in the directory at `path`, or `None` if its pointer is damaged.
+pub fn read_pointer(path: &Path, release: Release) -> Result<Option<CheckpointId>> {
     if !path.join(POINTER_NAME).try_exists()? {
         return Ok(Some(CheckpointId::default()));
     }
     let data = std::fs::read(path.join(POINTER_NAME))?;
     let parts = data.split_last_chunk();
     let parts = parts.filter(|(content, checksum)| xxhash_rust::xxh3::xxh3_64(content).to_le_bytes() == **checksum);
-    Ok(parts.and_then(|(content, _)| codec::decode(content.strip_prefix(&VERSION_PREFIX)?).ok()))
+    let prefix = release.get_version().to_le_bytes();
+    Ok(parts.and_then(|(content, _)| codec::decode(content.strip_prefix(&prefix)?).ok()))
 }
 
 /// Returns false if the state file at `path` is certainly a table.
-pub fn may_be_manifest(path: &Path) -> bool {
+pub fn may_be_manifest(path: &Path, release: Release) -> bool {
     let mut prefix = [0; 4];
-    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_err() || prefix == VERSION_PREFIX
+    std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_err()
+        || prefix == release.get_version().to_le_bytes()
 }
 
-/// Returns the encoded levels of checkpoint `id`.
-pub fn read_levels(file_system: Arc<dyn FileSystem>, id: CheckpointId) -> Result<Bytes> {
+/// Reads the manifest of checkpoint `id`.
+pub fn read_checkpoint(file_system: Arc<dyn FileSystem>, id: CheckpointId, release: Release) -> Result<OldCheckpoint> {
     if id == CheckpointId::default() {
-        return Ok(codec::encode::<[()]>(&[]));
+        let encoded_levels = (1, codec::encode::<[()]>(&[]));
+        return Ok(OldCheckpoint { header: Header::default(), tree_time: Timestamp(0), encoded_levels });
     }
     let content = read_state_file(file_system, id.root)?;
-    let body = content.strip_prefix(&VERSION_PREFIX).context("the manifest does not have version 1")?;
-    let (ManifestPrefix { height, .. }, levels) = postcard::take_from_bytes(body)?;
+    let body = content.strip_prefix(&release.get_version().to_le_bytes());
+    let body = body.with_context(|| format!("the manifest does not have {release}"))?;
+    let (ManifestPrefix { height, time, annotation, .. }, levels) = postcard::take_from_bytes(body)?;
     ensure!(height == id.height, "the manifest has height {height}; expected {}", id.height);
-    Ok(Bytes::copy_from_slice(levels))
+    Ok(OldCheckpoint {
+        header: codec::decode(&annotation)?,
+        tree_time: time,
+        encoded_levels: (release.get_version(), Bytes::copy_from_slice(levels)),
+    })
 }

@@ -1,16 +1,19 @@
 //! The version marker of a data directory, which keeps a build from opening the log of one with other execution rules.
 //!
-//! The marker is an empty file, so no damage to the content of files can change it. Version 1 wrote none.
+//! The marker is an empty file, so no damage to the content of files can change it. Version 1 wrote none, and
+//! without one the log names the version.
 
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use ssc_store::{FileSystem, OsFileSystem};
+use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem};
 use ssc_types::{Header, PROTOCOL_VERSION};
 
-/// The subdirectory in which `ssc migrate` keeps the files of version 1.
-pub const MIGRATION_BACKUP_NAME: &str = "version-1";
+/// The marker of the release with protocol version 2.
+pub const VERSION_2_MARKER_NAME: &str = "protocol-2-ae5dc46244358641";
+const BACKUP_PREFIX: &str = "version-";
 const MARKER_PREFIX: &str = "protocol-";
 
 /// Which build has written a data directory.
@@ -20,6 +23,8 @@ pub enum DirectoryVersion {
     Empty,
     /// Protocol version 1.
     First,
+    /// Protocol version 2.
+    Second,
     /// A build with the execution rules of this one.
     Current,
     /// Another build, with the name of its marker.
@@ -29,6 +34,11 @@ pub enum DirectoryVersion {
 /// Returns a digest of the results of a reference workload, which a test of `ssc-execution` keeps current.
 pub fn get_execution_fingerprint() -> u64 {
     u64::from_str_radix(include_str!("execution_fingerprint.txt").trim(), 16).expect("the fingerprint is hexadecimal")
+}
+
+/// Returns the name of the subdirectory in which `ssc migrate` keeps the files of protocol `version`.
+pub fn build_backup_name(version: u32) -> String {
+    format!("{BACKUP_PREFIX}{version}")
 }
 
 fn build_marker_name() -> String {
@@ -41,30 +51,65 @@ pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(DirectoryVersion::Empty),
         entries => entries?,
     };
-    let mut version = DirectoryVersion::Empty;
+    let mut names = Vec::new();
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
         if name.starts_with(MARKER_PREFIX) {
             return Ok(if name == build_marker_name() {
                 DirectoryVersion::Current
+            } else if name == VERSION_2_MARKER_NAME {
+                DirectoryVersion::Second
             } else {
                 DirectoryVersion::Other(name)
             });
         }
         if name == "checkpoint" || name.starts_with("log-") {
-            version = DirectoryVersion::First;
+            names.push(name);
         }
     }
-    Ok(version)
+    if names.is_empty() { Ok(DirectoryVersion::Empty) } else { read_unmarked_version(path, &names) }
+}
+
+/// `names` are the checkpoint pointer and the log segments at `path`.
+fn read_unmarked_version(path: &Path, names: &[String]) -> io::Result<DirectoryVersion> {
+    let pointer = names.iter().find(|name| *name == "checkpoint").map(|name| fs::read(path.join(name))).transpose()?;
+    // It starts with its format version, or with 0 during a migration.
+    let has_newer_pointer = match pointer.as_deref() {
+        Some([0 | 1, 0, 0, 0, ..]) => return Ok(DirectoryVersion::First),
+        pointer => matches!(pointer, Some([2, 0, 0, 0, ..])),
+    };
+    // Opening a log writes to it.
+    let (copy, mut log_version) = (Arc::new(MemoryFileSystem::default()), None);
+    for name in names {
+        copy.create_file(name)?.write_at(0, &fs::read(path.join(name))?)?;
+    }
+    Log::open(copy, LogSettings::default(), |_, record| {
+        // The tag of a safety record, and its first field.
+        if let [0, version, ..] = record[..] {
+            log_version = Some(u32::from(version));
+        }
+    })
+    .map_err(io::Error::other)?;
+    Ok(match log_version {
+        Some(1) => DirectoryVersion::First,
+        Some(2) => DirectoryVersion::Second,
+        Some(PROTOCOL_VERSION) => DirectoryVersion::Current,
+        None if !has_newer_pointer => DirectoryVersion::First,
+        _ => DirectoryVersion::Other(format!("its file {MARKER_PREFIX}* is missing")),
+    })
 }
 
 /// Fails unless this build may open the data directory at `path`. It changes nothing.
 pub(crate) fn check_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
+    let describe_old_version = |version: u32| {
+        format!(
+            "it has protocol version {version}, but this build runs version {PROTOCOL_VERSION}; stop all replicas of the \
+             cluster and run `ssc migrate`"
+        )
+    };
     let cause = match read_directory_version(path)? {
-        DirectoryVersion::First => format!(
-            "it has protocol version 1, but this build runs version {PROTOCOL_VERSION}; stop all replicas of the cluster \
-             and run `ssc migrate`"
-        ),
+        DirectoryVersion::First => describe_old_version(1),
+        DirectoryVersion::Second => describe_old_version(2),
         DirectoryVersion::Other(name) => format!(
             "a build with other execution rules wrote it ({name}), and this build has {}; run the build that wrote it",
             build_marker_name()
@@ -83,7 +128,8 @@ pub fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
 /// Creates the data directory at `path` if needed, locks it and checks its version.
 pub fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
     let file_system = OsFileSystem::open(path)?;
-    if check_directory_version(path)? == DirectoryVersion::Empty {
+    check_directory_version(path)?;
+    if !path.join(build_marker_name()).try_exists()? {
         write_version_marker(&file_system)?;
     }
     Ok(file_system)
@@ -107,28 +153,29 @@ pub(crate) fn archive_abandoned_history(path: &Path, height: ssc_types::Height) 
     file_system.sync_directory()
 }
 
-/// The files of version 1 in a migrated directory, until their deletion has started.
-pub(crate) struct MigrationBackup(Option<PathBuf>);
+/// The subdirectories that migrations have left in a data directory, until their deletion has started.
+pub(crate) struct MigrationBackup(Vec<PathBuf>);
 
 impl MigrationBackup {
     pub(crate) fn find(data_path: &Path) -> Self {
-        Self(
-            Some(data_path.join(MIGRATION_BACKUP_NAME))
-                .filter(|path| path.exists() || path.with_extension("partial").exists()),
-        )
+        let entries = fs::read_dir(data_path).into_iter().flatten().flatten();
+        let backups = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(BACKUP_PREFIX));
+        Self(backups.map(|entry| entry.path()).collect())
     }
 
-    /// Once a block of version 2 is certified, the migration cannot be cancelled, and the files only take space.
+    /// Once a block of this version is certified, the migration cannot be cancelled, and the files only take space.
     pub(crate) fn delete_if_obsolete(&mut self, applied_header: Option<&Header>) {
-        let is_obsolete =
-            |_: &mut PathBuf| applied_header.is_some_and(|header| header.height > 0 && !header.is_migration());
-        let Some(path) = self.0.take_if(is_obsolete) else { return };
+        if self.0.is_empty() || applied_header.is_none_or(|header| header.height == 0 || header.is_migration()) {
+            return;
+        }
+        let paths = std::mem::take(&mut self.0);
         let delete_files = move || {
-            // The rename keeps an incomplete backup from being restored.
-            let partial_path = path.with_extension("partial");
-            let renaming = if path.exists() { fs::rename(&path, &partial_path) } else { Ok(()) };
-            if let Err(error) = renaming.and_then(|()| fs::remove_dir_all(partial_path)) {
-                tracing::warn!("cannot delete {}: {error}", path.display());
+            for path in paths {
+                // The rename keeps an incomplete backup from being restored.
+                let partial_path = path.with_extension("partial");
+                if let Err(error) = fs::rename(&path, &partial_path).and_then(|()| fs::remove_dir_all(partial_path)) {
+                    tracing::warn!("cannot delete {}: {error}", path.display());
+                }
             }
         };
         // If no thread can start, the next start of the replica repeats the attempt.

@@ -17,7 +17,7 @@ use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 use crate::logged_block::LoggedBlock;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// The size of the unwritten records at which no batches are appended.
 const FULL_BUFFER_BYTES: usize = 16 << 20;
 

@@ -8,14 +8,19 @@ use crate::harness::{COUNTER_MODULE, Cluster, TEST_MODULE, build_command, wait_u
 
 const TWO_DAYS_S: i64 = 48 * 3600;
 
-fn start_cluster(offset_s: i64) -> Cluster {
-    let mut cluster = Cluster::prepare();
+/// Shifts the wall clock of the processes that get the `dev_environment` of `cluster`.
+pub fn install_clock_offset(cluster: &mut Cluster, offset_s: i64) {
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/clock_offset.c");
     let arguments = ["-shared", "-fPIC", "-o", "clock_offset.so", source_path];
     assert!(build_command("cc", &cluster.get_path("")).args(arguments).status().unwrap().success());
     cluster.dev_environment =
         vec![("LD_PRELOAD", cluster.get_path("clock_offset.so")), ("CLOCK_OFFSET_LINK", cluster.get_path("offset"))];
-    set_clock_offset(&cluster, offset_s);
+    set_clock_offset(cluster, offset_s);
+}
+
+fn start_cluster(offset_s: i64) -> Cluster {
+    let mut cluster = Cluster::prepare();
+    install_clock_offset(&mut cluster, offset_s);
     cluster.start_dev(&["--groups", "1", "--replicas", "4"]);
     cluster.deploy("counter", 0, COUNTER_MODULE);
     cluster.deploy("timers", 0, TEST_MODULE);

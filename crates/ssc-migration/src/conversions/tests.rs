@@ -12,7 +12,8 @@ fn convert_keys(flush_bytes: u64) -> (Vec<StateEntry>, u64) {
     let (mut registry, _) = ssc_crypto::deal_cluster(&[1], |_| "localhost:1".into(), [0; 32]);
     registry.limits.flush_bytes = flush_bytes;
     let (file_system, parent) = (Arc::new(MemoryFileSystem::default()), Header { height: 9, ..Header::default() });
-    let mut tree = StateTree::begin_migration(file_system.clone(), &registry.limits, &[0], &parent).unwrap();
+    let mut tree =
+        StateTree::begin_migration(file_system.clone(), &registry.limits, (1, &[0]), &parent, parent.time).unwrap();
     let expiry = Timestamp(registry.limits.idempotency_retention_ms);
     tree.put(b"\x02dev/a", codec::encode(&1u64));
     put_entry(&mut tree, b"\x0cdev/a", codec::encode(&vec![(expiry, 1u64)]), expiry);
@@ -23,7 +24,7 @@ fn convert_keys(flush_bytes: u64) -> (Vec<StateEntry>, u64) {
         put_entry(&mut tree, &[&[0x0a], &digest.0[..]].concat(), codec::encode(&outcome), expiry);
         tree.flush_migration_writes().unwrap();
     }
-    convert_state(&mut tree, &registry).unwrap();
+    convert_state(&mut tree, &registry, Release::First).unwrap();
     let memtable_bytes = tree.get_statistics().memtable_bytes;
     assert_eq!(tree.finish_migration(|_| Bytes::new()).unwrap().height, 10);
     let tree = StateTree::open(file_system, TreeSettings::default(), &registry.limits).unwrap();

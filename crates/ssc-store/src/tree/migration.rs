@@ -7,7 +7,7 @@ use ssc_types::{CheckpointId, Digest, Direction, Header, Height, Limits, Timesta
 
 use super::{BlockInfo, BlockSummary, StateTree, TreeSettings};
 use crate::blob::read_blob;
-use crate::checkpoint::{ChainState, Checkpoint, Manifest, write_pointer};
+use crate::checkpoint::{ChainState, Checkpoint, Forecast, Manifest, write_pointer};
 use crate::file_system::Directory;
 use crate::table::Geometry;
 use crate::{FileSystem, StoreError};
@@ -43,17 +43,25 @@ pub(super) fn restore_chain(checkpoint: &Checkpoint) -> ChainState {
 
 impl StateTree {
     /// Opens the tables that `encoded_levels` list, and begins the migration block after `parent`.
+    ///
+    /// `encoded_levels` is the end of a manifest of `format_version`, from its levels on.
+    /// `time` is [`Self::get_time`] after `parent`, which can be far behind the time of that header.
     pub fn begin_migration(
         file_system: Arc<dyn FileSystem>,
         limits: &Limits,
-        encoded_levels: &[u8],
+        (format_version, encoded_levels): (u32, &[u8]),
         parent: &Header,
+        time: Timestamp,
     ) -> Result<Self, StoreError> {
-        let Header { height, time, state_digest, checkpoint, .. } = *parent;
+        let Header { height, state_digest, checkpoint, .. } = *parent;
+        let levels = match format_version {
+            1 => codec::decode(encoded_levels),
+            _ => codec::decode::<(_, Forecast, Timestamp, u32, u64)>(encoded_levels).map(|fields| fields.0),
+        };
         let manifest = Manifest {
             chain: ChainState { height, time, state_digest, ..ChainState::default() },
             step_bytes: Geometry::new(limits).table_bytes,
-            levels: codec::decode(encoded_levels).map_err(|_| StoreError::CorruptFile(checkpoint.root))?,
+            levels: levels.map_err(|_| StoreError::CorruptFile(checkpoint.root))?,
             ..Manifest::default()
         };
         Self::begin_block_after(&Directory(file_system), limits, manifest)

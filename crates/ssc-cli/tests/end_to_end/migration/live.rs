@@ -1,4 +1,6 @@
-//! Migrations with the real binary of version 1, which `scripts/test-migration` builds.
+//! Migrations with the real binaries of the old releases, which `scripts/test-migration` builds.
+
+mod version_2_features;
 
 use std::io::BufRead;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -6,28 +8,40 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use serde_json::{Value, json};
 use ssc_client::PreparedRequest;
 
-use super::old_cluster::{OldCluster, build_old_command, get_old_binary, run_old};
+use super::old_cluster::{OldCluster, Release, VERSION_1, VERSION_2};
 use super::scenario::{build_update, deploy_services, write_scenario};
 use super::{migrate_hosts_and_check_scenario, run_shell, start_migration};
-use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, wait_until};
 use crate::hosts::Hosts;
 
 const INITIAL_COUNT: u64 = 1_000_000_000;
 /// By source group. They differ, so that errors in the two directions do not cancel out.
 const AMOUNTS: [u64; 2] = [1, 1000];
 
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn unfinished_work_of_the_old_binary_continues() {
-    migrate_hosts_and_check_scenario(&write_scenario().cluster, &get_old_binary());
+test_each_release!(
+    #[ignore = "needs the old binaries; run scripts/test-migration"]
+    unfinished_work_of_the_old_binary_continues,
+    transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration,
+    key_generation_that_is_killed_in_any_phase_completes,
+    member_that_replaced_another_migrates_on_its_own_machine,
+    unused_dev_cluster_of_single_replicas_migrates,
+    acknowledged_update_survives_although_no_log_has_its_certificate
+);
+
+fn unfinished_work_of_the_old_binary_continues(release: Release) {
+    let hosts = write_scenario(release, release == VERSION_2);
+    let _processes = migrate_hosts_and_check_scenario(release, &hosts.cluster, &release.get_binary());
+    let options = "--cluster .ssc/cluster.toml --rate-scale 0.02 --duration-scale 0.03";
+    let report = hosts.cluster.run_line(&format!("bench {ROOT}/workloads/beryl_peak.toml {options}")).parse_json(0);
+    assert_eq!([&report["violation_count"], &report["unanswered_count"]], [0, 0]);
 }
 
 /// The transfers of one client: its source group, how many were acknowledged, and the one that was open at the kill.
 type Transfers = (usize, u64, PreparedRequest);
 
-fn start_counters() -> OldCluster {
-    let old = OldCluster::create();
-    deploy_services(&old.hosts.cluster);
+fn start_counters(release: Release) -> OldCluster {
+    let old = OldCluster::create(release);
+    deploy_services(release, &old.hosts.cluster);
     for group in 0..2 {
         old.run_action(
             group,
@@ -86,22 +100,20 @@ fn check_transfers(cluster: &Cluster, transfers: Vec<Transfers>) {
     );
 }
 
-fn migrate_cluster(hosts: &Hosts, options: &str) -> Value {
-    start_migration(&hosts.cluster, &get_old_binary(), options).wait_for_exit().parse_json(0)["replicas"].take()
+fn migrate_cluster(release: Release, hosts: &Hosts, options: &str) -> Value {
+    start_migration(&hosts.cluster, &release.get_binary(), options).wait_for_exit().parse_json(0)["replicas"].take()
 }
 
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration() {
-    let old = start_counters();
+fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration(release: Release) {
+    let old = start_counters(release);
     let mut transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(2000));
     let hosts = old.kill_processes();
-    migrate_cluster(&hosts, "");
-    let output = build_old_command(&hosts.cluster, "node run --cluster .ssc/cluster.toml --replica 0.0").output();
-    Output::from(output.unwrap()).assert_error(1, "version 2");
-    migrate_cluster(&hosts, "--cancel");
+    migrate_cluster(release, &hosts, "");
+    let output = release.build_command(&hosts.cluster, "node run --cluster .ssc/cluster.toml --replica 0.0").output();
+    Output::from(output.unwrap()).assert_error(1, if release == VERSION_1 { "version 2" } else { "protocol-3-" });
+    migrate_cluster(release, &hosts, "--cancel");
 
-    let old = OldCluster::start(hosts);
+    let old = OldCluster::start(release, hosts);
     transfers.extend(run_load(&old, |wait_for_transfers| {
         for index in [3, 5] {
             old.hosts.cluster.kill_replicas(index..index + 1);
@@ -109,7 +121,7 @@ fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration(
         }
     }));
     let mut hosts = old.kill_processes();
-    let outcomes = migrate_cluster(&hosts, "");
+    let outcomes = migrate_cluster(release, &hosts, "");
     for (replica, outcome) in outcomes.as_object().unwrap() {
         assert!(
             outcome["outcome"] == "converted" && *outcome == outcomes[format!("{}.0", &replica[..1])],
@@ -120,20 +132,18 @@ fn transfers_run_exactly_once_after_a_kill_under_load_and_a_cancelled_migration(
     check_transfers(&hosts.cluster, transfers);
 }
 
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn key_generation_that_is_killed_in_any_phase_completes() {
+fn key_generation_that_is_killed_in_any_phase_completes(release: Release) {
     for marker in ["phase=Announcing", "phase=Dealing", "phase=Confirming", "enters the epoch"] {
-        let old = start_counters();
+        let old = start_counters(release);
         let mut rotation = None;
         let transfers = run_load(&old, |wait_for_transfers| {
             wait_for_transfers(100);
-            rotation = Some(Process::spawn(&mut build_old_command(&old.hosts.cluster, "registry rotate-key 0")));
+            rotation = Some(Process::spawn(&mut release.build_command(&old.hosts.cluster, "registry rotate-key 0")));
             while !std::fs::read_to_string(old.hosts.cluster.get_path(".ssc/logs/0.0.log")).unwrap().contains(marker) {}
         });
         drop(rotation);
         let mut hosts = old.kill_processes();
-        migrate_cluster(&hosts, "");
+        migrate_cluster(release, &hosts, "");
         hosts.cluster.start_dev(&[]);
         check_transfers(&hosts.cluster, transfers);
         let has_handed_over = |status: &Value| status["epoch"] == 1 && status["phase"] == "serving";
@@ -141,50 +151,44 @@ fn key_generation_that_is_killed_in_any_phase_completes() {
     }
 }
 
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn member_that_replaced_another_migrates_on_its_own_machine() {
-    let old = start_counters();
+fn member_that_replaced_another_migrates_on_its_own_machine(release: Release) {
+    let old = start_counters(release);
     let (cluster, option) = (&old.hosts.cluster, "--cluster machine/cluster.toml");
     run_shell(cluster, "mkdir machine; cp .ssc/cluster.toml machine");
     let line = format!("node join {option} --replica 0.2 --address {}", old.hosts.coordinator_address);
-    let mut machine = Process::spawn(&mut build_old_command(cluster, &line));
+    let mut machine = Process::spawn(&mut release.build_command(cluster, &line));
     let mut lines = machine.take_stdout().lines();
     let event: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
     let transfers = run_load(&old, |wait_for_transfers| {
-        run_old(cluster, &format!("node replace {}", event["member"].as_str().unwrap()));
+        release.run_line(cluster, &format!("node replace {}", event["member"].as_str().unwrap()));
         wait_for_transfers(500);
     });
     machine.stop(rustix::process::Signal::KILL);
     let mut hosts = old.kill_processes();
-    let machine = start_migration(&hosts.cluster, &get_old_binary(), option);
-    assert_eq!(migrate_cluster(&hosts, "")["0.0"], machine.wait_for_exit().parse_json(0)["replicas"]["0.2"]);
+    let machine = start_migration(&hosts.cluster, &release.get_binary(), option);
+    assert_eq!(migrate_cluster(release, &hosts, "")["0.0"], machine.wait_for_exit().parse_json(0)["replicas"]["0.2"]);
     let _machine = hosts.cluster.spawn_node("machine", &format!("run {option}"));
     hosts.cluster.start_dev(&[]);
     hosts.cluster.kill_replicas(0..1);
     check_transfers(&hosts.cluster, transfers);
 }
 
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn unused_dev_cluster_of_single_replicas_migrates() {
+fn unused_dev_cluster_of_single_replicas_migrates(release: Release) {
     let mut cluster = Cluster::prepare();
-    let mut process = Process::spawn(&mut build_old_command(&cluster, "dev --groups 2 --replicas 1"));
+    let mut process = Process::spawn(&mut release.build_command(&cluster, "dev --groups 2 --replicas 1"));
     process.take_stdout().lines().next().unwrap().unwrap();
     process.stop(rustix::process::Signal::TERM);
-    start_migration(&cluster, &get_old_binary(), "").wait_for_exit().parse_json(0);
+    start_migration(&cluster, &release.get_binary(), "").wait_for_exit().parse_json(0);
     cluster.start_dev(&[]);
     assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([2])), 2);
 }
 
 /// An idle group writes the certificate of its last block up to 100 ms after the reply.
-#[test]
-#[ignore = "needs the binary of version 1; run scripts/test-migration"]
-fn acknowledged_update_survives_although_no_log_has_its_certificate() {
-    let old = start_counters();
+fn acknowledged_update_survives_although_no_log_has_its_certificate(release: Release) {
+    let old = start_counters(release);
     old.run_action(0, build_update(&old.hosts.cluster.open_service("counter", 0), "add", &(1,)));
     let mut hosts = old.kill_processes();
-    migrate_cluster(&hosts, "");
+    migrate_cluster(release, &hosts, "");
     hosts.cluster.start_dev(&[]);
     assert_eq!(hosts.cluster.open_service("counter", 0).query("get_count", json!([])), INITIAL_COUNT + 1);
 }

@@ -1,7 +1,30 @@
-//! `ssc migrate` on a stored cluster of version 1. The tests in [`live`] need the old binary.
+//! `ssc migrate` on stored clusters of the old releases. The tests in [`live`] need the old binaries.
+
+/// Makes one test per old release from each function with a [`Release`] parameter.
+macro_rules! test_each_release {
+    (#[$attribute:meta] $($name:ident),+) => {
+        $(mod $name {
+            #[test]
+            #[$attribute]
+            fn version_1() {
+                super::$name(crate::migration::old_cluster::VERSION_1);
+            }
+
+            #[test]
+            #[$attribute]
+            fn version_2() {
+                super::$name(crate::migration::old_cluster::VERSION_2);
+            }
+        })+
+    };
+    ($($name:ident),+) => {
+        test_each_release!(#[cfg(test)] $($name),+);
+    };
+}
 
 mod fixture;
 mod live;
+mod lost_host;
 mod old_cluster;
 mod scenario;
 
@@ -11,6 +34,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::fixture::{RECORDED_BINARY, extract_fixture};
+use self::old_cluster::{Release, VERSION_2};
 use self::scenario::check_scenario;
 use crate::harness::{Cluster, Output, Process, SSC, build_command, wait_until};
 
@@ -51,35 +75,42 @@ fn split_into_hosts(cluster: &Cluster) {
     );
 }
 
-fn migrate_hosts_and_check_scenario(cluster: &Cluster, old_binary: &str) {
+fn migrate_hosts_and_check_scenario(release: Release, cluster: &Cluster, old_binary: &str) -> [Process; 4] {
     split_into_hosts(cluster);
     let options = [0, 1, 2, 3].map(|host| format!("--cluster .ssc/hosts/h{host}/cluster.toml"));
     let processes = options.each_ref().map(|option| start_migration(cluster, old_binary, option));
     let reports = processes.map(|process| process.wait_for_exit().parse_json(0));
     assert_equal_checkpoints(|group, member| reports[member]["replicas"][format!("{group}.{member}")].clone());
-    let _hosts = [0, 1, 2, 3].map(|host| cluster.spawn_node(&format!("h{host}"), &format!("run {}", options[host])));
+    let processes = [0, 1, 2, 3].map(|host| cluster.spawn_node(&format!("h{host}"), &format!("run {}", options[host])));
     wait_until("all replicas serve", || {
         (0..2).flat_map(|group| cluster.fetch_statuses(group)).all(|status| status["phase"] == "serving")
     });
-    check_scenario(cluster);
+    check_scenario(release, cluster);
+    processes
 }
 
 fn hash_data_files(cluster: &Cluster) -> String {
     run_shell(cluster, "find .ssc/data -type f | sort | xargs cksum")
 }
 
-#[test]
-fn hosts_exchange_their_logs_and_all_unfinished_work_continues() {
-    let (cluster, _ports) = extract_fixture();
-    migrate_hosts_and_check_scenario(&cluster, RECORDED_BINARY);
+test_each_release!(
+    hosts_exchange_their_logs_and_all_unfinished_work_continues,
+    interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled,
+    freeze_that_was_interrupted_before_its_rename_can_be_cancelled,
+    unsafe_migrations_are_refused,
+    reports_can_be_copied_and_an_absent_host_fetches_the_state_later
+);
+
+fn hosts_exchange_their_logs_and_all_unfinished_work_continues(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    let _processes = migrate_hosts_and_check_scenario(release, &cluster, RECORDED_BINARY);
     wait_until("the backups are deleted", || {
-        run_shell(&cluster, "ls .ssc/hosts/*/data/*").matches("version-1").count() == 0
+        run_shell(&cluster, "ls .ssc/hosts/*/data/*").matches("version-").count() == 0
     });
 }
 
-#[test]
-fn interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled() {
-    let (cluster, _ports) = extract_fixture();
+fn interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
     let original_files = hash_data_files(&cluster);
     let report = run_migration(&cluster, "").parse_json(0);
     assert_equal_checkpoints(|group, member| report["replicas"][format!("{group}.{member}")].clone());
@@ -101,22 +132,35 @@ fn interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled() {
     assert_eq!(hash_state(), expected_state);
 }
 
-#[test]
-fn freeze_that_was_interrupted_before_its_rename_can_be_cancelled() {
-    let (cluster, _ports) = extract_fixture();
+fn freeze_that_was_interrupted_before_its_rename_can_be_cancelled(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
     let original_files = hash_data_files(&cluster);
     run_migration(&cluster, "--without 0.0,0.1").assert_error(1, "cannot migrate group 0");
-    run_shell(&cluster, "cd .ssc/data/0.2; mv version-1 version-1.partial");
+    run_shell(&cluster, &format!("cd .ssc/data/0.2; mv version-{0} version-{0}.partial", release.version));
     assert_eq!(run_migration(&cluster, "--cancel").parse_json(0)["replicas"]["0.2"]["outcome"], "restored");
     assert_eq!(hash_data_files(&cluster), original_files);
 }
 
 #[test]
-fn unsafe_migrations_are_refused() {
-    let (mut cluster, _ports) = extract_fixture();
+fn directories_without_their_version_marker_migrate_and_start() {
+    let (mut cluster, _ports) = extract_fixture(VERSION_2);
+    run_shell(&cluster, "rm .ssc/data/*/protocol-*");
+    cluster.run_line("replay --replica 0.0").assert_error(1, "it has protocol version 2");
+    run_migration(&cluster, "").parse_json(0);
+    run_shell(&cluster, "rm .ssc/data/*/protocol-*");
+    cluster.start_dev(&[]);
+    assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), 72);
+    run_shell(&cluster, "ls .ssc/data/0.0/protocol-3-*");
+}
+
+fn unsafe_migrations_are_refused(release: Release) {
+    let (mut cluster, _ports) = extract_fixture(release);
     let original_files = hash_data_files(&cluster);
     start_migration(&cluster, SSC, "").wait_for_exit().assert_error(1, "is not version 1 of ssc");
     start_migration(&cluster, "./missing", "").wait_for_exit().assert_error(1, "cannot run --old-binary");
+    for command in ["node run --cluster .ssc/cluster.toml --replica 0.0", "replay --replica 0.0"] {
+        cluster.run_line(command).assert_error(1, &format!("it has protocol version {}", release.version));
+    }
     run_migration(&cluster, "--without 0.9").assert_error(1, "replica 0.9, which the cluster does not have");
     assert_eq!(hash_data_files(&cluster), original_files);
     run_migration(&cluster, "--without 1.0")
@@ -127,12 +171,11 @@ fn unsafe_migrations_are_refused() {
     run_migration(&cluster, "").assert_error(1, "stop all replicas first");
     cluster.open_service("counter", 0).call("add", json!([1]));
     cluster.stop_dev(Signal::TERM);
-    run_migration(&cluster, "--cancel").assert_error(1, "has blocks of version 2");
+    run_migration(&cluster, "--cancel").assert_error(1, "has blocks of the new version");
 }
 
-#[test]
-fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later() {
-    let (cluster, _ports) = extract_fixture();
+fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
     split_into_hosts(&cluster);
     let get_options = |host| format!("--cluster .ssc/hosts/h{host}/cluster.toml --replica 0.{host}");
     let migrate_host = |host| run_migration(&cluster, &format!("{} --without 0.3 --timeout-s 0", get_options(host)));

@@ -1,4 +1,4 @@
-//! Runs a cluster of version 1, and sends it requests through its gateway, whose HTTP interface has not changed.
+//! Runs a cluster of an old release, and sends it requests through its gateway, whose HTTP interface has not changed.
 
 use std::io::{BufRead, Read, Write};
 use std::net::TcpStream;
@@ -10,19 +10,45 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ssc_client::{PreparedRequest, SigningKey};
 use ssc_types::{
-    Action, Bytes, CallOutcome, CertifiedReplies, GroupId, Nonce, Registry, Request, RequestOutcome, Timestamp, codec,
+    Action, Bytes, CallOutcome, CertifiedReplies, GroupId, MoveOrder, MoveScope, Nonce, Registry, Request,
+    RequestOutcome, Timestamp, codec,
 };
 
 use super::run_shell;
 use crate::harness::{Cluster, Output, Process, build_command, wait_until};
 use crate::hosts::Hosts;
 
-/// Checkpoints are frequent, and no record expires while the fixture ages.
-const LIMITS: &str = "limits = { flush_log_bytes = 262144, outcome_retention_ms = 1000000000000, \
-    idempotency_retention_ms = 1000000000000, event_retention_ms = 1000000000000, reclaim_delay_ms = 1000000000000 }\n";
+/// A release from which `ssc migrate` starts.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Release {
+    pub version: u32,
+    pub commit: &'static str,
+    /// Version 1 counts an outage against it.
+    idempotency_retention_ms: u64,
+}
 
-pub fn get_old_binary() -> String {
-    std::env::var("SSC_V1").expect("scripts/test-migration sets SSC_V1")
+pub const VERSION_1: Release = Release { version: 1, commit: "8abe893", idempotency_retention_ms: 1_000_000_000_000 };
+pub const VERSION_2: Release = Release { version: 2, commit: "715f12d", idempotency_retention_ms: 86_400_000 };
+
+/// Checkpoints are frequent, and no record expires while the fixture ages.
+const LIMITS: &str = "flush_log_bytes = 262144, outcome_retention_ms = 1000000000000, \
+    event_retention_ms = 1000000000000, reclaim_delay_ms = 1000000000000";
+
+impl Release {
+    pub fn get_binary(self) -> String {
+        std::env::var(format!("SSC_V{}", self.version)).expect("scripts/test-migration sets SSC_V1 and SSC_V2")
+    }
+
+    pub fn build_command(self, cluster: &Cluster, line: &str) -> Command {
+        let mut command = build_command(&self.get_binary(), &cluster.get_path(""));
+        command.args(line.split(' ')).arg("--json").envs(cluster.dev_environment.clone());
+        command
+    }
+
+    #[track_caller]
+    pub fn run_line(self, cluster: &Cluster, line: &str) -> Value {
+        Output::from(self.build_command(cluster, line).output().unwrap()).parse_json(0)
+    }
 }
 
 /// A request with the proof of its outcome.
@@ -45,47 +71,49 @@ impl Receipt {
 /// Two groups of four under `ssc dev`.
 pub struct OldCluster {
     process: Option<Process>,
+    pub release: Release,
     pub hosts: Hosts,
     gateway_address: String,
     registry: Registry,
     key: SigningKey,
 }
 
-pub fn build_old_command(cluster: &Cluster, line: &str) -> Command {
-    let mut command = build_command(&get_old_binary(), &cluster.get_path(""));
-    command.args(line.split(' ')).arg("--json");
-    command
-}
-
-#[track_caller]
-pub fn run_old(cluster: &Cluster, line: &str) -> Value {
-    Output::from(build_old_command(cluster, line).output().unwrap()).parse_json(0)
-}
-
 impl OldCluster {
-    pub fn create() -> Self {
+    pub fn create(release: Release) -> Self {
+        Self::start(release, Self::write_files(release))
+    }
+
+    pub fn write_files(release: Release) -> Hosts {
+        let limits =
+            format!("limits = {{ {LIMITS}, idempotency_retention_ms = {} }}\n", release.idempotency_retention_ms);
         let hosts = Hosts::prepare();
         let (cluster, inventory_path) = (&hosts.cluster, hosts.cluster.get_path("inventory.toml"));
-        std::fs::write(&inventory_path, LIMITS.to_owned() + &std::fs::read_to_string(&inventory_path).unwrap())
-            .unwrap();
-        run_old(cluster, "cluster deal inventory.toml --output-dir .ssc");
-        (0..4).for_each(|host| drop(run_old(cluster, &format!("node init --cluster .ssc/hosts/h{host}/cluster.toml"))));
+        // `ssc cluster grow --groups` accepts only the numeric address.
+        std::fs::write(
+            &inventory_path,
+            limits + &std::fs::read_to_string(&inventory_path).unwrap().replace("localhost", "127.0.0.1"),
+        )
+        .unwrap();
+        release.run_line(cluster, "cluster deal inventory.toml --output-dir .ssc");
+        (0..4).for_each(|host| {
+            drop(release.run_line(cluster, &format!("node init --cluster .ssc/hosts/h{host}/cluster.toml")))
+        });
         run_shell(
             cluster,
             "cd .ssc; mkdir -p keys data logs; mv hosts/*/keys/*.key keys; mv hosts/*/data/* data; rm -r hosts",
         );
-        Self::start(hosts)
+        hosts
     }
 
-    pub fn start(mut hosts: Hosts) -> Self {
-        let mut process = Process::spawn(&mut build_old_command(&hosts.cluster, "dev"));
+    pub fn start(release: Release, mut hosts: Hosts) -> Self {
+        let mut process = Process::spawn(&mut release.build_command(&hosts.cluster, "dev"));
         let event: Value = serde_json::from_str(&process.take_stdout().lines().next().unwrap().unwrap()).unwrap();
         let replicas = event["replicas"].as_array().unwrap_or_else(|| panic!("{event}")).iter();
         hosts.cluster.replica_pids =
             replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
         let gateway_address = event["gateway"].as_str().unwrap().strip_prefix("http://").unwrap().into();
         let (registry, key) = (hosts.cluster.load_registry(), hosts.cluster.load_key());
-        Self { process: Some(process), hosts, gateway_address, registry, key }
+        Self { process: Some(process), release, hosts, gateway_address, registry, key }
     }
 
     pub fn sign_request(&self, group: u16, action: Action) -> PreparedRequest {
@@ -131,6 +159,13 @@ impl OldCluster {
         let receipt = receipt.unwrap();
         receipt.get_reply();
         receipt
+    }
+
+    /// Lets `destination` accept the service `name`, and returns the action with which its group starts the move.
+    pub fn permit_move(&self, name: &str, destination: u16, max_bytes_per_second: u64) -> Action {
+        let scope = MoveScope::Service(name.parse().unwrap());
+        self.run_action(destination, Action::PermitMove(scope.clone()));
+        Action::StartMove(MoveOrder { scope, destination: GroupId(destination), max_bytes_per_second })
     }
 
     pub fn send_kill_signal(&self) {

@@ -1,4 +1,4 @@
-//! Leaves every kind of unfinished work in a cluster of version 1, and checks that version 2 completes it.
+//! Leaves every kind of unfinished work in a cluster of an old release, and checks that the current one completes it.
 
 use std::fs;
 
@@ -10,16 +10,19 @@ use ssc_types::{
     SnapshotPage, StateEntry, codec, extend_export_checksum,
 };
 
-use super::old_cluster::{OldCluster, Receipt, build_old_command, run_old};
+use super::old_cluster::{OldCluster, Receipt, Release, VERSION_1, VERSION_2};
 use super::run_shell;
+use crate::clock::install_clock_offset;
 use crate::harness::{Cluster, Process, ROOT, Service, TEST_MODULE, wait_until};
 use crate::hosts::Hosts;
 
+/// Longer than the retention of idempotency keys in version 2, which must not count it.
+const OUTAGE_S: i64 = 48 * 3600;
 const FAN_OUT_COUNT: usize = 100;
-/// Version 1 is killed before a timer or a sleep of this duration is due.
-const DELAY_MS: u64 = 3000;
+/// The old release is killed before a timer or a sleep of this duration is due.
+const DELAY_MS: u64 = 20_000;
 
-/// What a client of version 1 has kept.
+/// What a client of the old release has kept.
 #[derive(Serialize, Deserialize)]
 struct ClientState {
     small_outcome: Receipt,
@@ -40,6 +43,7 @@ struct Services<'a> {
     exported: Service<'a>,
     imported: Service<'a>,
     deleted: Service<'a>,
+    moving: Service<'a>,
 }
 
 impl<'a> Services<'a> {
@@ -52,6 +56,7 @@ impl<'a> Services<'a> {
             exported: cluster.open_service("exported", 1),
             imported: cluster.open_service("imported", 1),
             deleted: cluster.open_service("deleted", 0),
+            moving: cluster.open_service("moving", 0),
         }
     }
 }
@@ -65,39 +70,47 @@ pub fn build_update(service: &Service, method: &str, argument: &impl Serialize) 
 }
 
 /// Deploys the modules of the released commit, which the old SDK built.
-pub fn deploy_services(cluster: &Cluster) {
+pub fn deploy_services(release: Release, cluster: &Cluster) {
+    let commit = release.commit;
     for name in ["counter", "test-service"] {
-        run_shell(cluster, &format!("git -C '{ROOT}' show 8abe893:examples/modules/{name}.wasm >{name}.wasm"));
+        run_shell(cluster, &format!("git -C '{ROOT}' show {commit}:examples/modules/{name}.wasm >{name}.wasm"));
     }
     let Services { counters, caller, callees, paused, exported, deleted, .. } = Services::open(cluster);
-    for counter in counters {
-        run_old(cluster, &format!("deploy {} counter.wasm", counter.name));
-    }
-    for service in callees.into_iter().chain([caller, paused, exported, deleted]) {
-        run_old(cluster, &format!("deploy {} test-service.wasm", service.name));
-    }
+    let registry = cluster.load_registry();
+    let create_service = |service: Service, module: &str| {
+        // A growth changes the group to which the name hashes.
+        let group = registry.route_service(&parse_name(&service));
+        let option = if release == VERSION_1 { String::new() } else { format!(" --group {group}") };
+        release.run_line(cluster, &format!("service create {} {module}.wasm{option}", service.name));
+    };
+    counters.into_iter().for_each(|service| create_service(service, "counter"));
+    callees
+        .into_iter()
+        .chain([caller, paused, exported, deleted])
+        .for_each(|service| create_service(service, "test-service"));
 }
 
 fn write_retained_state(old: &OldCluster, services: &Services) -> ClientState {
     let (cluster, Services { counters, caller, callees, exported, imported, deleted, .. }) =
         (&old.hosts.cluster, services);
-    run_old(cluster, &format!("call {} add [100] --idempotency-key first", counters[0].name));
+    let release = old.release;
     let small_outcome = old.run_action(1, build_update(&counters[1], "add", &(50,)));
     old.run_action(1, build_update(&callees[1], "replace_blob", &(Bytes::from(vec![7; 2000]),)));
     let large_outcome = old.run_action(1, build_update(&callees[1], "replace_blob", &(Bytes::new(),)));
     old.run_action(0, build_update(caller, "emit_events", &("old event", 1, 2)));
-    build_old_command(cluster, &format!("call {} append_and_fail [\"old-panic\",false,true]", caller.name))
+    release
+        .build_command(cluster, &format!("call {} append_and_fail [\"old-panic\",false,true]", caller.name))
         .output()
         .unwrap();
     old.run_action(0, build_update(deleted, "set_numbers", &(Vec::from_iter(0..1000), 1)));
     // Their erasure takes several blocks.
     (0..80).for_each(|_| drop(old.run_action(0, build_update(deleted, "emit_events", &("erased", 1, 200)))));
-    let controller = run_old(cluster, "key generate .ssc/controller.key")["public_key"].take();
-    run_old(cluster, &format!("service add-controller {} {}", caller.name, controller.as_str().unwrap()));
+    let controller = release.run_line(cluster, "key generate .ssc/controller.key")["public_key"].take();
+    release.run_line(cluster, &format!("service add-controller {} {}", caller.name, controller.as_str().unwrap()));
 
     old.run_action(1, build_update(exported, "append", &("before the snapshot",)));
     old.run_action(1, build_update(exported, "replace_blob", &(Bytes::from(vec![7; 9000]),)));
-    run_old(cluster, &format!("service export {} .ssc/old.export", exported.name));
+    release.run_line(cluster, &format!("service export {} .ssc/old.export", exported.name));
     let manage = |service, command| old.run_action(1, Action::Manage { service: parse_name(service), command });
     let snapshot = manage(exported, Command::StartExport { allows_incomplete: false });
     let SnapshotDescription { id, time, module, formats, .. } = decode_cbor(snapshot.get_reply()).unwrap();
@@ -105,9 +118,11 @@ fn write_retained_state(old: &OldCluster, services: &Services) -> ClientState {
         let inspection = Inspection::ReadSnapshot { service: parse_name(exported), id, cursor };
         decode_cbor(old.run_action(1, Action::Inspect(inspection)).get_reply()).unwrap()
     };
-    // The first page is that of the timers.
-    let entries = read_page(read_page(Bytes::new()).next.unwrap()).entries;
-    run_old(cluster, &format!("call {} append [\"after-the-snapshot\"] --idempotency-key late", exported.name));
+    let pages = std::iter::successors(Some(read_page(Bytes::new())), |page| page.next.clone().map(read_page));
+    let decode_page = |page: SnapshotPage| codec::decode::<Vec<StateEntry>>(&page.entries).unwrap();
+    let entries = codec::encode(&Vec::from_iter(pages.flat_map(decode_page)));
+    release
+        .run_line(cluster, &format!("call {} append [\"after-the-snapshot\"] --idempotency-key late", exported.name));
     old.run_action(1, build_update(exported, "replace_blob", &(Bytes::new(),)));
     let (initial_checksum, checksum) = (Digest::default(), extend_export_checksum(&Digest::default(), &entries));
     manage(
@@ -118,32 +133,57 @@ fn write_retained_state(old: &OldCluster, services: &Services) -> ClientState {
     ClientState { small_outcome, large_outcome, snapshot_id: id, snapshot_time: time, snapshot_entries: entries }
 }
 
+fn write_state_before_outage(release: Release, adds_group: bool) -> Hosts {
+    let mut hosts = OldCluster::write_files(release);
+    install_clock_offset(&mut hosts.cluster, -OUTAGE_S);
+    let old = OldCluster::start(release, hosts);
+    let run = |line: String| release.run_line(&old.hosts.cluster, &line);
+    if adds_group {
+        run("cluster grow --groups 3".into());
+    }
+    deploy_services(release, &old.hosts.cluster);
+    let Services { counters, moving, .. } = Services::open(&old.hosts.cluster);
+    run(format!("call {} add [100] --idempotency-key first", counters[0].name));
+    if release == VERSION_2 {
+        run(format!("service create {} counter.wasm --group {}", moving.name, if adds_group { 2 } else { 0 }));
+        run(format!("call {} add [5] --idempotency-key moved", moving.name));
+    }
+    let mut hosts = old.kill_processes();
+    hosts.cluster.dev_environment.clear();
+    hosts
+}
+
 /// Returns a killed cluster in which replica 0.3 is behind, replica 1.3 is empty, and group 0 is in epoch 1.
-pub fn write_scenario() -> Hosts {
-    let old = OldCluster::create();
+///
+/// In version 2, a service is moving to group 1. With `adds_group`, it starts in the added group 2.
+pub fn write_scenario(release: Release, adds_group: bool) -> Hosts {
+    let old = OldCluster::start(release, write_state_before_outage(release, adds_group));
     let (cluster, mut connections) = (&old.hosts.cluster, Vec::new());
-    deploy_services(cluster);
-    run_old(cluster, "registry rotate-key 0");
+    release.run_line(cluster, "registry rotate-key 0");
     let services = Services::open(cluster);
     fs::write(cluster.get_path(".ssc/client-state"), codec::encode(&write_retained_state(&old, &services))).unwrap();
-    let Services { counters, caller, callees, paused, deleted, .. } = &services;
-    let describe = |service: &Service| run_old(cluster, &format!("service describe {}", service.name));
+    let Services { counters, caller, callees, paused, deleted, moving, .. } = &services;
+    let describe = |service: &Service| release.run_line(cluster, &format!("service describe {}", service.name));
 
     cluster.kill_replicas(3..4);
-    run_old(cluster, &format!("service pause {}", paused.name));
+    release.run_line(cluster, &format!("service pause {}", paused.name));
     let mut start_update = |action| connections.push(old.send_request(&old.sign_request(0, action)).unwrap());
     start_update(build_update(caller, "append_to_all", &([&paused.name], FAN_OUT_COUNT)));
     wait_until("the calls are queued", || describe(paused)["queued_call_count"] == FAN_OUT_COUNT);
-    run_old(cluster, &format!("service pause {}", callees[0].name));
+    release.run_line(cluster, &format!("service pause {}", callees[0].name));
+    let move_action = (release == VERSION_2).then(|| old.permit_move(&moving.name, 1, 1 << 20));
     cluster.kill_replicas(4..8);
+    if let Some(action) = move_action {
+        old.run_action(if adds_group { 2 } else { 0 }, action);
+    }
     start_update(build_update(caller, "append_to_all", &([&callees[0].name, &callees[1].name], FAN_OUT_COUNT)));
     let move_line = format!("call {} move_to [\"{}\",30] --idempotency-key move", counters[0].name, counters[1].name);
-    let _mover = Process::spawn(&mut build_old_command(cluster, &move_line));
+    let _mover = Process::spawn(&mut release.build_command(cluster, &move_line));
     wait_until("the calls are sent", || {
-        run_old(cluster, &format!("query {} get_count", counters[0].name))["reply"] == 70
+        release.run_line(cluster, &format!("query {} get_count", counters[0].name))["reply"] == 70
             && describe(&callees[0])["queued_call_count"] == FAN_OUT_COUNT
     });
-    run_old(cluster, &format!("service resume {}", callees[0].name));
+    release.run_line(cluster, &format!("service resume {}", callees[0].name));
     start_update(build_update(caller, "sleep_with_result", &(&callees[0].name, "list_lines", DELAY_MS)));
     start_update(build_update(caller, "append_after_sleep", &("after the sleep", DELAY_MS)));
     old.run_action(0, build_update(caller, "set_timers", &(DELAY_MS, false)));
@@ -156,7 +196,7 @@ pub fn write_scenario() -> Hosts {
 }
 
 /// Checks the migrated and running `cluster`.
-pub fn check_scenario(cluster: &Cluster) {
+pub fn check_scenario(release: Release, cluster: &Cluster) {
     let services = Services::open(cluster);
     let Services { counters, caller, callees, paused, deleted, .. } = &services;
     let run = |line: String| cluster.run_line(&line);
@@ -188,7 +228,12 @@ pub fn check_scenario(cluster: &Cluster) {
     assert!(run(format!("logs {}", caller.name)).stdout.contains("old-panic"));
     assert_eq!(deleted.run("query", "get_count", json!([])).exit_code, Some(4));
     assert!(run("service list --key .ssc/controller.key".into()).stdout.contains(&caller.name));
-    check_client_state(cluster, &services);
+    check_client_state(release, cluster, &services);
+    if release == VERSION_2 {
+        let name = &services.moving.name;
+        wait_until("the move finishes", || run(format!("service describe {name}")).parse_json(0)["group"] == 1);
+        assert_eq!(run(format!("call {name} add [5] --idempotency-key moved")).parse_json(0)["reply"], 5);
+    }
 
     // The stored formats admit an upgrade, and the members can still generate a key.
     cluster.deploy("caller", 0, TEST_MODULE);
@@ -198,7 +243,7 @@ pub fn check_scenario(cluster: &Cluster) {
     assert_eq!(counters[1].call("move_to", json!([counters[0].name, 9])), json!({ "Ok": 80 }));
 }
 
-fn check_client_state(cluster: &Cluster, Services { exported, imported, .. }: &Services) {
+fn check_client_state(release: Release, cluster: &Cluster, Services { exported, imported, .. }: &Services) {
     let state: ClientState = codec::decode(&fs::read(cluster.get_path(".ssc/client-state")).unwrap()).unwrap();
     let (client, key, registry, group) =
         (cluster.create_client(), cluster.load_key(), cluster.load_registry(), GroupId(1));
@@ -218,7 +263,12 @@ fn check_client_state(cluster: &Cluster, Services { exported, imported, .. }: &S
         }
         let provenance =
             Provenance { unassigned_key_time: Some(state.snapshot_time), ..Provenance::new(parse_name(exported)) };
-        assert_eq!(entries.remove(0), StateEntry::Head(provenance.into()));
+        if release == VERSION_1 {
+            assert_eq!(entries.remove(0), StateEntry::Head(provenance.into()));
+        } else {
+            // The key "late" was used after the client had read the snapshot.
+            assert!(matches!(entries.pop(), Some(StateEntry::KnownAccount { .. })));
+        }
         assert_eq!(codec::encode(&entries), state.snapshot_entries);
         let checksum = extend_export_checksum(&Digest::default(), &state.snapshot_entries);
         let command = Command::FinishImport { checksum, may_replace: false, is_paused: false };

@@ -1,0 +1,135 @@
+//! Migrations of what version 1 lacks: moves, backups, and the results of the migration of version 2 itself.
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+use ssc_client::decode_cbor;
+use ssc_types::{Action, GroupId, Inspection, MovePhase, MoveStatus};
+
+use super::super::old_cluster::{OldCluster, VERSION_1, VERSION_2};
+use super::super::scenario::build_update;
+use super::super::{run_shell, start_migration};
+use super::{check_transfers, migrate_cluster, run_load, start_counters};
+use crate::harness::{Process, wait_until};
+
+/// Creates a service in group 0 with an idempotency key and timers. Returns its name and the start of its move to group 1.
+fn prepare_move(old: &OldCluster, index: usize, max_bytes_per_second: u64) -> (String, Action) {
+    let name = old.hosts.cluster.find_name(&format!("mover{index}-"), 0);
+    let run_old = |line: String| VERSION_2.run_line(&old.hosts.cluster, &line);
+    run_old(format!("deploy {name} test-service.wasm"));
+    run_old(format!("call {name} append [\"keyed\"] --idempotency-key once"));
+    run_old(format!("call {name} set_timers [3600000,false]"));
+    let action = old.permit_move(&name, 1, max_bytes_per_second);
+    (name, action)
+}
+
+/// Starts moves until it has paused group 1 while they are in all phases that depend on it. Returns the services.
+fn pause_moves_in_all_phases(old: &OldCluster) -> Vec<String> {
+    let signal_destination =
+        |signal| old.hosts.cluster.replica_pids[4..].iter().for_each(|pid| kill_process(*pid, signal).unwrap());
+    let mut names = Vec::new();
+    wait_until("moves are in all phases", || {
+        let moves = Vec::from_iter((0..8).map(|offset| prepare_move(old, names.len() + offset, 1 << 20)));
+        let large = old.hosts.cluster.open_service(&format!("mover{}-", names.len()), 0);
+        (0..8).for_each(|_| drop(old.run_action(0, build_update(&large, "append", &("x".repeat(500_000),)))));
+        moves.into_iter().any(|(name, action)| {
+            names.push(name);
+            old.run_action(0, action);
+            signal_destination(Signal::STOP);
+            let statuses: Vec<MoveStatus> =
+                decode_cbor(old.run_action(0, Action::Inspect(Inspection::ListMoves)).get_reply()).unwrap();
+            let phases = [MovePhase::Waiting(GroupId(1)), MovePhase::Copying, MovePhase::Installing];
+            let has_all_phases = phases.iter().all(|phase| statuses.iter().any(|status| status.phase == *phase));
+            if !has_all_phases {
+                signal_destination(Signal::CONT);
+            }
+            has_all_phases
+        })
+    });
+    names
+}
+
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn moves_that_are_killed_under_load_in_any_phase_finish_with_all_data() {
+    let (old, mut names) = (start_counters(VERSION_2), Vec::new());
+    let transfers = run_load(&old, |wait_for_transfers| {
+        wait_for_transfers(500);
+        names = pause_moves_in_all_phases(&old);
+    });
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_2, &hosts, "");
+    hosts.cluster.start_dev(&[]);
+    check_transfers(&hosts.cluster, transfers);
+    let run = |line: String| hosts.cluster.run_line(&line).parse_json(0);
+    for (index, name) in names.iter().enumerate() {
+        wait_until("the move finishes", || run(format!("service describe {name}"))["group"] == 1);
+        run(format!("call {name} append [\"keyed\"] --idempotency-key once"));
+        assert_eq!(run(format!("query {name} get_line_count"))["reply"], if index % 8 == 0 { 10 } else { 2 });
+        assert_eq!(run(format!("service describe {name}"))["timer_count"], 2);
+    }
+}
+
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn backup_of_version_2_is_restored_by_that_release_and_then_migrated() {
+    let old = start_counters(VERSION_2);
+    let run_old = |line: &str| VERSION_2.run_line(&old.hosts.cluster, line);
+    let key = run_old("key generate backup.key")["public_key"].take();
+    run_old(&format!("registry set-backup-keys {}", key.as_str().unwrap()));
+    let [source, destination] = [0, 1].map(|group| old.hosts.cluster.find_name("counter", group));
+    run_old("cluster grow --groups 3");
+    run_old(&format!("service pause {destination}"));
+    let transfer_line = format!("call {source} move_to [\"{destination}\",7] --idempotency-key open");
+    let caller = Process::spawn(&mut VERSION_2.build_command(&old.hosts.cluster, &transfer_line));
+    wait_until("the call is queued", || run_old(&format!("service describe {destination}"))["queued_call_count"] == 1);
+    let id = run_old("backup create --store store --key backup.key")["backup"].as_str().unwrap().to_owned();
+    drop(caller);
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_2, &hosts, "");
+    let cluster = &mut hosts.cluster;
+    cluster.start_dev(&[]);
+    cluster.run_line("backup create --store store --key backup.key").parse_json(0);
+    cluster.run_line("backup verify --store store").parse_json(0);
+    cluster.run_line("backup prune --store store --keep 2").parse_json(0);
+    assert!(cluster.run_line("backup list --store store").parse_json(0).to_string().contains(&id));
+    cluster.stop_dev(Signal::TERM);
+
+    run_shell(cluster, "mv .ssc source");
+    let restore_line = format!("backup restore {id} --store store --source source/cluster.toml --local .ssc");
+    for line in [&format!("backup verify {id} --store store --cluster source/cluster.toml"), &restore_line] {
+        cluster.run_line(line).assert_error(1, "with the `ssc` of version 2");
+    }
+    VERSION_2.run_line(cluster, &restore_line);
+    start_migration(cluster, &VERSION_2.get_binary(), "").wait_for_exit().parse_json(0);
+    cluster.start_dev(&[]);
+    cluster.run_line(&format!("service resume {destination}")).parse_json(0);
+    assert_eq!(cluster.run_line(&transfer_line).parse_json(0)["reply"], json!({ "Ok": super::INITIAL_COUNT + 7 }));
+    assert_eq!(cluster.run_line(&format!("query {source} get_count")).parse_json(0)["reply"], super::INITIAL_COUNT - 7);
+}
+
+/// With `is_split`, the `ssc migrate` of version 2 has left no quorum of group 0 on one migration block.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn cluster_that_version_2_migrated_and_never_served_migrates_again() {
+    for is_split in [false, true] {
+        let old = start_counters(VERSION_1);
+        let transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(200));
+        let mut hosts = old.kill_processes();
+        let (cluster, line) = (&hosts.cluster, format!("migrate --old-binary {}", VERSION_1.get_binary()));
+        run_shell(cluster, "cp -a .ssc copy");
+        VERSION_2.run_line(cluster, &line);
+        if is_split {
+            VERSION_2.run_line(cluster, &format!("{line} --cluster copy/cluster.toml --without 0.3"));
+            run_shell(cluster, "rm -r .ssc/data/0.[123]; mv copy/data/0.[123] .ssc/data");
+            start_migration(cluster, &VERSION_2.get_binary(), "").wait_for_exit().assert_error(1, "3 members need");
+            migrate_cluster(VERSION_2, &hosts, "--cancel");
+            migrate_cluster(VERSION_1, &hosts, "--cancel");
+        }
+        let [release, other] = if is_split { [VERSION_1, VERSION_2] } else { [VERSION_2, VERSION_1] };
+        start_migration(cluster, &other.get_binary(), "").wait_for_exit().assert_error(1, "but --old-binary has");
+        migrate_cluster(release, &hosts, "");
+        hosts.cluster.start_dev(&[]);
+        check_transfers(&hosts.cluster, transfers);
+        wait_until("the backups are deleted", || !run_shell(&hosts.cluster, "ls .ssc/data/*").contains("version-"));
+    }
+}
