@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Failure, FailureReason, MethodCall, MethodName, RejectionReason, ServiceName,
-    StateWrite,
+    Bytes, CallOutcome, Caller, Failure, FailureReason, MAX_LIST_LENGTH, MethodCall, MethodName, RejectionReason,
+    ServiceName, StateWrite, codec,
 };
 
 use crate::ExecutionError;
@@ -27,7 +27,7 @@ use crate::host::{Effects, Reservation, TransactionState};
 use crate::idempotency::{classify_device_use, open_key_store, run_keyed_update};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
-use crate::keys::{decode_record, read_required};
+use crate::keys::read_required;
 use crate::management::{Instruction, run_instruction, save_preimages};
 use crate::requests::build_rejection;
 use crate::services::Service;
@@ -75,7 +75,15 @@ impl BlockContext<'_> {
                     }
                     Operation::Deploy(module) => Instruction::Deploy(module, argument),
                     Operation::Delete => Instruction::Delete,
-                    Operation::Manage => Instruction::Command(decode_record(b"queued command", &argument)?),
+                    Operation::Manage => match codec::decode(&argument) {
+                        Ok(command) => Instruction::Command(command),
+                        // Versions 1 and 2 have queued commands with lists of any length.
+                        Err(_) => {
+                            let message = format!("a list in the command has more than {MAX_LIST_LENGTH} elements");
+                            let rejection = build_rejection(RejectionReason::InvalidRequest, message);
+                            return Ok(self.send_outcome(Origin::Request(origin), rejection)?);
+                        }
+                    },
                 };
                 run_instruction(self, name, Origin::Request(origin), caller, 0, instruction)
             }

@@ -12,7 +12,24 @@ use crate::routes::Context;
 /// A body that counts against the budget until it is dropped.
 pub(crate) struct BufferedBody {
     pub(crate) bytes: Vec<u8>,
-    _permit: BodyPermit,
+    permit: BodyPermit,
+}
+
+impl BufferedBody {
+    /// Frees the bytes, and returns the permit for their decoded form, which is larger by `added_bytes`.
+    pub(crate) fn into_permit(mut self, added_bytes: usize) -> Result<BodyPermit, HttpError> {
+        if added_bytes > 0 {
+            charge_bytes(&mut self.permit, added_bytes)?;
+        }
+        Ok(self.permit)
+    }
+}
+
+fn charge_bytes(permit: &mut BodyPermit, size_bytes: usize) -> Result<(), HttpError> {
+    match permit.add_bytes(size_bytes as u32) {
+        true => Ok(()),
+        false => Err(HttpError::Unavailable("the client address exceeds its share of the memory for bodies".into())),
+    }
 }
 
 /// Charges the client at `address` for bytes as they arrive, so that announcing a large body reserves nothing.
@@ -29,14 +46,10 @@ pub(crate) async fn read_body(mut body: Body, context: &Context, address: IpAddr
             let frame = frame.map_err(|error| HttpError::InvalidRequest(format!("cannot read the body: {error}")))?;
             let Ok(data) = frame.into_data() else { continue };
             check_size((bytes.len() + data.len()) as u64)?;
-            if !permit.add_bytes(data.len() as u32) {
-                return Err(HttpError::Unavailable(
-                    "the client address exceeds its share of the memory for bodies".into(),
-                ));
-            }
+            charge_bytes(&mut permit, data.len())?;
             bytes.extend_from_slice(&data);
         }
-        Ok(BufferedBody { bytes, _permit: permit })
+        Ok(BufferedBody { bytes, permit })
     };
     tokio::time::timeout(settings.timeout, read_frames).await.unwrap_or(Err(HttpError::BodyTimeout(settings.timeout)))
 }

@@ -15,12 +15,14 @@ use axum::{Extension, Router};
 use serde::{Deserialize, Serialize};
 use ssc_client::json::{Outcome, convert_to_cbor};
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{Action, CertifiedReplies, GroupId, Height, MethodCall, Registry, RequestOutcome, codec};
+use ssc_types::{
+    Action, CertifiedReplies, GroupId, Height, MAX_LIST_LENGTH, MethodCall, Registry, RequestOutcome, codec,
+};
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-use crate::admission::{ClientTable, find_client_address};
-use crate::body::read_body;
+use crate::admission::{BodyPermit, ClientTable, find_client_address};
+use crate::body::{BufferedBody, read_body};
 use crate::error::{HttpError, build_json_response};
 use crate::handovers::{HandoverParameters, encode_handovers};
 use crate::subscriptions::{relay_subscription, stream_public_events};
@@ -139,16 +141,21 @@ async fn run_query(
     let (service, method) =
         (service.parse().map_err(build_invalid_error)?, method.parse().map_err(build_invalid_error)?);
     let body = read_body(body, &context, address).await?;
-    let (argument, _body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
+    let (argument, body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
+    let argument = argument?;
+    let added_bytes = argument.len().saturating_sub(body.bytes.len());
+    let _permit = body.into_permit(added_bytes)?;
     let (mut group, mut hops) = (context.client.route_service(&service), ssc_client::Hops::default());
-    let action = Action::Query(MethodCall { service, method, argument: argument?.into() });
+    let action = Action::Query(MethodCall { service, method, argument: argument.into() });
     loop {
         let request = context.client.prepare_request(None, group, action.clone());
-        let encoded_request = const_hex::encode(codec::encode(request.get_request()));
-        let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
+        let replies = context.client.relay(request.clone().with_flow(context.clients.compute_flow(address))).await?;
         match replies.replies[0].outcome {
             RequestOutcome::Moved(route) if context.client.wait_for_next_hop(&mut hops).await => group = route.group,
-            _ => return Ok(describe_replies(group, replies, Some(encoded_request)).await),
+            _ => {
+                let encoded_request = const_hex::encode(codec::encode(request.get_request()));
+                return Ok(describe_replies(group, replies, Some(encoded_request)).await);
+            }
         }
     }
 }
@@ -175,7 +182,7 @@ async fn relay_request(
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(GroupId);
-    let request = decode_request(context.client.get_registry(), group, &body.bytes)?;
+    let (request, _permit) = decode_request(context.client.get_registry(), group, body)?;
     let group = request.get_group();
     let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
     Ok(if headers.get(header::ACCEPT).is_some_and(|value| value == BINARY_TYPE) {
@@ -185,14 +192,19 @@ async fn relay_request(
     })
 }
 
-/// Checks the signature here, because f + 1 replicas would each have to find it invalid.
+/// Checks the signature here, because f + 1 replicas would each have to find it invalid. The permit counts the memory of
+/// the decoded request.
 pub(crate) fn decode_request(
     registry: &Registry,
     group: Option<GroupId>,
-    bytes: &[u8],
-) -> Result<PreparedRequest, HttpError> {
-    let request: ssc_types::Request =
-        codec::decode(bytes).map_err(|error| build_invalid_error(format!("the body is not a request: {error}")))?;
+    body: BufferedBody,
+) -> Result<(PreparedRequest, BodyPermit), HttpError> {
+    let request: ssc_types::Request = codec::decode(&body.bytes).map_err(|error| {
+        build_invalid_error(format!(
+            "the body is not a request with valid names and lists of at most {MAX_LIST_LENGTH} elements: {error}"
+        ))
+    })?;
+    let permit = body.into_permit(request.measure_list_bytes())?;
     let group = group.or_else(|| Some(registry.route_service(request.action.get_service()?)));
     let group = group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?;
     let prepared = PreparedRequest::from_request(registry.cluster, group, request);
@@ -205,7 +217,7 @@ pub(crate) fn decode_request(
     if request.authentication.is_none() && request.action.get_query().is_none() {
         return Err(build_invalid_error("only a query or a subscription may be unsigned"));
     }
-    Ok(prepared)
+    Ok((prepared, permit))
 }
 
 #[derive(Serialize)]

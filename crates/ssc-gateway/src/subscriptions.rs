@@ -46,7 +46,7 @@ pub(crate) async fn relay_subscription(
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(ssc_types::GroupId);
-    let request = decode_request(context.client.get_registry(), group, &body.bytes)?;
+    let (request, _body_permit) = decode_request(context.client.get_registry(), group, body)?;
     if !matches!(request.get_request().action, Action::Subscribe(_)) {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }

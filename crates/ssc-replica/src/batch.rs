@@ -16,6 +16,8 @@ use ssc_types::{
 pub(crate) const FULL_BATCH_BYTES: usize = 512 << 10;
 /// The maximum size of a valid batch.
 pub(crate) const MAX_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REQUEST_BYTES + 4096;
+/// The maximum memory of the lists in the requests of a valid batch. They count towards [`FULL_BATCH_BYTES`].
+const MAX_BATCH_LIST_BYTES: usize = FULL_BATCH_BYTES + ssc_types::MAX_LIST_BYTES;
 /// The maximum number of batches of a valid block.
 pub(crate) const MAX_BLOCK_BATCH_COUNT: usize = 64;
 /// The maximum estimated CPU time of a valid block with several batches, and of a valid batch.
@@ -108,6 +110,10 @@ impl Batch {
         }
         let BatchContent { requests, slices, records, key_generation, disk_report, .. } = codec::decode(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
+        let list_bytes: usize = requests.iter().map(Request::measure_list_bytes).sum();
+        if list_bytes > MAX_BATCH_LIST_BYTES {
+            return Err(BatchError::TooLarge { size: size + list_bytes as u64, count });
+        }
         let requests = ssc_crypto::compute_request_ids(&requests, cluster, group).into_iter().zip(requests).collect();
         let batch = Self::assemble(digest, encoded, Payload { requests, slices, records, key_generation, disk_report });
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }

@@ -1,6 +1,6 @@
 //! Deployments that wait until the uploaded modules are loaded, so that their block does not stall the group.
 
-use ssc_types::{Action, Command, Request, codec};
+use ssc_types::{Action, Command, Request};
 
 use crate::waiters::Waiter;
 
@@ -22,7 +22,7 @@ impl HeldDeployments {
                     ..
                 }
         );
-        is_deployment && self.0.len() < MAX_HELD_COUNT && codec::compute_encoded_size(request) <= MAX_REQUEST_BYTES
+        is_deployment && self.0.len() < MAX_HELD_COUNT && request.measure_queued_bytes() <= MAX_REQUEST_BYTES
     }
 
     pub fn push_request(&mut self, waiter: Waiter, request: Request) {

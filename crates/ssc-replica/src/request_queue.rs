@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use ssc_types::{FlowIndex, MonotonicTime, Request, RequestId, ServiceName, codec};
+use ssc_types::{FlowIndex, MonotonicTime, Request, RequestId, ServiceName};
 
 use crate::action::ClientId;
 use crate::batch::estimate_cost_us;
@@ -41,7 +41,7 @@ pub(crate) struct QueuedRequest {
 
 impl QueuedRequest {
     pub fn new(admission_time: MonotonicTime, waiter: Waiter, id: RequestId, request: Request) -> Self {
-        let size = codec::compute_encoded_size(&request);
+        let size = request.measure_queued_bytes();
         Self { waiter, id, admission_time, size, cost_us: estimate_cost_us(request.count_signatures(), size), request }
     }
 }
@@ -164,9 +164,11 @@ impl RequestQueue {
 mod tests {
     use std::time::Duration;
 
-    use ssc_types::{Action, MethodCall, Nonce, Timestamp};
+    use ssc_execution::Payload;
+    use ssc_types::{Action, Caller, Command, GroupId, MethodCall, Nonce, Timestamp};
 
     use super::*;
+    use crate::batch::{Batch, FULL_BATCH_BYTES};
 
     const MAX_FLOW_COST_US: u64 = 10_000;
 
@@ -191,6 +193,30 @@ mod tests {
             has_capacity
         };
         (0..count).filter(offer_query).count()
+    }
+
+    #[test]
+    fn flow_counts_the_memory_of_decoded_lists() {
+        let controllers = vec![Caller::Anonymous; 8000];
+        let list_bytes = size_of_val(&controllers[..]) as u64;
+        let command = Command::Create { module: Default::default(), argument: Default::default(), controllers };
+        let action = Action::Manage { service: "test/a".parse().unwrap(), command };
+        let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
+        let id = FlowId { client: ClientId(1), index: 0, is_for_dominant_service: false };
+        let (mut queue, mut memory_bytes) = (RequestQueue::default(), 0);
+        while queue.has_capacity(id, u64::MAX) {
+            assert!(memory_bytes < MAX_FLOW_BYTES, "the flow holds {memory_bytes} bytes");
+            let waiter = Waiter { client: id.client, tag: 0 };
+            queue.push_request(id, QueuedRequest::new(Duration::ZERO, waiter, RequestId::default(), request.clone()));
+            memory_bytes += list_bytes;
+        }
+        // An own batch is valid. One with more of these requests is not, although its encoding is short.
+        for (max_size, expected) in [(FULL_BATCH_BYTES, true), (usize::MAX, false)] {
+            let requests =
+                queue.take_requests(u64::MAX, max_size).into_iter().map(|queued| (queued.id, queued.request));
+            let batch = Batch::encode(0, Payload { requests: requests.collect(), ..Payload::default() });
+            assert_eq!(Batch::decode(batch.digest, batch.encoded, Default::default(), GroupId(0)).is_ok(), expected);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! The encoding has no names or tags, so the order and the types of fields and variants are the format. The fixture is
 //! traced from the `Deserialize` implementations; `scripts/update-fixtures` rewrites it.
 
-use serde_reflection::{Samples, Tracer, TracerConfig};
+use serde_reflection::{Format, FormatHolder, Samples, Tracer, TracerConfig};
 use ssc_types::*;
 
 #[test]
@@ -38,6 +38,21 @@ fn message_layouts_are_unchanged() {
         trace_types! { ssc_crypto::KeyGenerationMessage }
     }
     let layouts = tracer.registry().unwrap();
+    // A further list needs `deserialize_list`, and a case in `Request::measure_list_bytes`.
+    let (mut names, mut list_owners) = (vec!["Request".to_owned()], Vec::new());
+    for index in 0.. {
+        let Some(name) = names.get(index).cloned() else { break };
+        let mut visit_format = |format: &Format| {
+            match format {
+                Format::TypeName(other) if !names.contains(other) => names.push(other.clone()),
+                Format::Seq(_) | Format::Map { .. } => list_owners.push(name.clone()),
+                _ => {}
+            }
+            Ok(())
+        };
+        layouts[&name].visit(&mut visit_format).unwrap();
+    }
+    assert_eq!(list_owners, ["Command", "DiagnosticQuery", "Upgrade", "ImportPlan"]);
     let lines = layouts.iter().map(|(name, layout)| format!("{name} {}\n", serde_json::to_string(layout).unwrap()));
     expect_test::expect_file!["wire_formats.txt"].assert_eq(&String::from_iter(lines));
 }

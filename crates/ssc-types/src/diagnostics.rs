@@ -34,6 +34,7 @@ pub enum DiagnosticQuery {
     /// Returns an [`InvocationPage`] with the queued and suspended invocations that have one of `origins`.
     Trace {
         /// At most [`MAX_REPORTED_INVOCATION_COUNT`] origins.
+        #[serde(deserialize_with = "crate::deserialize_list")]
         origins: Vec<InvocationOrigin>,
         /// Empty, or [`InvocationPage::next_cursor`] of the previous page.
         cursor: Bytes,

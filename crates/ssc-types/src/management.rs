@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallOutcome, Caller, Digest, Domain, Event, EventIndex, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodName, PublicKey,
-    ServiceName, Timestamp, codec,
+    CallOutcome, Caller, Digest, Domain, Event, EventIndex, MAX_LIST_BYTES, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
+    MethodName, PublicKey, ServiceName, Timestamp, codec,
 };
 
 /// The maximum number of controllers of a service.
@@ -26,6 +26,7 @@ pub enum Command {
         /// The CBOR argument of `init`.
         argument: Bytes,
         /// Who may manage the service beside the owners of its namespace.
+        #[serde(deserialize_with = "crate::deserialize_list")]
         controllers: Vec<Caller>,
     },
     /// Replaces the module of the service, which must exist.
@@ -103,6 +104,9 @@ impl Command {
             {
                 ("argument", argument.len(), MAX_PAYLOAD_BYTES)
             }
+            _ if self.measure_list_bytes() > MAX_LIST_BYTES => {
+                ("decoded list", self.measure_list_bytes(), MAX_LIST_BYTES)
+            }
             _ => ("command", codec::compute_encoded_size(self), MAX_MODULE_BYTES),
         }
     }
@@ -118,6 +122,7 @@ pub struct Upgrade {
     /// If set, the upgrade is rejected unless the service runs this module.
     pub expected_module: Option<Digest>,
     /// The storage fields whose data is not checked against the schema of the module.
+    #[serde(deserialize_with = "crate::deserialize_list")]
     pub unchecked_fields: Vec<String>,
 }
 
@@ -143,6 +148,7 @@ pub struct ImportPlan {
     /// The digest of an uploaded module.
     pub module: Digest,
     /// [`SnapshotDescription::formats`].
+    #[serde(deserialize_with = "crate::deserialize_list")]
     pub formats: Vec<FieldFormat>,
     /// The checksum before the first page.
     pub initial_checksum: Digest,

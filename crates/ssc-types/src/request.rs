@@ -1,9 +1,11 @@
 //! Requests of clients.
 
 mod delegation;
+mod lists;
 
 use bytes::Bytes;
 pub use delegation::*;
+pub use lists::*;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_array;

@@ -7,7 +7,10 @@ use std::time::Duration;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use ssc_client::{PreparedRequest, build_call, verify_replies};
-use ssc_types::{Action, CertifiedReplies, GroupId, Nonce, Registry, RequestOutcome, Timestamp, codec};
+use ssc_types::{
+    Action, Bytes, Caller, CertifiedReplies, Command, DiagnosticQuery, Digest, FieldFormat, GroupId, ImportPlan,
+    InvocationOrigin, MAX_LIST_LENGTH, Nonce, Registry, RequestOutcome, Timestamp, Upgrade, codec,
+};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
 
@@ -197,6 +200,34 @@ fn invalid_requests_get_an_error_that_names_the_cause() {
     cluster.run(&["gateway", "--allow-origin=https://app.example/"]).assert_error(1, "invalid origin");
     cluster.run(&["gateway", "--listen", &gateway.address]).assert_error(1, "cannot listen");
     cluster.run(&["gateway", "--tls-key=dev.log", "--tls-certificate=dev.log"]).assert_error(1, "no PEM certificate");
+}
+
+#[test]
+fn long_lists_are_refused_before_any_queue_holds_them() {
+    let cluster = Cluster::start(1, 1);
+    let (gateway, client, key) = (Gateway::open_dev(&cluster), cluster.create_client(), cluster.load_key());
+    for (length, expected_text) in [(MAX_LIST_LENGTH, "list"), (MAX_LIST_LENGTH + 1, "at most 65536 elements")] {
+        let (module, argument) = (Digest::default(), Bytes::new());
+        let format = FieldFormat { prefix: String::new(), schema: Bytes::new() };
+        let (formats, unchecked_fields) = (vec![format; length], vec![String::new(); length]);
+        let upgrade = Upgrade { module, argument: Bytes::new(), expected_module: None, unchecked_fields };
+        let plan = ImportPlan { module, formats, initial_checksum: module, checksum: module, may_replace: false };
+        let commands = [
+            Command::Create { module, argument, controllers: vec![Caller::Anonymous; length] },
+            Command::Upgrade(upgrade.clone()),
+            Command::Undo { upgrade: upgrade.clone(), is_forced: false },
+            Command::ForceDeploy(upgrade),
+            Command::StartImport(plan),
+        ];
+        let trace = DiagnosticQuery::Trace { origins: vec![InvocationOrigin::Timer; length], cursor: Bytes::new() };
+        let actions = commands.map(|command| Action::Manage { service: "dev/a".parse().unwrap(), command });
+        for action in actions.into_iter().chain([Action::Diagnose(trace)]) {
+            let request = client.prepare_request(Some(&key), GroupId(0), action);
+            let body = codec::encode(request.get_request());
+            let error = gateway.send_request("POST /v1/requests?group=0", "", body).parse_json(400);
+            assert!(error["message"].as_str().unwrap().contains(expected_text), "{length} elements: {error}");
+        }
+    }
 }
 
 #[test]
