@@ -203,3 +203,12 @@ fn only_the_digest_or_the_view_of_a_certified_block_shows_a_fork() {
         }
     }
 }
+
+#[test]
+fn an_unreadable_checkpoint_without_a_certificate_refuses_the_start() {
+    let (mut group, disk) = (Group::start(), MemoryFileSystem::new());
+    Replica::initialize(Arc::new(disk.clone()), &group.replicas[TARGET].config).unwrap();
+    disk.create_file("checkpoint").unwrap();
+    let error = group.restart_target(&group.replicas[TARGET].config.keys.clone(), &disk).unwrap_err();
+    assert!(matches!(error, ReplicaError::DamagedCheckpoint(_)), "{error}");
+}
