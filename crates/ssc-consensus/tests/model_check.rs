@@ -1,10 +1,9 @@
 //! An exhaustive search of the safety rules C1 to C3, C5, R2, R3 and M4 for a group of 4.
 //!
-//! The model has three honest replicas, one of which may lose its disk once, and then start with a record of an earlier
-//! epoch. The fourth signs everything, so two
-//! honest signatures make a quorum. The adversary leads every view and controls the network: a replica may act on
-//! any certificate that the signatures so far can form. A leader equivocates by choosing different parents, or
-//! different variants of a block with the same parent.
+//! The model has three honest replicas. One may lose its disk once, and then have no record or one of an earlier epoch.
+//! The fourth signs everything, so two honest signatures make a quorum. The adversary leads every view and controls the
+//! network: a replica may act on any certificate that the signatures so far can form. A leader equivocates by choosing
+//! different parents, or different variants of a block with the same parent.
 //!
 //! Steps that only restrict a replica are merged into the step that follows them or left out: entering a view,
 //! raising a lock without a share, and voting for a block that is already prepared. A share comes with shares for all

@@ -293,6 +293,7 @@ impl Simulation {
             process.history = process.config.registry.clone().into();
             // A joining member shares its ID with the member that it replaces, and has signed nothing.
             if process.config.keys.group_share.is_some() {
+                process.needs_rejoin |= fault == Fault::Wipe;
                 self.replica_checker.record_disk_loss(process.config.id, process.get_epoch());
             }
             self.stop_process(target);

@@ -5,6 +5,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ssc_consensus::Message;
 use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_replica::{
     Action, ClientId, Job, JobLane, JobResult, MemberKeys, PeerMessage, Priority, Replica, ReplicaConfig, ReplicaError,
@@ -80,6 +81,8 @@ pub struct Process {
     pub cpu: Cpu,
     pub disk: MemoryFileSystem,
     pub disk_damage: DiskDamage,
+    /// Whether it has lost its disk while it held a key share, and has sent no rejoin since.
+    pub needs_rejoin: bool,
     /// The contents to which the disk can be rolled back.
     pub backup: Option<MemorySnapshot>,
     /// Whether an injected disk fault may stop the replica with an error.
@@ -120,6 +123,7 @@ impl Process {
             disk,
             cpu: Cpu::default(),
             disk_damage: DiskDamage::None,
+            needs_rejoin: false,
             backup: None,
             is_disk_failing: false,
             armed_fault: None,
@@ -156,6 +160,17 @@ impl Process {
     /// Returns whether the process may never do its part again.
     pub fn is_faulty(&self) -> bool {
         self.adversary.is_some() || self.is_destroyed
+    }
+
+    /// Checks that a rejoin precedes the first signature after a lost disk, in whichever epoch that is.
+    fn check_rejoin(&mut self, message: &PeerMessage) -> Result<(), Violation> {
+        let PeerMessage::Consensus(message) = message else { return Ok(()) };
+        let id = self.config.id;
+        self.needs_rejoin &= !matches!(message, Message::Rejoin(rejoin) if rejoin.member == id.member);
+        let is_signed = matches!(message, Message::Vote { .. } | Message::Timeout { .. });
+        let is_premature = is_signed && self.needs_rejoin && self.is_correct();
+        require!(!is_premature, Property::Recovery, "replica {id} lost its disk and signs without a rejoin");
+        Ok(())
     }
 
     /// Returns whether the replica is bound by all that it has signed.
@@ -486,6 +501,7 @@ impl Simulation {
                 process.config.id
             );
         }
+        self.processes[index].check_rejoin(&message)?;
         self.check_armed_fault(index, &message);
         let message = match &mut self.processes[index].adversary {
             Some(adversary) => adversary.rewrite_message(&mut self.random, peer, message),

@@ -6,7 +6,7 @@ use ssc_sim::{SeedRange, run_recovery_seed};
 
 #[test]
 fn groups_recover_from_outdated_key_files_and_read_errors() {
-    let SeedRange(seeds) = std::env::var("SSC_RECOVERY_SEEDS").as_deref().unwrap_or("0..24").parse().unwrap();
+    let SeedRange(seeds) = std::env::var("SSC_RECOVERY_SEEDS").as_deref().unwrap_or("0..32").parse().unwrap();
     let reports = Vec::from_iter(seeds.map(run_recovery_seed));
     let violations =
         Vec::from_iter(reports.iter().filter_map(|report| Some((report.seed, report.violation.as_ref()?))));

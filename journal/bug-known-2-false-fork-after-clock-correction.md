@@ -1,0 +1,14 @@
+# known-2: a member that stopped while the clocks were ahead counted as forked
+
+**Found by** a model, in the [review of operations](review-operations.md), and reproduced by a model as the tester "known".
+
+**Symptom.** After the clocks were corrected and the log was trimmed, its peers ignored it, and a group with one fault stayed down.
+
+**Cause.** A lower block with a later time counted as a fork, although block time decreases after a correction.
+
+**Fix.** Times are no longer compared; see [twins-1](bug-twins-1-false-fork-after-handover.md). No attempt failed.
+
+**Test.** `only_the_digest_or_the_view_of_a_certified_block_shows_a_fork` replaces a test that asserted the comparison of times.
+
+**Cost.** After more than f rollbacks, a member whose lost blocks lie below the trimmed log and have no later view always looks like a
+lagging one. A state sync then replaces its state without an archive.
