@@ -11,10 +11,12 @@ use ssc_client::{
 };
 use ssc_types::Registry;
 
+const DEFAULT_CLUSTER_PATH: &str = ".ssc/cluster.toml";
+
 #[derive(Args)]
 pub struct ClusterArguments {
     /// The cluster file
-    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE", default_value = ".ssc/cluster.toml")]
+    #[arg(long, env = "SSC_CLUSTER", value_name = "FILE", default_value = DEFAULT_CLUSTER_PATH)]
     cluster: PathBuf,
 }
 
@@ -107,6 +109,19 @@ impl RequestArguments {
         let client = self.cluster.create_client(settings)?;
         let Some(path) = &self.delegation else { return Ok(client) };
         Ok(client.with_delegation(load_delegation(path, client.get_registry().cluster)?))
+    }
+
+    /// Returns the options that select this cluster and account, each after a space and quoted for a shell.
+    pub fn format_options(&self) -> String {
+        let cluster = Some(self.cluster.get_path()).filter(|path| *path != DEFAULT_CLUSTER_PATH);
+        let options = [("cluster", cluster), ("key", self.key.as_deref()), ("delegation", self.delegation.as_deref())];
+        let format_option = |(name, path): (_, Option<&Path>)| {
+            Some(format!(
+                " --{name}={}",
+                shlex::try_quote(&path?.to_string_lossy()).expect("no argument contains a NUL")
+            ))
+        };
+        options.into_iter().filter_map(format_option).collect()
     }
 
     /// Returns `None` if no key is named and the default key file does not exist.

@@ -3,11 +3,12 @@
 use anyhow::Result;
 use serde::Serialize;
 use ssc_client::json::Outcome;
-use ssc_client::{CertifiedOutcome, ClientError};
+use ssc_client::{CertifiedOutcome, Client, ClientError, SigningKey};
 use ssc_types::{GroupId, Height, RequestId, RequestOutcome};
 
+use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
-use crate::reference::Reference;
+use crate::reference::{Reference, get_id_prefix};
 
 #[derive(Serialize)]
 struct CertifyingBlock {
@@ -24,37 +25,36 @@ pub struct Report {
     #[serde(flatten)]
     block: Option<CertifyingBlock>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    reference: Option<String>,
+    reference: Option<Reference>,
+    /// The options with which `ssc lookup` acts as the sender.
+    #[serde(skip)]
+    sender_options: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     request_id: Option<RequestId>,
 }
 
 impl Report {
+    fn new(outcome: Outcome, group: GroupId) -> Self {
+        Self { outcome, group, block: None, reference: None, sender_options: String::new(), request_id: None }
+    }
+
     /// Returns an error if the request is invalid or the client has failed.
     pub fn from_lookup(result: Result<CertifiedOutcome<RequestOutcome>, ClientError>) -> Result<Self> {
         let error = match result {
             Ok(CertifiedOutcome { outcome, group, height, time }) => {
                 let block = Some(CertifyingBlock { height, time_ms: time.0 });
-                return Ok(Self { outcome: outcome.into(), group, block, reference: None, request_id: None });
+                return Ok(Self { block, ..Self::new(outcome.into(), group) });
             }
             Err(error) => error,
         };
         match error {
-            ClientError::Expired { group } => {
-                Ok(Self { outcome: Outcome::Expired, group, block: None, reference: None, request_id: None })
-            }
-            ClientError::Moved { group, next_group } => Ok(Self {
-                outcome: Outcome::Moved { next_group },
-                group,
-                block: None,
-                reference: None,
-                request_id: None,
-            }),
+            ClientError::Expired { group } => Ok(Self::new(Outcome::Expired, group)),
+            ClientError::Moved { group, next_group } => Ok(Self::new(Outcome::Moved { next_group }, group)),
             ClientError::Unknown { group, reference, cause } => {
-                Ok(Self::create_unknown(Reference { group, request: reference }, cause))
+                Ok(Self::create_unknown(Reference { group, request: reference, id_prefix: None }, cause))
             }
             ClientError::Unavailable { group, reference, .. } | ClientError::ClockSkew { group, reference, .. } => {
-                Ok(Self::create_unknown(Reference { group, request: reference }, error.to_string()))
+                Ok(Self::create_unknown(Reference { group, request: reference, id_prefix: None }, error.to_string()))
             }
             _ => Err(error.into()),
         }
@@ -71,13 +71,26 @@ impl Report {
     }
 
     pub fn create_unknown(reference: Reference, message: String) -> Self {
-        let outcome = Outcome::Unknown { message };
-        Self { outcome, group: reference.group, block: None, reference: Some(reference.to_string()), request_id: None }
+        Self::new(Outcome::Unknown { message }, reference.group).with_reference(Some(reference))
     }
 
     /// Sets the request that the user can look up, if there is one.
     pub fn with_reference(self, reference: Option<Reference>) -> Self {
-        Self { reference: reference.map(|reference| reference.to_string()), ..self }
+        Self { reference, ..self }
+    }
+
+    /// Completes the reference of an error, whose request `key` has signed through `client`.
+    pub fn with_sender(self, client: &Client, key: &SigningKey) -> Self {
+        let add_id = |reference: Reference| Reference {
+            id_prefix: Some(get_id_prefix(reference.compute_id(client, key))),
+            ..reference
+        };
+        Self { reference: self.reference.map(add_id), ..self }
+    }
+
+    /// Makes the printed commands use the cluster and the account of `arguments`.
+    pub fn with_options(self, arguments: &RequestArguments) -> Self {
+        Self { sender_options: arguments.format_options(), ..self }
     }
 
     /// Sets the request that the user can trace.
@@ -116,7 +129,8 @@ impl Report {
         }
         if let (ExitStatus::Unknown, Some(reference)) = (status, &self.reference) {
             print_diagnostic(format_args!(
-                "The request may still run. Before sending it again: ssc lookup {reference}"
+                "The request may still run. Before sending it again: ssc lookup {reference}{}",
+                self.sender_options
             ));
         }
         status

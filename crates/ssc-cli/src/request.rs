@@ -11,12 +11,13 @@ use serde_json::json;
 use ssc_client::json::convert_to_cbor;
 use ssc_client::{CertifiedOutcome, ClientError, PreparedRequest};
 use ssc_types::{
-    Action, Bytes, IdempotencyKey, MAX_PAYLOAD_BYTES, MethodCall, MethodName, RequestId, ServiceName, codec,
+    Action, Bytes, IdempotencyKey, MAX_PAYLOAD_BYTES, MethodCall, MethodName, RequestId, RequestOutcome, ServiceName,
+    codec,
 };
 
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
-use crate::reference::Reference;
+use crate::reference::{Reference, get_id_prefix};
 use crate::report::Report;
 use crate::signal::StopSignals;
 
@@ -132,7 +133,7 @@ pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<Ex
     let (key, reference) = (arguments.request.load_key()?, Cell::new(None));
     let operation =
         client.run_update(&key, call, idempotency_key, |request| reference.set(Some(identify_request(request))));
-    Ok(report_operation(&reference, operation).await?.print(printer, None))
+    Ok(report_operation(&reference, operation).await?.with_options(&arguments.request).print(printer, None))
 }
 
 pub fn run_sign(SignArguments { update, output, group }: SignArguments, printer: Printer) -> Result<ExitStatus> {
@@ -169,7 +170,7 @@ pub async fn submit_action(
     let (client, key, reference) = (arguments.create_client()?, arguments.load_key()?, Cell::new(None));
     let on_prepared = |request: &PreparedRequest| reference.set(Some(identify_request(request)));
     let operation = client.run_observed_action(&key, client.route_service(service), action, on_prepared);
-    Ok(report_operation(&reference, operation).await?.print(printer, Some(success_text)))
+    Ok(report_operation(&reference, operation).await?.with_options(arguments).print(printer, Some(success_text)))
 }
 
 pub async fn run_lookup(
@@ -178,8 +179,23 @@ pub async fn run_lookup(
 ) -> Result<ExitStatus> {
     let client = request.create_client()?;
     let key = request.load_key()?;
-    let id =
-        reference.request.compute_id(client.get_registry().cluster, reference.group, Some(&client.get_account(&key)));
+    let id = reference.compute_id(&client, &key);
     let result = client.lookup(&key, reference.group, reference.request).await;
-    Ok(Report::from_lookup(result)?.with_reference(Some(reference)).with_request_id(id).print(printer, None))
+    // With another account or cluster, the group certifies the absence of another request.
+    let is_same_request = reference.id_prefix.map_or_else(
+        || {
+            result
+                .as_ref()
+                .is_ok_and(|found| matches!(found.outcome, RequestOutcome::Completed(_) | RequestOutcome::Pending))
+        },
+        |prefix| prefix == get_id_prefix(id),
+    );
+    let report = if is_same_request {
+        Report::from_lookup(result)?.with_reference(Some(reference)).with_request_id(id).with_options(&request)
+    } else {
+        let message = "the reference does not name this account and cluster; pass it in full, with the --key, --delegation \
+                       and --cluster of the command that printed it";
+        Report::create_unknown(reference, message.into()).with_reference(None)
+    };
+    Ok(report.print(printer, None))
 }

@@ -41,8 +41,8 @@ struct Shared {
     permit_count: usize,
     clock: clock::ClientClock,
     routes: std::sync::RwLock<RouteTable>,
-    /// When the last search for an unknown group began. It is locked during a search.
-    search_time: tokio::sync::Mutex<Option<std::time::Instant>>,
+    /// The last search for an unknown group, unless it found that. It is locked during a search.
+    failed_search: tokio::sync::Mutex<Option<groups::FailedSearch>>,
 }
 
 impl Client {
@@ -58,9 +58,9 @@ impl Client {
         let capacity = Semaphore::new(permit_count);
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
         let routes = RouteTable::from_registry(&registry).into();
-        let search_time = Default::default();
+        let failed_search = Default::default();
         let shared =
-            Shared { registry, history, settings, workers, capacity, permit_count, clock, routes, search_time };
+            Shared { registry, history, settings, workers, capacity, permit_count, clock, routes, failed_search };
         Ok(Self(Arc::new(shared), None))
     }
 
@@ -290,8 +290,8 @@ impl Client {
     ) -> OperationResult {
         validate_request(&request).map_err(ClientError::Invalid)?;
         let (group, reference) = (request.get_group(), request.get_reference());
-        if !self.discover_group(group, GroupId(0)).await {
-            return Err(ClientError::Invalid(format!("group {group} is not in the registry")));
+        if !self.knows_group(group) {
+            Box::pin(self.require_group(group, reference)).await?;
         }
         let permit = self.acquire_permit(request.get_payload_bytes()).await.ok_or_else(|| {
             let cause = format!("the client has reached max_pending_bytes = {}", self.0.settings.max_pending_bytes);

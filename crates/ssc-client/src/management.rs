@@ -56,6 +56,7 @@ impl Client {
     }
 
     /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
+    /// The reference in an error always names a request with `action`.
     pub async fn submit_with_module(
         &self,
         key: &SigningKey,
@@ -64,11 +65,21 @@ impl Client {
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
         let group = self.route_service(service);
-        let outcome = self.run_action(key, group, action.clone()).await?;
+        let mut reference = None;
+        let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
+        let outcome = self.run_observed_action(key, group, action.clone(), on_prepared).await?;
         if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
             return Ok(outcome);
         }
-        let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm)).await?;
+        let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm)).await;
+        let upload = upload.map_err(|error| match error {
+            ClientError::Unknown { .. } | ClientError::Unavailable { .. } | ClientError::ClockSkew { .. } => {
+                let cause = format!("the command never ran, because its module may not have been uploaded: {error}");
+                let reference = reference.expect("a request has been rejected");
+                ClientError::Unavailable { group: outcome.group, reference, cause }
+            }
+            error => error,
+        })?;
         match upload.outcome {
             CallOutcome::Replied(_) => self.run_action(key, group, action).await,
             _ => Ok(upload),

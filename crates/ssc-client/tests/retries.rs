@@ -391,3 +391,18 @@ async fn list_is_repeated_if_names_move_between_its_pages() {
         assert_eq!(group.lock_script().attempts.as_ref().unwrap().len(), 3);
     }
 }
+
+#[tokio::test]
+async fn unknown_upload_gives_the_reference_of_its_deployment() {
+    let fixture = Fixture::new(1, build_settings());
+    let rejection = Rejection { reason: RejectionReason::NoSuchModule, message: String::new() };
+    fixture.group.lock_script().next_behaviours = vec![
+        Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::RetentionPassed)),
+        Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Rejected(rejection))),
+    ];
+    let result = fixture.client.deploy(&fixture.key, "dev/echo".parse().unwrap(), Bytes::new(), Bytes::new()).await;
+    let Err(ClientError::Unknown { reference, .. } | ClientError::Unavailable { reference, .. }) = result else {
+        panic!("{result:?}")
+    };
+    assert_eq!(reference.nonce, fixture.take_attempts()[0].1.nonce);
+}

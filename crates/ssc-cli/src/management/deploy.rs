@@ -106,7 +106,8 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
         result.as_ref().is_ok_and(|outcome| outcome.is_rejected_for(RejectionReason::IncompatibleSchema));
     let group = client.route_service(&service);
     let success_text = format!("deployed {service} in group {group} with module {module}");
-    let status = Report::from_result(result)?.print(printer, Some(&success_text));
+    let report = Report::from_result(result)?.with_sender(&client, &key).with_options(&arguments.request);
+    let status = report.print(printer, Some(&success_text));
     if is_incompatible {
         print_diagnostic(SCHEMA_REMEDY);
     }

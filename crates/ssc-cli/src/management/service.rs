@@ -173,9 +173,13 @@ async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<Exit
         move_free_name(&client, &request.load_key()?, &name, ssc_types::GroupId(group)).await?;
     }
     let action = Action::Manage { service: name.clone(), command: Command::Create { module, argument, controllers } };
-    let result = client.submit_with_module(&request.load_key()?, &name, wasm.into(), action).await;
+    let key = request.load_key()?;
+    let result = client.submit_with_module(&key, &name, wasm.into(), action).await;
     let success_text = format!("created {name} in group {} with module {module}", client.route_service(&name));
-    Ok(Report::from_result(result)?.print(printer, Some(&success_text)))
+    Ok(Report::from_result(result)?
+        .with_sender(&client, &key)
+        .with_options(&request)
+        .print(printer, Some(&success_text)))
 }
 
 pub async fn run_delete(arguments: DeleteArguments, printer: Printer) -> Result<ExitStatus> {

@@ -5,7 +5,8 @@ use std::net::TcpListener;
 
 use rustix::process::Signal;
 use serde_json::json;
-use ssc_client::{SigningKey, save_signing_key};
+use ssc_client::{Client, ClientError, ClientSettings, SigningKey, build_call, save_signing_key};
+use ssc_types::{Action, GroupId};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, ROOT, TEST_MODULE, run_ssc, wait_until};
 
@@ -64,6 +65,51 @@ fn lookup_repeats_an_outcome_only_for_its_sender() {
     assert_eq!(service.query("get_count", json!([])), 5);
     save_signing_key(cluster.get_path("other.key"), &SigningKey::generate()).unwrap();
     assert_eq!(cluster.run(&["lookup", reference, "--key=other.key", "--json"]).parse_json(6)["outcome"], "unknown");
+}
+
+#[test]
+fn lookup_says_never_ran_only_about_the_request_of_its_reference() {
+    let (cluster, other_cluster) = (Cluster::start(1, 1), Cluster::start(1, 1));
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    save_signing_key(cluster.get_path("other.key"), &SigningKey::generate()).unwrap();
+    let mut lookup_line = String::new();
+    wait_until("an update has started and expired", || {
+        let options = ["--key=other.key", "--timeout-s=2"];
+        let output =
+            cluster.run(&[&["call", &service.name, "append_after_sleep", "[\"x\",3000000]"], &options[..]].concat());
+        let Some((_, arguments)) = output.stderr.split_once("ssc lookup") else { return false };
+        lookup_line = format!("lookup {}", arguments.trim());
+        cluster.run_line(&format!("service describe {}", service.name)).parse_json(0)["suspended_bytes"] != 0
+    });
+    assert_eq!(cluster.run_line(&lookup_line).parse_json(6)["outcome"], "pending");
+    let reference = lookup_line.split(' ').nth(1).unwrap();
+    cluster.run(&["lookup", reference]).assert_error(6, "--key");
+    cluster.run(&["lookup", reference.rsplit_once('-').unwrap().0]).assert_error(6, "--key");
+    let key_option = format!("--key={}", cluster.get_path("other.key").display());
+    other_cluster.run(&["lookup", reference, &key_option]).assert_error(6, "--cluster");
+
+    let unsent =
+        cluster.run_line(&format!("sign {} get_count --output=request --timeout-s=1", service.name)).parse_json(0);
+    wait_until("the request has expired", || {
+        cluster.run(&["lookup", unsent["reference"].as_str().unwrap()]).exit_code == Some(4)
+    });
+}
+
+#[tokio::test]
+async fn unknown_group_is_invalid_only_if_every_known_group_has_answered() {
+    let cluster = Cluster::start(2, 1);
+    let settings = ClientSettings { fail_fast: true, ..Default::default() };
+    let client = Client::new(cluster.load_registry().into(), settings).unwrap();
+    let action = Action::Update(build_call("dev/counter", "add", &(1,)).unwrap());
+    let request = client.prepare_request(Some(&cluster.load_key()), GroupId(2), action);
+    let result = client.submit(request.clone()).await;
+    assert!(matches!(result, Err(ClientError::Invalid(_))), "{result:?}");
+    for group in [1, 0] {
+        cluster.kill_replicas(group..group + 1);
+        wait_until("the replica has ended", || cluster.fetch_statuses(group)[0].is_null());
+        let result = client.submit(request.clone()).await;
+        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
+    }
 }
 
 #[test]

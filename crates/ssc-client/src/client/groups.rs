@@ -8,9 +8,18 @@ use std::time::Instant;
 
 use futures_util::future::{ready, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ssc_types::{ClientMessage, GroupId, Registry, ReplicaId};
+use ssc_types::{ClientMessage, GroupId, Registry, ReplicaId, RequestReference};
 
 use super::Client;
+use crate::{ClientError, Hops};
+
+/// A search that has asked all known groups without finding its group.
+#[derive(Clone, Copy)]
+pub(super) struct FailedSearch {
+    start_time: Instant,
+    /// Whether a quorum of each has answered.
+    is_complete: bool,
+}
 
 impl Client {
     /// Returns the newest registry that the client has learned.
@@ -20,29 +29,45 @@ impl Client {
 
     /// Learns the registry records of a quorum of one group, if any is reachable, and returns the newest registry.
     pub async fn fetch_registry(&self) -> Arc<Registry> {
-        self.fetch_records(GroupId(0)).await;
+        if !self.fetch_records(GroupId(0)).await {
+            let others = (1..).take(self.get_current_registry().groups.len() - 1).map(GroupId);
+            FuturesUnordered::from_iter(others.map(|group| self.fetch_records(group))).any(ready).await;
+        }
         self.get_current_registry()
     }
 
-    /// Asks `first_group`, and then all others, until a quorum of one has answered.
-    async fn fetch_records(&self, first_group: GroupId) {
+    /// Returns whether a quorum of the known `group` has answered.
+    async fn fetch_records(&self, group: GroupId) -> bool {
         let registry = self.get_current_registry();
-        let ask_quorum = async |group: GroupId| {
-            let entry = &registry.groups[group.to_index()];
-            let ask_member = |member| self.ask_known_replica(ReplicaId { group, member }, ClientMessage::GetStatus);
-            let answers = FuturesUnordered::from_iter((0..).take(entry.members.len()).map(ask_member));
-            answers.filter(|answer| ready(answer.is_ok())).skip(entry.get_quorum_size() - 1).next().await.is_some()
-        };
-        if !ask_quorum(first_group).await {
-            let others = registry.iter_groups().map(|(group, _)| group).filter(|group| *group != first_group);
-            FuturesUnordered::from_iter(others.map(ask_quorum)).any(ready).await;
-        }
+        let entry = &registry.groups[group.to_index()];
+        let ask_member = |member| self.ask_known_replica(ReplicaId { group, member }, ClientMessage::GetStatus);
+        let answers = FuturesUnordered::from_iter((0..).take(entry.members.len()).map(ask_member));
+        answers.filter(|answer| ready(answer.is_ok())).skip(entry.get_quorum_size() - 1).next().await.is_some()
     }
 
-    /// Returns whether `group` exists. If it is unknown, `informant` is asked first.
+    /// Returns whether `group` exists, or `None` if an unreachable group may know it. If it is unknown, `informant` is asked first.
     #[inline]
-    pub(super) async fn discover_group(&self, group: GroupId, informant: GroupId) -> bool {
-        self.knows_group(group) || Box::pin(self.search_group(group, informant)).await
+    pub(super) async fn discover_group(&self, group: GroupId, informant: GroupId) -> Option<bool> {
+        if self.knows_group(group) { Some(true) } else { Box::pin(self.search_group(group, informant)).await }
+    }
+
+    /// Waits until the client knows the group of the request `reference`, which an earlier client may have submitted.
+    pub(super) async fn require_group(&self, group: GroupId, reference: RequestReference) -> Result<(), ClientError> {
+        let (start_time, mut hops, settings) = (Instant::now(), Hops::default(), &self.0.settings);
+        loop {
+            if let Some(exists) = self.discover_group(group, GroupId(0)).await {
+                return exists
+                    .then_some(())
+                    .ok_or_else(|| ClientError::Invalid(format!("group {group} is not in the registry")));
+            }
+            if settings.fail_fast
+                || start_time.elapsed() >= settings.connect_timeout
+                || !self.wait_for_next_hop(&mut hops).await
+            {
+                let cause = "the client does not know it, and a group that may know it is unreachable".into();
+                return Err(ClientError::Unavailable { group, reference, cause });
+            }
+        }
     }
 
     pub(super) fn knows_group(&self, group: GroupId) -> bool {
@@ -50,15 +75,29 @@ impl Client {
     }
 
     /// Concurrent callers share a search, so requests for a group that does not exist are not amplified.
-    async fn search_group(&self, group: GroupId, informant: GroupId) -> bool {
-        let call_time = Some(Instant::now());
-        let mut search_time = self.0.search_time.lock().await;
-        if !self.knows_group(group) && *search_time <= call_time {
-            let start_time = Some(Instant::now());
-            self.fetch_records(informant).await;
-            *search_time = start_time;
+    async fn search_group(&self, group: GroupId, informant: GroupId) -> Option<bool> {
+        let call_time = Instant::now();
+        let mut failed_search = self.0.failed_search.lock().await;
+        if !self.knows_group(group) && failed_search.is_none_or(|search| search.start_time <= call_time) {
+            let (start_time, mut asked_count) = (Instant::now(), 0);
+            let mut is_complete = self.fetch_records(informant).await;
+            // A group that was down lacks the newest records, so only all groups together prove an absence.
+            while let registry = self.get_current_registry()
+                && asked_count < registry.groups.len()
+            {
+                let others = registry.iter_groups().skip(asked_count).filter(|(other, _)| *other != informant);
+                let mut answers = FuturesUnordered::from_iter(others.map(|(other, _)| self.fetch_records(other)));
+                asked_count = registry.groups.len();
+                while !self.knows_group(group)
+                    && let Some(has_answered) = answers.next().await
+                {
+                    is_complete &= has_answered;
+                }
+            }
+            *failed_search = (!self.knows_group(group)).then_some(FailedSearch { start_time, is_complete });
         }
-        self.knows_group(group)
+        let exists = self.knows_group(group);
+        (exists || failed_search.is_some_and(|search| search.is_complete)).then_some(exists)
     }
 
     /// Returns the result of `operation` for each group, including those of which the client learns meanwhile.

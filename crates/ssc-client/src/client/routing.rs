@@ -38,7 +38,7 @@ impl Client {
 
     /// Like [`Self::learn_route`], after a search for the group of `route` if that is unknown.
     pub(super) async fn discover_route(&self, source: GroupId, route: Route) {
-        if self.discover_group(route.group, source).await {
+        if self.discover_group(route.group, source).await == Some(true) {
             self.learn_route(source, route);
         }
     }
