@@ -354,7 +354,7 @@ pub struct ServiceDescription {
     pub service_type: String,
     /// The module on which invocations start.
     pub module: Digest,
-    /// The module before the last upgrade to another one.
+    /// The module before the last upgrade to another one, unless that upgrade was a [`Command::Undo`].
     pub previous_module: Option<Digest>,
     /// Whether it is paused.
     pub is_paused: bool,

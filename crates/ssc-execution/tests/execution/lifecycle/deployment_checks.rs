@@ -6,10 +6,10 @@ use serde::de::IgnoredAny;
 
 use super::*;
 
-const SERVICE: &str = "dev/orders";
+pub const SERVICE: &str = "dev/orders";
 
 /// Returns a cluster in which [`SERVICE`] runs the first version, and the digests of both versions.
-fn start_orders() -> (Cluster, [Digest; 2]) {
+pub fn start_orders() -> (Cluster, [Digest; 2]) {
     let mut cluster = Cluster::new(1, build_limits());
     cluster.deploy_services(&[SERVICE.into()], ORDERS_V1, ());
     let modules = [ORDERS_V1, ORDERS_V2].map(|wasm| cluster.upload_module(wasm));
@@ -17,7 +17,7 @@ fn start_orders() -> (Cluster, [Digest; 2]) {
 }
 
 #[track_caller]
-fn assert_conflict(outcome: RequestOutcome, expected: &str) {
+pub fn assert_conflict(outcome: RequestOutcome, expected: &str) {
     assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict, "{outcome:?}");
     assert!(format!("{outcome:?}").contains(expected), "{outcome:?} lacks {expected:?}");
 }
@@ -182,4 +182,30 @@ fn last_of_the_maximum_number_of_timers_is_examined() {
     assert_conflict(cluster.run_deploy(SERVICE, new), "a pending timer for `expire_order`");
     cluster.run_update(SERVICE, "change_timeouts", ([(1, ())], true));
     decode_reply::<()>(&cluster.run_deploy(SERVICE, new));
+}
+
+#[test]
+fn value_that_only_a_validation_refuses_is_found_beyond_the_first_page() {
+    let (mut cluster, [_, new]) = start_orders();
+    (0..5000).for_each(|index| _ = cluster.submit_update(SERVICE, "add_quantity", (u32::from(index != 4980),)));
+    assert_conflict(cluster.run_deploy(SERVICE, new), "`quantities` holds a value that the module cannot decode");
+}
+
+#[test]
+fn default_field_and_alias_beside_a_tagged_enum_are_accepted() {
+    let (mut cluster, [_, new]) = start_orders();
+    cluster.call_update::<()>(SERVICE, "create_invoice", ("comment",));
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, new));
+}
+
+#[test]
+fn field_that_a_flattened_map_would_absorb_is_refused() {
+    let (mut cluster, [_, new]) = start_orders();
+    cluster.call_update::<()>(SERVICE, "set_account", (BTreeMap::from([("a", 1), ("points", 500), ("z", 2)]),));
+    assert_conflict(
+        cluster.run_deploy(SERVICE, new),
+        "`account` holds a struct field that the module reads as a map entry",
+    );
+    let unchanged = super::pending_work::upload_copy(&mut cluster, ORDERS_V1);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
 }

@@ -5,6 +5,7 @@ mod deployment_checks;
 mod error_reports;
 mod export;
 mod named_timers;
+mod pending_work;
 mod schema;
 mod type_versions;
 

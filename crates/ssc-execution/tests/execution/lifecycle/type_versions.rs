@@ -254,5 +254,6 @@ fn new_optional_fields_are_accepted_beyond_the_size_limit_of_the_recorded_format
     };
     for field_count in 500..520 {
         decode_reply::<()>(&deploy_version(&mut cluster, &Vec::from_iter((0..field_count).map(build_field))));
+        cluster.call_update::<()>(SERVICE, "put", Record::new());
     }
 }

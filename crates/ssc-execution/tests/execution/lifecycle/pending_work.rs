@@ -1,0 +1,173 @@
+//! Upgrades of a service with timers, queued calls or suspended invocations.
+
+use std::collections::BTreeMap;
+
+use super::deployment_checks::{SERVICE, assert_conflict, start_orders};
+use super::*;
+
+const DELAY_MS: u64 = 3_600_000;
+
+/// Returns `wasm` without the query `__parameters`, as the SDK of version 2 builds it.
+fn remove_parameter_types(wasm: &[u8]) -> Vec<u8> {
+    let mut wasm = wasm.to_vec();
+    let offset = wasm.windows(13).position(|window| window == b"___parameters").unwrap();
+    wasm[offset + 3] = b'x';
+    wasm
+}
+
+/// Uploads a module with the code of `wasm` and another digest.
+pub fn upload_copy(cluster: &mut Cluster, wasm: &[u8]) -> Digest {
+    cluster.upload_module([wasm, b"\x00\x02\x01x"].concat().leak())
+}
+
+/// Runs `run_test` with and without parameter types. It gets a copy of the deployed module, and the faulty successor.
+fn run_with_both_sdks(run_test: impl Fn(&mut Cluster, Digest, Digest)) {
+    for convert_module in [<[u8]>::to_vec, remove_parameter_types] {
+        let mut cluster = Cluster::new(1, build_limits());
+        let [old, new] = [ORDERS_V1, ORDERS_V2].map(|wasm| &*convert_module(wasm).leak());
+        cluster.deploy_services(&[SERVICE.into(), "dev/caller".into()], old, ());
+        cluster.call_update::<()>(SERVICE, "create_invoice", ("",));
+        let (unchanged, changed) = (upload_copy(&mut cluster, old), cluster.upload_module(new));
+        run_test(&mut cluster, unchanged, changed);
+        cluster.verify_replay(0);
+    }
+}
+
+#[test]
+fn timer_that_the_new_module_would_lose_or_misread_refuses_the_upgrade() {
+    type Preparation = fn(&mut Cluster);
+    let cases: [(Preparation, &str); 4] = [
+        (|cluster| cluster.call_update(SERVICE, "schedule_mails", (vec![7; 500], 256, 257)), "expected u8"),
+        (
+            |cluster| {
+                (0..40).for_each(|_| cluster.call_update(SERVICE, "schedule_mails", ([0; 0], 0, 256)));
+                cluster.call_update(SERVICE, "schedule_mails", ([0; 0], 256, 257))
+            },
+            "expected u8",
+        ),
+        (|cluster| cluster.call_update(SERVICE, "schedule_refunds", (1, 0)), "unknown field `amount`"),
+        (|cluster| cluster.call_update(SERVICE, "schedule_move", ()), "`source` has another position"),
+    ];
+    for (prepare, expected) in cases {
+        run_with_both_sdks(|cluster, unchanged, changed| {
+            prepare(cluster);
+            assert_conflict(cluster.run_deploy(SERVICE, changed), expected);
+            decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+        });
+    }
+}
+
+#[test]
+fn unchanged_signatures_are_accepted_with_the_maximum_number_of_timers() {
+    run_with_both_sdks(|cluster, unchanged, _| {
+        (0..64).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (1024, 0)));
+        assert_eq!(cluster.describe_service(SERVICE).timer_count, Limits::default().max_service_timer_count);
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+    });
+}
+
+#[test]
+fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
+    let (mut cluster, _) = start_orders();
+    cluster.is_recording = false;
+    (0..200).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
+    let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
+    assert_conflict(cluster.run_deploy(SERVICE, without_types), "too large to decode each");
+    let unchanged = upload_copy(&mut cluster, ORDERS_V1);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+}
+
+#[test]
+fn each_queued_call_is_examined() {
+    for (call_count, lost_index) in [(1, 0), (700, 0), (700, 350), (700, 699), (700, 700)] {
+        run_with_both_sdks(|cluster, _, changed| {
+            cluster.call_command::<()>(SERVICE, Command::Pause);
+            for index in 0..call_count {
+                let id = if index == lost_index { 256 } else { 2 + index % 200 };
+                cluster.submit_update("dev/caller", "send_one_way", (SERVICE, id));
+            }
+            cluster.run_rounds(10);
+            assert_eq!(cluster.describe_service(SERVICE).queued_call_count, call_count);
+            match cluster.run_deploy(SERVICE, changed) {
+                outcome if lost_index < call_count => assert_conflict(outcome, "a queued call for `ship_order`"),
+                outcome => decode_reply(&outcome),
+            }
+        });
+    }
+}
+
+#[test]
+fn suspended_invocation_refuses_only_an_upgrade_that_changes_what_it_may_write() {
+    run_with_both_sdks(|cluster, unchanged, changed| {
+        let payment = BTreeMap::from([("type", "Cheque")]);
+        let suspended = cluster.submit_update(SERVICE, "pay_later", (payment, 0, 256, DELAY_MS));
+        assert_conflict(cluster.run_deploy(SERVICE, changed), "a suspended invocation may still set a timer for");
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+        assert_conflict(cluster.run_deploy(SERVICE, changed), "`value` lacks the variant `Cheque`");
+        cluster.wait_for_reply::<()>(suspended);
+        assert_eq!(cluster.describe_service(SERVICE).timer_count, 1);
+    });
+}
+
+#[test]
+fn resumed_invocation_commits_only_what_the_deployed_module_reads() {
+    for (variant, quantity, id, expected) in [
+        ("Cash", 1, 255, None),
+        ("Cheque", 1, 255, Some("`payments` would hold a value that the module cannot decode")),
+        ("Cash", 0, 255, Some("`quantities` would hold a value that the module cannot decode")),
+        ("Cash", 1, 256, Some("the timer for `ship_order` could not run")),
+    ] {
+        run_with_both_sdks(|cluster, _, changed| {
+            let payment = BTreeMap::from([("type", variant)]);
+            let suspended = cluster.submit_update(SERVICE, "pay_later", (payment, quantity, id, DELAY_MS));
+            cluster.force_deploy(SERVICE, changed);
+            let storage_bytes = cluster.describe_service(SERVICE).storage_bytes;
+            let outcome = cluster.wait_for_outcome(suspended);
+            if let Some(expected) = expected {
+                assert_eq!(expect_failure(&outcome), (FailureReason::Aborted, true));
+                assert!(format!("{outcome:?}").contains(expected), "{outcome:?} lacks {expected:?}");
+            }
+            assert_eq!(
+                cluster.describe_service(SERVICE).storage_bytes == storage_bytes,
+                expected.is_some(),
+                "{outcome:?}"
+            );
+        });
+    }
+}
+
+/// Uploads a module whose method `run` has one parameter of type `T` and the code `body`. `schedule` sets a timer for it.
+fn upload_method<T: DeserializeOwned>(cluster: &mut Cluster, body: &str) -> Digest {
+    let mut schema = ssc_sdk::schema::Schema::default();
+    schema.add_field::<T>("value", String::new(), Vec::new());
+    let schema = encode_cbor(&schema);
+    let (length, escaped) = (schema.len(), String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}"))));
+    let text = format!(
+        r#"(module
+             (import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))
+             (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
+             (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+             (memory (export "memory") 1) (data (i32.const 0) "run\f6{escaped}")
+             (func (export "ssc_query___parameters") (call $reply (i32.const 4) (i32.const {length}) (i32.const 0)))
+             (func (export "ssc_update_run") {body} (call $reply (i32.const 3) (i32.const 1) (i32.const 0)))
+             (func (export "ssc_update_schedule")
+               (drop (call $set_timer (i32.const 0) (i32.const 3) (i32.const 8192)
+                 (call $get_argument (i32.const 8192) (i32.const 8192)) (i64.const {DELAY_MS})))
+               (call $reply (i32.const 3) (i32.const 1) (i32.const 0))))"#
+    );
+    cluster.upload_module(wat::parse_str(text).unwrap().leak())
+}
+
+#[test]
+fn rounded_argument_and_exhausted_fuel_refuse_the_upgrade() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let old = upload_method::<Option<f64>>(&mut cluster, "");
+    cluster.force_deploy(SERVICE, old);
+    cluster.call_update::<()>(SERVICE, "schedule", (0.1,));
+    let narrowed = upload_method::<f32>(&mut cluster, "");
+    assert_conflict(cluster.run_deploy(SERVICE, narrowed), "would read its argument as another value");
+    let endless = upload_method::<f64>(&mut cluster, "(loop (br 0))");
+    assert_conflict(cluster.run_deploy(SERVICE, endless), "has run out of fuel");
+    let required = upload_method::<f64>(&mut cluster, "");
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, required));
+}
