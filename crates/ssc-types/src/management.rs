@@ -100,6 +100,7 @@ impl Command {
             Self::Create { argument, .. }
             | Self::Upgrade(Upgrade { argument, .. })
             | Self::ForceDeploy(Upgrade { argument, .. })
+            | Self::Undo { upgrade: Upgrade { argument, .. }, .. }
                 if argument.len() > MAX_PAYLOAD_BYTES =>
             {
                 ("argument", argument.len(), MAX_PAYLOAD_BYTES)
