@@ -42,6 +42,10 @@ impl BlockContext<'_> {
     /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new
     /// work is refused before started work fails.
     pub fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
+        // A timer that sets its successor does not grow the storage.
+        if growth_bytes <= self.output.started_timer_bytes as i64 {
+            return Ok(());
+        }
         let used_bytes = service.storage_bytes + service.events.usage.get_bytes();
         let limit_bytes = self.limits.service_storage_bytes;
         check_limit("the storage quota of the service", used_bytes, limit_bytes, growth_bytes, has_committed)?;

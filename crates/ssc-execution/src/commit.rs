@@ -35,6 +35,7 @@ impl BlockContext<'_> {
             self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
         }
         self.commit_events(name, &mut service, effects.events);
+        self.add_cancelled_tasks(service.id, effects.timers.count_cancelled_tasks() as i64)?;
         self.commit_timers(name, service.id, effects.timers);
         self.report_refusals(name, service.id, &effects.refusals);
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {

@@ -31,6 +31,8 @@ pub struct BlockOutput {
     pub logs: Vec<LogLine>,
     pub errors: crate::error_reports::ErrorReports,
     pub load_sample: LoadSample,
+    /// The storage that the timer of the running task has freed by its start, or 0.
+    pub started_timer_bytes: u64,
     pub speculation_counts: crate::SpeculationCounts,
 }
 

@@ -39,6 +39,8 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// The times of the group.
     Clock = 0x71,
+    /// What limits the writes of accepted work on full disks.
+    DiskPressure = 0x79,
     /// Nothing → the disk space that the members have reported. Group → the header of its last deferred slice.
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
@@ -67,6 +69,8 @@ pub enum Table {
     ErasingService = 0x38,
     /// Group, invocation ID → the service and the key of an invocation that resumes once the stream to that group has space.
     DeferredResume = 0x3a,
+    /// Service ID → the number of its queued tasks whose timers were cancelled, unless it is 0.
+    CancelledTimerCount = 0x3b,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

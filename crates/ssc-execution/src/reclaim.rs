@@ -2,15 +2,19 @@
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
-use ssc_types::{Bytes, StateError, StateWrite, codec};
+use ssc_types::{Bytes, StateError, StateWrite, Timestamp, codec};
 
 use crate::abort::abort_invocation;
 use crate::context::BlockContext;
 use crate::idempotency::erase_idempotency_keys;
-use crate::keys::{Key, Table, build_storage_end, build_storage_prefix, read_key_number, read_record, scan_records};
+use crate::keys::{
+    Key, Table, build_storage_end, build_storage_prefix, read_key_number, read_record, read_required, scan_records,
+};
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
 use crate::task::InvocationKey;
+use crate::timers::MethodTimer;
+use crate::waits::TimerKey;
 
 /// The size of the entries that one block visits in each of the two stages.
 pub const STAGE_BUDGET_BYTES: u64 = 2 << 20;
@@ -62,6 +66,13 @@ pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateE
                 advance_cursor(context, Table::ErasingService, service_id, next_key);
                 break;
             }
+            cursor = Table::MethodTimer.build_key(&[service_id]);
+        }
+        if cursor[0] == Table::MethodTimer as u8 {
+            if let next_key @ Some(_) = erase_timers(context, service_id, &cursor, &mut budget_bytes)? {
+                advance_cursor(context, Table::ErasingService, service_id, next_key);
+                break;
+            }
             cursor = build_storage_prefix(service_id);
         }
         let page = read_page(context, &cursor, &build_storage_end(service_id), &mut budget_bytes)?;
@@ -96,6 +107,24 @@ fn erase_events(
         context.tree.delete(&bytes_key);
         context.state.counters.storage_bytes -= event_bytes;
     }
+    Ok(page.next_key)
+}
+
+/// Deletes one page of timers from `cursor` on, and returns the next key. Their queued tasks do nothing.
+fn erase_timers(
+    context: &mut BlockContext,
+    service_id: u64,
+    cursor: &[u8],
+    budget_bytes: &mut u64,
+) -> Result<Option<Key>, StateError> {
+    let page = read_page(context, cursor, &Table::MethodTimer.build_key(&[service_id + 1]), budget_bytes)?;
+    for (key, _) in page.entries {
+        let timer = MethodTimer::decode(&key, &read_required(context.tree, &key)?)?;
+        let timer_key = TimerKey { due_time: Timestamp(read_key_number(&key, 1)), sequence: read_key_number(&key, 2) };
+        context.delete_timer(service_id, timer_key, &timer)?;
+        context.output.statistics.failed_timer_count += 1;
+    }
+    context.add_cancelled_tasks(service_id, i64::MIN)?;
     Ok(page.next_key)
 }
 

@@ -10,11 +10,15 @@ use ssc_types::{Bytes, Caller, MethodName, ServiceName, StateError, StateRead, S
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
+use crate::disk_space::{DiskLevel, SMALL_STEP_BYTES};
 use crate::error_reports::ErrorKind;
 use crate::keys::{Key, Table, build_record_error, join_key, read_record};
 use crate::management::save_preimages;
 use crate::task::{Origin, compute_task_bytes};
 use crate::waits::{Timer, TimerKey};
+
+/// An upper bound of the size of a stored [`crate::task::Task::Timer`].
+const TIMER_TASK_BYTES: u64 = 32;
 
 /// The call that a timer makes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,6 +92,11 @@ impl TimerEffects {
         self.cancelled.values().map(move |timer| timer.key.build_method_key(service_id))
     }
 
+    /// Returns the number of cancelled timers that have become tasks.
+    pub fn count_cancelled_tasks(&self) -> usize {
+        self.cancelled.values().filter(|timer| timer.is_queued).count()
+    }
+
     pub fn iter_new_timers(&self) -> impl Iterator<Item = &MethodTimer> {
         self.unnamed.iter().chain(self.named.values()).map(|(_, timer)| timer)
     }
@@ -148,7 +157,7 @@ impl BlockContext<'_> {
     /// Runs a due timer, unless it was cancelled while it was queued.
     pub fn start_timer(&mut self, name: &ServiceName, service_id: u64, key: TimerKey) -> Result<(), ExecutionError> {
         let key = key.build_method_key(service_id);
-        let Some(record) = self.tree.get(&key)? else { return Ok(()) };
+        let Some(record) = self.tree.get(&key)? else { return Ok(self.add_cancelled_tasks(service_id, -1)?) };
         let timer = MethodTimer::decode(&key, &record)?;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
         if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
@@ -170,7 +179,65 @@ impl BlockContext<'_> {
         service.timer_count -= 1;
         service.storage_bytes -= bytes;
         self.state.services.set_service(name, Some(service));
-        self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)
+        self.output.started_timer_bytes = bytes;
+        self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)?;
+        self.output.started_timer_bytes = 0;
+        Ok(())
+    }
+
+    /// Deletes the records of a timer that has not started, and frees its part of the group's storage.
+    pub fn delete_timer(&mut self, service_id: u64, key: TimerKey, timer: &MethodTimer) -> Result<(), StateError> {
+        let name_key = timer.build_name_record(service_id, key).map(|(key, _)| key);
+        let due_key = self.tree.get(&key.build_key())?.map(|_| key.build_key());
+        [key.build_method_key(service_id)]
+            .into_iter()
+            .chain(name_key)
+            .chain(due_key)
+            .for_each(|key| self.tree.delete(&key));
+        let counters = &mut self.state.counters;
+        counters.storage_bytes -= timer.measure_size();
+        counters.timer_count -= 1;
+        counters.first_timer.take_if(|_| counters.timer_count == 0);
+        Ok(())
+    }
+
+    /// Checks that the service may set the named timers of `effects`. A timer that is cancelled while it is queued leaves
+    /// its task, which no quota counts, and a paused or slow service can accumulate any number of those.
+    pub fn check_cancelled_tasks(
+        &self,
+        service_id: u64,
+        effects: &TimerEffects,
+    ) -> Result<Result<(), String>, StateError> {
+        let task_count = if effects.named.is_empty() { 0 } else { self.count_cancelled_tasks(service_id)? };
+        let bytes = task_count * TIMER_TASK_BYTES;
+        if bytes <= SMALL_STEP_BYTES {
+            return Ok(Ok(()));
+        }
+        let level =
+            if bytes < self.state.disk.compute_allowance_bytes() { DiskLevel::Files } else { DiskLevel::Growth };
+        let result = self.check_disk_space(level, bytes);
+        Ok(result.map_err(|cause| {
+            format!("the queue of the service still holds {task_count} cancelled timers, and {cause}")
+        }))
+    }
+
+    fn count_cancelled_tasks(&self, service_id: u64) -> Result<u64, StateError> {
+        Ok(read_record(self.tree, &Table::CancelledTimerCount.build_key(&[service_id]))?.unwrap_or(0))
+    }
+
+    /// The count lacks the tasks that protocol version 2 has cancelled, and those of a deleted service.
+    pub fn add_cancelled_tasks(&mut self, service_id: u64, change: i64) -> Result<(), StateError> {
+        if change == 0 {
+            return Ok(());
+        }
+        let (key, count) =
+            (Table::CancelledTimerCount.build_key(&[service_id]), self.count_cancelled_tasks(service_id)?);
+        match count.saturating_add_signed(change) {
+            0 if count == 0 => {}
+            0 => self.tree.delete(&key),
+            new_count => self.tree.put_record(&key, &new_count, false),
+        }
+        Ok(())
     }
 }
 

@@ -18,10 +18,13 @@ const MAX_PREFETCHED_ARGUMENT_BYTES: usize = 256;
 pub struct TaskBudget {
     pub max_fuel: u64,
     pub max_reply_bytes: u64,
+    pub max_file_bytes: u64,
 }
 
 pub fn has_budget(context: &BlockContext, budget: TaskBudget) -> bool {
-    context.output.statistics.fuel_used < budget.max_fuel && context.output.replies.get_bytes() < budget.max_reply_bytes
+    context.output.statistics.fuel_used < budget.max_fuel
+        && context.output.replies.get_bytes() < budget.max_reply_bytes
+        && context.state.disk.get_file_bytes() < budget.max_file_bytes
 }
 
 /// Runs the turns of `queues` on this thread alone.

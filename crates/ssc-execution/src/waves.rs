@@ -11,13 +11,15 @@ use crate::turns::{TaskBudget, has_budget};
 /// A longer wave is a fan-out or a backlog, which keeps its order.
 const MAX_GROUPED_TURN_COUNT: usize = 1024;
 
-/// Runs tasks until none is runnable or the block is full. Every block can run at least one.
+/// Runs tasks until none is runnable or the block is full. Every block can run at least one, unless small disks
+/// wait for a checkpoint.
 pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Result<(), ExecutionError> {
     let max_block_fuel = context.limits.max_block_fuel;
     let budget = TaskBudget {
         // Tasks keep half of the fuel, whatever uploads and aborts have used.
         max_fuel: max_block_fuel.max(context.output.statistics.fuel_used + max_block_fuel.div_ceil(2)),
         max_reply_bytes: context.output.replies.get_bytes() + context.limits.max_block_reply_bytes.div_ceil(2),
+        max_file_bytes: context.state.disk.get_file_bytes() + context.compute_write_budget_bytes(),
     };
     let mut wave = Vec::new();
     loop {

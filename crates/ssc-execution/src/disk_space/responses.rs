@@ -10,7 +10,7 @@ use ssc_messaging::Streams;
 use ssc_store::StateTree;
 use ssc_types::{CallOutcome, FailureReason, GroupId, Limits, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite};
 
-use super::{DiskLevel, DiskState, SMALL_STEP_BYTES};
+use super::{DiskLevel, DiskState, SMALL_OVERWRITE_BYTES, SMALL_STEP_BYTES};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::error_reports::truncate_outcome;
@@ -45,7 +45,14 @@ impl DiskState {
 
     /// Returns whether a response of `bytes` may use the allowance. Large ones leave about half of it for refunds.
     fn has_response_allowance(&self, bytes: u64) -> bool {
-        self.pending_allowance_bytes > if bytes > SMALL_STEP_BYTES { self.compute_allowance_bytes() / 2 } else { bytes }
+        // Calls that end return their part of the allowance before their space.
+        let has_file_allowance = bytes <= SMALL_OVERWRITE_BYTES
+            || self
+                .lowest_file_bytes
+                .is_none_or(|lowest_bytes| self.file_bytes < lowest_bytes + self.compute_allowance_bytes());
+        has_file_allowance
+            && self.pending_allowance_bytes
+                > if bytes > SMALL_STEP_BYTES { self.compute_allowance_bytes() / 2 } else { bytes }
     }
 
     /// Returns whether this group and `group` defer each other's messages.

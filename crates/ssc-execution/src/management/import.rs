@@ -195,6 +195,7 @@ pub(super) fn import_page(
         open_key_store(context).charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;
     }
     context.add_group_bytes(event_bytes);
+    context.state.disk.add_written_bytes((growth_bytes + key_bytes).saturating_add_signed(event_bytes));
     deferred_entries.into_iter().try_for_each(|entry| store_deferred_entry(context, &import.service, entry))?;
     writes.into_iter().for_each(|(key, value)| context.tree.put_new(&key, value));
     context.state.counters.storage_bytes += growth_bytes;

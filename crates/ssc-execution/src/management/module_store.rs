@@ -58,6 +58,7 @@ pub fn upload_module(context: &mut BlockContext, wasm: &[u8]) -> Result<CallOutc
     if let Err(message) = context.check_capacity(bytes as i64, false) {
         return Ok(build_failure(FailureReason::StorageFull, false, message));
     }
+    context.state.disk.add_written_bytes(bytes);
     let counters = &mut context.state.counters;
     counters.storage_bytes += bytes;
     counters.last_module_id += 1;

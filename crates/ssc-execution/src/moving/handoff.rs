@@ -164,13 +164,7 @@ fn detach_service(
     let service_id = moved.service.id;
     context.charge_fuel(DEPLOYMENT_FUEL + moved.timers.len() as u64 * STATE_ENTRY_FUEL);
     for (key, value) in &moved.timers {
-        let method_key = key.build_method_key(service_id);
-        let timer = MethodTimer::decode(&method_key, value)?;
-        let name_key = timer.build_name_record(service_id, *key).map(|(key, _)| key);
-        let due_key = context.tree.get(&key.build_key())?.map(|_| key.build_key());
-        [method_key].into_iter().chain(name_key).chain(due_key).for_each(|key| context.tree.delete(&key));
-        context.state.counters.storage_bytes -= timer.measure_size();
-        context.state.counters.timer_count -= 1;
+        context.delete_timer(service_id, *key, &MethodTimer::decode(&key.build_method_key(service_id), value)?)?;
     }
     for invocation in &mut moved.invocations {
         context.charge_fuel(SUSPENSION_FUEL);

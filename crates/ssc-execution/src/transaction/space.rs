@@ -10,6 +10,7 @@ use crate::idempotency::RECORD_OVERHEAD_BYTES;
 use crate::invocation::Frame;
 use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 use crate::task::{Origin, compute_task_bytes};
+use crate::timers::MethodTimer;
 
 impl BlockContext<'_> {
     /// Returns `verdict`, or a failure with `StorageFull` if the group has no space for what it would store.
@@ -36,6 +37,11 @@ impl BlockContext<'_> {
             demand.retained_bytes += outcome_bytes + key_count * RECORD_OVERHEAD_BYTES;
         }
         if let Err(message) = self.check_disk_demand(demand, has_committed || matches!(frame.origin, Origin::Timer)) {
+            return Ok(Verdict::Discard(fail(message)));
+        }
+        if !matches!(verdict, Verdict::Discard(_))
+            && let Err(message) = self.check_cancelled_tasks(transaction.service.id, &transaction.effects.timers)?
+        {
             return Ok(Verdict::Discard(fail(message)));
         }
         self.add_disk_demand(demand);
@@ -68,9 +74,10 @@ impl BlockContext<'_> {
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
         let call_sizes = effects.calls.iter().map(|call| u64::from(compute_task_bytes(call.payload.argument.len())));
+        let timer_sizes = effects.timers.iter_new_timers().map(MethodTimer::measure_size);
         DiskDemand {
             growth_bytes: effects.get_growth_bytes() + event_bytes,
-            written_bytes: effects.storage.written_bytes,
+            written_bytes: effects.storage.written_bytes + timer_sizes.sum::<u64>(),
             retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),
         }
     }

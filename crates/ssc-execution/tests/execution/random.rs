@@ -374,7 +374,5 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
 
 #[test]
 fn random_workloads_run_exactly_once_and_replay_identically() {
-    let seeds = std::env::var("SSC_EXECUTION_SEEDS").unwrap_or_else(|_| "0..6".into());
-    let (start, end) = seeds.split_once("..").expect("SSC_EXECUTION_SEEDS has the form A..B");
-    (start.parse().unwrap()..end.parse().unwrap()).for_each(|seed| drop(run_seed(seed, TEST_SERVICE)));
+    read_seeds(6).for_each(|seed| drop(run_seed(seed, TEST_SERVICE)));
 }

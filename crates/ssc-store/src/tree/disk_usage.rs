@@ -3,6 +3,7 @@
 use ssc_types::GroupId;
 
 use super::retention::LEASED_TABLE_DIVISOR;
+use super::schedule::MIN_NAMING_DELAY_BLOCKS;
 use super::{SizeScale, StateTree};
 
 /// The output of merge steps whose inputs are not deleted yet, in units of `flush_bytes`, and as a fraction of the state.
@@ -24,6 +25,16 @@ impl StateTree {
     /// finished block. It depends on the executed blocks alone.
     pub fn get_file_bytes(&self) -> u64 {
         self.schedule.get_state_bytes()
+    }
+
+    /// Returns how much the open block may write so that a flush has about `flush_bytes`, which is at least the scaled
+    /// limit. Checkpoints are several blocks apart. It is 0 only while one is due, and depends on the executed blocks alone.
+    pub fn compute_write_budget_bytes(&self, flush_bytes: u64) -> u64 {
+        if self.schedule.memtable_bytes >= 2 * flush_bytes {
+            0
+        } else {
+            flush_bytes.div_ceil(MIN_NAMING_DELAY_BLOCKS + 1)
+        }
     }
 
     /// Adapts the checkpoints to disks of `capacity_bytes`, and shifts them against those of other groups. All replicas must

@@ -16,7 +16,7 @@ use crate::table::Geometry;
 
 /// A header names a checkpoint no sooner than this many executing blocks after it. Its jobs start only when its
 /// block is committed, so this must exceed the number of uncommitted blocks.
-const MIN_NAMING_DELAY_BLOCKS: u64 = 8;
+pub(super) const MIN_NAMING_DELAY_BLOCKS: u64 = 8;
 
 /// Overwrites do not grow the memtable, but take time to replay. They count at this fraction of their size.
 const WRITTEN_BYTES_DIVISOR: u64 = 8;
@@ -51,7 +51,7 @@ pub(super) struct Schedule {
     phase: u64,
     pub size_scale: SizeScale,
     executing_block_count: u64,
-    memtable_bytes: u64,
+    pub memtable_bytes: u64,
     pub log_bytes: u64,
     pub replay_fuel: u64,
     written_bytes: u64,

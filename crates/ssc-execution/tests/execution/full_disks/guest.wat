@@ -8,6 +8,7 @@
   (import "ssc" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
+  (import "ssc" "set_named_timer" (func $set_named_timer (param i32 i32 i32 i32 i32 i32 i64) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
   (memory (export "memory") 9)
@@ -85,8 +86,28 @@
     (i32.store (global.get $buffer) (call $sleep (i64.load32_u (global.get $callee_delay_ms))))
     (call $suspend (global.get $buffer) (i32.const 1) (i32.const 0)))
 
-  ;; Only `send_calls` has written a handle to `$handles`.
+  ;; Sets one timer for each key below `$call_count`, with that key as its name. It runs the method `$callee`.
+  (func $set_timers
+    (i32.store (global.get $sequence) (i32.const 0))
+    (loop $next_timer
+      (if (call $set_named_timer
+            (global.get $sequence) (i32.const 4) (global.get $callee) (i32.load (global.get $callee_length))
+            (i32.const 0) (i32.add (i32.const 64) (i32.load (global.get $padding_bytes)))
+            (i64.load32_u (global.get $callee_delay_ms)))
+        (then unreachable))
+      (call $increment_counter (global.get $sequence))
+      (br_if $next_timer (i32.lt_u (i32.load (global.get $sequence)) (i32.load (global.get $call_count))))))
+  (func (export "ssc_update_set_timers") (call $read_argument) (call $set_timers) (call $reply_results))
+  (func $replace_timers
+    (call $set_timers)
+    (i32.store (global.get $handles) (i32.const -1))
+    (i32.store (global.get $buffer) (call $sleep (i64.const 0)))
+    (call $suspend (global.get $buffer) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_replace_timers_forever") (call $read_argument) (call $replace_timers))
+
+  ;; The first of `$handles` is 0 in `serve_call`, and -1 in `replace_timers_forever`.
   (func (export "ssc_resume") (local $index i32) (local $length i32)
+    (if (i32.eq (i32.load (global.get $handles)) (i32.const -1)) (then (return (call $replace_timers))))
     (if (i32.eqz (i32.load (global.get $handles))) (then (return (call $reply_value))))
     (loop $next_result
       (if (i32.lt_u (local.get $index) (i32.load (global.get $results))) (then

@@ -2,6 +2,7 @@
 
 mod random;
 mod scenarios;
+mod timers;
 
 use ssc_types::*;
 
@@ -25,6 +26,7 @@ struct Parameters<'a> {
     is_one_way: bool,
     /// The key of a value. The guest replaces it by the sequence number of each call.
     key: u32,
+    /// A service, or the method of a timer.
     callee: &'a str,
 }
 

@@ -204,9 +204,7 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn random_moves_keep_calls_in_order_and_run_everything_once() {
-    let seeds = std::env::var("SSC_EXECUTION_SEEDS").unwrap_or("0..3".into());
-    let (start, end) = seeds.split_once("..").expect("expected START..END");
-    let seeds: std::ops::Range<u64> = start.parse().unwrap()..end.parse().unwrap();
+    let seeds = read_seeds(3);
     let move_count: usize = seeds.clone().inspect(|seed| println!("seed {seed}")).map(run_seed).sum();
     println!("{move_count} moves");
     assert!(move_count >= 5 * seeds.count(), "only {move_count} moves have completed under load");
