@@ -10,7 +10,6 @@ It got `Invalid("group 1 is not in the registry")`, which says that the update n
 **Fix.** Only answers of a quorum of every known group prove that. One quorum is not enough, because a group that was down learns records late.
 Otherwise the client repeats the search until `connect_timeout`, and returns `Unavailable`.
 
-**Test.** `unknown_group_is_invalid_only_if_every_known_group_has_answered` in `ssc-cli`. Its first form, on mock replicas, got `Invalid` before the fix.
-The mock answers no status request, so it could not also show the true `Invalid`, and the test moved to real processes.
+**Test.** `unknown_group_is_invalid_only_if_every_known_group_has_answered` in `ssc-cli`. It gets `Invalid` without the fix.
 
 **Cost.** A request for a group that does not exist asks all groups instead of one. Concurrent requests share a search.

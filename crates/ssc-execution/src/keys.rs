@@ -131,6 +131,8 @@ pub enum Table {
     StagedService = 0x4c,
     /// Service ID → the next idempotency key of a moved service whose retention has yet to resume.
     StagedKeyCursor = 0x4d,
+    /// Name hash, name → the number of calls that were queued at the handoff and have yet to arrive.
+    ArrivingCalls = 0x4e,
 }
 
 impl Table {

@@ -42,6 +42,7 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
 use crate::keys::{Table, build_controller_prefix, join_key};
+use crate::moving::count_queued_calls;
 use crate::reclaim::start_reclaiming;
 use crate::requests::build_rejection;
 use crate::services::Service;
@@ -286,7 +287,7 @@ fn set_controller(
 fn require_no_work(context: &mut BlockContext, name: &ServiceName) -> CommandResult<()> {
     let service = require_service(context, name)?;
     let amounts = [
-        ("queued calls", "queued_call_count", context.state.scheduler.get_call_count(name)),
+        ("queued calls", "queued_call_count", count_queued_calls(context, name)?),
         ("suspended invocations", "suspended_bytes", context.state.invocations.get_suspended_bytes(service.id)),
         ("timers or sleeps", "timer_count", service.timer_count),
     ];

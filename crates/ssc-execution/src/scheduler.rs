@@ -249,11 +249,6 @@ impl Scheduler {
         self.find_record(service).filter(|record| record.request_bytes > 0).map(|record| record.oldest_request_time)
     }
 
-    /// Returns the number of queued calls to `service`.
-    pub fn count_calls(&self, service: &ServiceName) -> u64 {
-        self.find_record(service).map_or(0, |record| record.call_count)
-    }
-
     pub fn is_paused(&self, service: &ServiceName) -> bool {
         self.paused_count > 0 && self.find_record(service).is_some_and(|record| record.is_paused)
     }

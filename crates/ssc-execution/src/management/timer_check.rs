@@ -15,6 +15,7 @@ use super::signatures::{MethodChange, MethodComparison};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::keys::Table;
+use crate::moving::{count_arriving_calls, count_queued_calls};
 use crate::task::Task;
 use crate::timers::MethodTimer;
 
@@ -38,7 +39,7 @@ struct ArgumentScan<'a> {
 pub(super) fn list_timer_objections(context: &mut BlockContext, change: &ModuleChange) -> CommandResult<Vec<String>> {
     let &ModuleChange { name, service, module_id, .. } = change;
     let suspended_ids = change.list_suspended_modules(context);
-    if service.timer_count + context.state.scheduler.get_call_count(name) == 0 && suspended_ids.is_empty() {
+    if service.timer_count + count_queued_calls(context, name)? == 0 && suspended_ids.is_empty() {
         return Ok(Vec::new());
     }
     let mut scan = ArgumentScan {
@@ -71,7 +72,7 @@ impl ArgumentScan<'_> {
         Ok(true)
     }
 
-    /// Returns whether the fuel has covered all queued calls.
+    /// Returns whether it has covered all queued calls. It cannot read those that follow a handoff.
     fn examine_calls(&mut self, context: &mut BlockContext, change: &ModuleChange) -> CommandResult<bool> {
         for mut cursor in context.state.scheduler.open_call_cursors(change.name) {
             while let Some(Task::Call(call)) = cursor.read_task(context.tree)? {
@@ -81,7 +82,7 @@ impl ArgumentScan<'_> {
                 }
             }
         }
-        Ok(true)
+        Ok(count_arriving_calls(context, change.name)? == 0)
     }
 
     /// Returns `false` without a result if the fuel is used up.
@@ -131,7 +132,7 @@ impl ArgumentScan<'_> {
             if ![MethodChange::Unchanged, MethodChange::Parameters(TypeChange::Compatible)].contains(&change) {
                 let objection = format!(
                     "the parameters of `{method}` may have changed, and the arguments of the timers and queued calls \
-                     are too large to decode each (let them run first)"
+                     are too large to decode each or are still moving (let them run first)"
                 );
                 self.objections.entry(method).or_insert(objection);
             }

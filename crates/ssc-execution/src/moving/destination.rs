@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrite, Timestamp};
 
+use super::arriving_calls::{clear_arriving_calls, set_arriving_count};
 use super::copy::{CopiedEntry, CopiedTable};
 use super::holds::{find_unfinished_hold, refresh_routes};
 use super::installation::install_batch;
@@ -119,6 +120,13 @@ pub(super) fn handle_source_message(
                 refuse_batch(context, &mut batch, cause);
             }
         }
+        SourceMessage::QueueLengths(lengths) => {
+            for (name, call_count) in
+                lengths.iter().filter(|(name, _)| batch.offer.names.contains_hash(name.compute_hash()))
+            {
+                set_arriving_count(context, name, *call_count);
+            }
+        }
         SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time } => {
             // Subscribers compare service IDs, and exports compare the sequence numbers in idempotency keys.
             let counters = &mut context.state.counters;
@@ -198,8 +206,12 @@ fn store_batch(context: &mut BlockContext, batch: IncomingBatch) {
 
 /// Accepts the offers for which this group is ready, and confirms what has arrived.
 pub(super) fn answer_sources(context: &mut BlockContext) {
-    let is_due = |_: &_, batch: &mut IncomingBatch| batch.receipt.bytes > batch.confirmed_bytes && !batch.is_refused;
-    for (_, mut batch) in Vec::from_iter(context.state.moves.incoming.extract_if(.., is_due)) {
+    let is_due = |batch: &&IncomingBatch| batch.receipt.bytes > batch.confirmed_bytes && !batch.is_refused;
+    // A refresh for one batch must see the others, so they are taken singly.
+    for key in
+        Vec::from_iter(context.state.moves.incoming.values().filter(is_due).map(|batch| (batch.source, batch.id)))
+    {
+        let mut batch = context.state.moves.incoming.remove(&key).expect("no answer ends another batch");
         if batch.confirmed_bytes > 0 || prepare_routes(context, &batch) {
             send_to_source(context, &batch, DestinationMessage::Receipt(batch.receipt));
             (batch.confirmed_bytes, batch.receipt.has_new_module) = (batch.receipt.bytes, false);
@@ -276,5 +288,6 @@ fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), S
 
 pub(super) fn discard_batches_from(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
     let batches = Vec::from_iter(context.state.moves.incoming.extract_if(.., |(source, _), _| *source == peer));
+    batches.iter().try_for_each(|(_, batch)| clear_arriving_calls(context, &batch.offer.names))?;
     batches.into_iter().try_for_each(|(_, batch)| close_batch(context, batch))
 }

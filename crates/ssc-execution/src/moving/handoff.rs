@@ -104,6 +104,11 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
     let GroupClock { block_time, timer_time, .. } = context.state.clock;
     let handoff = SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time };
+    let lengths = queues.iter().map(|name| (name.clone(), context.state.scheduler.get_call_count(name)));
+    let lengths = Vec::from_iter(lengths.filter(|(_, call_count)| *call_count > 0));
+    if !lengths.is_empty() {
+        send_to_destination(context, outgoing, SourceMessage::QueueLengths(lengths));
+    }
     send_to_destination(context, outgoing, handoff);
     set_routes(context, &names, destination);
     queues.into_iter().try_for_each(|name| forward_queue(context, name))?;

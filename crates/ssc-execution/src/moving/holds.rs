@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 
+use super::arriving_calls::clear_arriving_calls;
 use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_call, set_routes};
@@ -207,6 +208,8 @@ pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fen
     let callees = hold.callees.take_intersection(&fence.callees);
     if hold.kind == HoldKind::Refresh && host != context.group {
         set_routes(context, &callees, host);
+    } else if hold.kind == HoldKind::Arrival {
+        clear_arriving_calls(context, &callees)?;
     }
     let fences = std::mem::take(&mut hold.fences);
     store_hold(context, fence.hold_id, hold);

@@ -1,7 +1,7 @@
 //! The stream messages of moves. Each follows all calls and responses that its group has sent before.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, Timestamp, codec};
+use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_source_message};
@@ -56,6 +56,8 @@ pub enum SourceMessage {
         timer_time: Timestamp,
     },
     Abort,
+    /// Precedes the handoff, with the number of queued calls of each name that follow it.
+    QueueLengths(Vec<(ServiceName, u64)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! - Any other route names a group that has hosted the name later, so following routes ends at the host.
 //! - A path between a caller and a callee is used only after a fence has passed the previous path.
 
+mod arriving_calls;
 mod copy;
 mod destination;
 mod handoff;
@@ -27,6 +28,7 @@ use serde::de::DeserializeOwned;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
 
+pub use self::arriving_calls::{count_arriving_calls, count_queued_calls};
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
 use self::holds::Hold;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Action, GroupId, HashRanges, RejectionReason, Route, ServiceName, StateError, StateWrite};
 
+use super::arriving_calls::record_arrival;
 use super::holds::hold_call;
 use super::messages::{MoveMessage, send_move_message};
 use super::relays::{RelayTarget, count_hops, create_relay};
@@ -72,6 +73,7 @@ pub(super) fn route_call(
         call.origin.is_one_way = origin.is_one_way;
     }
     if group == context.group {
+        record_arrival(context, &callee)?;
         context.state.scheduler.push_task(&callee, Task::Call(call));
     } else {
         context.state.outbox.push_call(&mut context.state.streams, group, &callee, call);

@@ -118,6 +118,47 @@ fn overlapping_moves_of_caller_callee_and_a_third_service_keep_the_order() {
 }
 
 #[test]
+fn commands_see_all_queued_calls_in_every_block_of_a_move() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let callee: ServiceName = services[0].parse().unwrap();
+    cluster.run_command(&services[0], Command::Pause);
+    for caller in &services[1..] {
+        (0..3).for_each(|_| _ = cluster.run_update(caller, "send_reserved", (&callee, 100_100, 100_000)));
+    }
+    cluster.run_rounds(3);
+    cluster.max_slice_bytes = 1;
+    let mut requests = Vec::new();
+    for _ in 0..6 {
+        cluster.run_moves(&services, &mut random, |cluster, group| {
+            let actions = [
+                Action::Inspect(Inspection::DescribeService(callee.clone())),
+                Action::Manage { service: callee.clone(), command: Command::StartExport { allows_incomplete: false } },
+                Action::Delete(callee.clone()),
+            ];
+            requests.extend(
+                actions.map(|action| cluster.submit_action(group, Some(OWNER), action)).into_iter().enumerate(),
+            );
+        });
+    }
+    for (action_index, id) in requests {
+        match cluster.wait_for_outcome(id) {
+            RequestOutcome::Moved(_) => {}
+            outcome if action_index == 0 => {
+                assert_eq!(decode_reply::<ServiceDescription>(&outcome).queued_call_count, 6)
+            }
+            outcome => assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict),
+        }
+    }
+    cluster.run_command(&services[0], Command::Resume);
+    cluster.drain_work();
+    assert_eq!(cluster.call_query::<u64>(&services[0], "get_line_count", ()), 7);
+    let id = cluster.submit_action(cluster.route_name(&services[0]), Some(OWNER), Action::Delete(callee));
+    cluster.wait_for_reply::<()>(id);
+    cluster.finish_move_test(&services[1..]);
+}
+
+#[test]
 fn queued_calls_survive_more_moves_than_the_hop_limit() {
     let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
     cluster.run_command(&services[0], Command::Pause);
