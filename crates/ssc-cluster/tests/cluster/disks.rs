@@ -248,7 +248,8 @@ pub async fn idle_group_returns_the_space_of_a_deleted_service() {
     let Fixture { client, key, .. } = &group.fixture;
     client.delete(key, SERVICE.parse().unwrap()).await.unwrap().get_reply().unwrap();
     let deadline = Instant::now() + TIMEOUT;
-    while compute_table_bytes() > 2 * LINE_BYTES as u64 {
+    // The module stays until its retention ends.
+    while compute_table_bytes() > TEST_MODULE.len() as u64 + (16 << 10) {
         assert!(Instant::now() < deadline, "{} bytes of tables remain", compute_table_bytes());
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
