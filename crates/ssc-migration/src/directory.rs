@@ -13,13 +13,14 @@ use anyhow::{Context, Result, bail, ensure};
 use ssc_client::replace_file;
 use ssc_consensus::{BlockId, Lock};
 use ssc_node::{DirectoryVersion, build_backup_name, read_directory_version, write_version_marker};
-use ssc_store::{OsFileSystem, ScratchFileSystem};
-use ssc_types::{Bytes, CheckpointId, PROTOCOL_VERSION, codec};
+use ssc_store::{OsFileSystem, ScratchFileSystem, read_state_file};
+use ssc_types::{Bytes, CheckpointId, Digest, PROTOCOL_VERSION, codec};
 use tempfile::TempDir;
 
 use crate::release::Release;
 use crate::version1::{
-    BLOB_PREFIX, LOG_PREFIX, LogRecord, POINTER_NAME, encode_frozen_pointer, read_log, read_pointer,
+    BLOB_PREFIX, LOG_PREFIX, LogRecord, PARTIAL_BLOB_PREFIX, POINTER_NAME, encode_frozen_pointer, read_log,
+    read_pointer,
 };
 
 const WORK_PREFIX: &str = "migration-work-";
@@ -52,6 +53,23 @@ pub fn link_files(source: &Path, target: &Path, is_included: impl Fn(&str) -> bo
             .with_context(|| format!("cannot link {name} from {} into {}", source.display(), target.display()))?;
     }
     Ok(File::open(target)?.sync_all()?)
+}
+
+/// Links the state files of `source` into `target`, including the intact ones that a repair has renamed after a read error.
+pub fn link_blobs(source: &Path, target: &Path) -> Result<()> {
+    link_files(source, target, is_blob)?;
+    let file_system = Arc::new(OsFileSystem::open(target)?);
+    for name in list_files(source)? {
+        let Some(Ok(digest)) = name.strip_prefix(PARTIAL_BLOB_PREFIX).map(str::parse::<Digest>) else { continue };
+        let path = target.join(format!("{BLOB_PREFIX}{digest}"));
+        if !path.try_exists()? {
+            fs::hard_link(source.join(&name), &path)?;
+            if read_state_file(file_system.clone(), digest).is_err() {
+                fs::remove_file(path)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub fn is_blob(name: &str) -> bool {

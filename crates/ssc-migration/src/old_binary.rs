@@ -22,7 +22,7 @@ use ssc_consensus::BlockId;
 use ssc_node::VERSION_2_MARKER_NAME;
 use ssc_types::{Bytes, Certificate, CheckpointId, ClusterId, GroupId, Header, Signature, Timestamp, codec};
 
-use crate::directory::{is_blob, link_files};
+use crate::directory::{is_blob, link_blobs, link_files};
 use crate::member::LocalMember;
 use crate::plan::Plan;
 use crate::release::Release;
@@ -97,7 +97,7 @@ impl<'a> OldBinary<'a> {
     ) -> Result<(CheckpointId, Vec<TracedBlock>)> {
         let backup_path = member.directory.get_backup_path();
         let Some(last_block) = plan.last_block.filter(|block| Some(*block) != report.checkpoint_block) else {
-            link_files(&backup_path, output_path, is_blob)?;
+            link_blobs(&backup_path, output_path)?;
             let checkpoint = read_pointer(&backup_path, self.release)?.context("the checkpoint pointer is damaged")?;
             return Ok((checkpoint, Vec::new()));
         };
@@ -105,7 +105,8 @@ impl<'a> OldBinary<'a> {
         let [input_path, temporary_path] = ["input", "temporary"].map(|name| work.path().join(name));
         let placeholder =
             Header { height: last_block.rank.height, block_digest: last_block.digest, ..Header::default() };
-        link_files(&backup_path, &input_path, |name| is_blob(name) || name == POINTER_NAME)?;
+        link_blobs(&backup_path, &input_path)?;
+        link_files(&backup_path, &input_path, |name| name == POINTER_NAME)?;
         if self.release == Release::Second {
             File::create(input_path.join(VERSION_2_MARKER_NAME))?;
         }

@@ -153,6 +153,19 @@ fn directories_without_their_version_marker_migrate_and_start() {
     run_shell(&cluster, "ls .ssc/data/0.0/protocol-3-*");
 }
 
+/// After a read error, version 2 renames the table in each member, and the group stops.
+#[test]
+fn intact_tables_that_version_2_has_renamed_are_used() {
+    let (mut cluster, _ports) = extract_fixture(VERSION_2);
+    run_shell(
+        &cluster,
+        "for path in .ssc/data/0.?; do (cd $path; name=$(ls -S state-* | head -1); mv $name partial-${name#state-}); done",
+    );
+    run_migration(&cluster, "").parse_json(0);
+    cluster.start_dev(&[]);
+    check_scenario(VERSION_2, &cluster);
+}
+
 fn unsafe_migrations_are_refused(release: Release) {
     let (mut cluster, _ports) = extract_fixture(release);
     let original_files = hash_data_files(&cluster);
