@@ -12,12 +12,13 @@ mod moving;
 mod pace;
 mod quota;
 mod transfer;
+mod unassigned;
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{
     Bytes, CallOutcome, Caller, DeviceUse, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding, Limits,
-    MethodCall, PublicKey, Registry, RejectionReason, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec,
+    MethodCall, PublicKey, Registry, RejectionReason, ServiceName, StateError, StateWrite, Timestamp, codec,
 };
 
 pub use self::device::classify_device_use;
@@ -38,7 +39,7 @@ const MAX_WAITING_REQUEST_COUNT: usize = 8;
 /// The reads and writes of one key.
 const RECORD_FUEL: u64 = 8_000;
 /// The service ID of the records of the whole group.
-const GROUP_ID: u64 = 0;
+pub const GROUP_ID: u64 = 0;
 
 /// The byte after the service ID in a key of [`Table::Idempotency`].
 #[derive(Clone, Copy)]
@@ -57,10 +58,14 @@ enum Section {
     KnownAccountCount = 5,
     /// Digest → completion time, call digest and outcome of a migrated key whose service is unknown. Only in the group.
     UnassignedKeys = 6,
-    /// Name → nothing, while that name may have unassigned keys. Only in the group.
+    /// Name → nothing. Only protocol version 2 reads these expiring records.
     UnassignedKeyNames = 7,
     /// How much of the paced reserve has been used or has lapsed.
     PacedBytes = 8,
+    /// The expiry of the last unassigned key. Only in the group.
+    UnassignedKeyExpiry = 0x40,
+    /// Move ID → the next unassigned key that it sends, if any. Only in the group.
+    UnassignedKeyCursors = 0x41,
 }
 
 impl Section {
@@ -141,13 +146,6 @@ pub struct KeyStore<'a> {
 }
 
 impl KeyStore<'_> {
-    /// Returns whether keys of `service` may be outside its key range, so that an export would miss them.
-    pub fn has_unassigned_keys(&self, name: &ServiceName, service_id: u64) -> Result<bool, StateError> {
-        let provenance = self.read_provenance(name, service_id)?;
-        let key = Section::UnassignedKeyNames.build_key(GROUP_ID, provenance.key_name.as_str().as_bytes());
-        Ok(provenance.unassigned_key_time.is_some() && self.tree.get(&key)?.is_some())
-    }
-
     fn read_running_key(&self, origin: &RequestOrigin) -> Result<(KeyReference, KeyRecord), StateError> {
         let reference_key = build_reference_key(origin);
         let reference: KeyReference = decode_record(&reference_key, &read_required(self.tree, &reference_key)?)?;

@@ -28,6 +28,7 @@ const CONVERSIONS: &[(Release, Conversion)] = &[
     (Release::First, requests::mark_request_records),
     (Release::First, snapshots::convert_snapshots),
     (Release::Second, counters::convert_counters),
+    (Release::Second, idempotency::write_unassigned_key_expiry),
 ];
 
 /// Converts the state after the last block of `release`.

@@ -44,8 +44,7 @@ impl KeyStore<'_> {
     /// The keys keep their expiries, but count for a whole retention period, because served times differ between groups.
     pub fn install_key_totals(&mut self, service_id: u64, moved: MovedKeyTotals) -> Result<(), StateError> {
         if let Some(provenance) = &moved.provenance {
-            // The keys that this group could not assign belong to another service of the name.
-            self.write_provenance(service_id, &Provenance { unassigned_key_time: None, ..provenance.clone() });
+            self.write_provenance(service_id, provenance);
         }
         for (total, (section, period_count)) in moved.totals.into_iter().zip(COUNTERS).filter(|(total, _)| *total > 0) {
             self.increase_totals(section, service_id, total, period_count * self.limits.idempotency_retention_ms)?;

@@ -18,6 +18,7 @@ use super::source::{
 };
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
+use crate::idempotency::{KeyStore, open_key_store};
 use crate::keys::{
     Key, Table, build_storage_end, build_storage_prefix, join_key, parse_storage_owner, read_key_number,
 };
@@ -57,7 +58,7 @@ impl CopiedTable {
     fn build_end(self, service_id: u64) -> Key {
         match self {
             Self::Storage => build_storage_end(service_id),
-            Self::Idempotency => crate::idempotency::KeyStore::build_exported_key_range(service_id).1,
+            Self::Idempotency => KeyStore::build_exported_key_range(service_id).1,
             Self::Event | Self::Log => self.build_prefix(service_id + 1),
         }
     }
@@ -84,30 +85,71 @@ pub struct CopiedEntry {
 
 /// Sends the next module or page if the window and the rate allow it. Returns whether the copy is complete.
 pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Result<bool, StateError> {
-    let is_complete = |outgoing: &OutgoingMove| {
-        outgoing.batch.unsent_modules.is_empty() && outgoing.batch.copied_count == outgoing.batch.members.len()
-    };
     let (time, rate) = (context.state.clock.timer_time, outgoing.max_bytes_per_second);
     let moves = context.state.moves.outgoing.values().chain([&*outgoing]);
     let sharing_moves = moves.filter(|other| other.status.destination == outgoing.status.destination);
     let unconfirmed_bytes: u64 = sharing_moves.map(|other| other.batch.get_unconfirmed_bytes()).sum();
-    if is_complete(outgoing) || unconfirmed_bytes >= WINDOW_BYTES {
-        return Ok(is_complete(outgoing));
+    let is_complete = is_copy_complete(context, outgoing)?;
+    if is_complete || unconfirmed_bytes >= WINDOW_BYTES {
+        return Ok(is_complete);
     }
     let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
     let rate_time = outgoing.batch.rate_time.max(Timestamp(time.0.saturating_sub(MAX_BURST_MS)));
     if time >= rate_time.add_ms(interval_ms) {
+        let max_bytes = MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000);
         let used_bytes = match outgoing.batch.unsent_modules.pop_first() {
             Some(module_id) => send_module(context, outgoing, module_id)?,
-            None => send_page(context, outgoing, MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000))?,
+            None if outgoing.batch.copied_count < outgoing.batch.members.len() => {
+                send_page(context, outgoing, max_bytes)?
+            }
+            None => send_unassigned_keys(context, outgoing, max_bytes)?,
         };
         context.charge_fuel(2 * used_bytes * DATA_BYTE_FUEL);
         outgoing.batch.rate_time = rate_time.add_ms((used_bytes * 1000).div_ceil(rate));
     }
-    if !is_complete(outgoing) {
+    let is_complete = is_copy_complete(context, outgoing)?;
+    if !is_complete {
         outgoing.next_work_time = outgoing.batch.rate_time.add_ms(interval_ms);
     }
-    Ok(is_complete(outgoing))
+    Ok(is_complete)
+}
+
+fn is_copy_complete(context: &mut BlockContext, outgoing: &OutgoingMove) -> Result<bool, StateError> {
+    let (batch, keys) = (&outgoing.batch, open_key_store(context));
+    if !batch.unsent_modules.is_empty() || batch.copied_count < batch.members.len() {
+        return Ok(false);
+    }
+    if keys.find_unassigned_key_cursor(outgoing.status.id)?.is_some() {
+        for Member { id, name } in &batch.members {
+            if keys.has_unassigned_keys(name, *id)? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// As [`send_page`], for the idempotency keys that are stored in the group. They never change, so none is mirrored.
+fn send_unassigned_keys(
+    context: &mut BlockContext,
+    outgoing: &mut OutgoingMove,
+    max_bytes: u64,
+) -> Result<u64, StateError> {
+    let Some(cursor) = open_key_store(context).find_unassigned_key_cursor(outgoing.status.id)? else { return Ok(0) };
+    let (mut entries, mut used_bytes, mut next_key) = (Vec::new(), 0, None);
+    context.tree.scan_with_expiries(&cursor, &KeyStore::build_unassigned_key_range().end, |key, value, expiry| {
+        if used_bytes >= max_bytes {
+            next_key = Some(Key::from_slice(key));
+            return ControlFlow::Break(());
+        }
+        used_bytes += compute_entry_bytes(key, value) + ENTRY_OVERHEAD_BYTES;
+        entries.push(build_copied_entry(context, key, Some(Bytes::copy_from_slice(value)), expiry));
+        ControlFlow::Continue(())
+    })?;
+    open_key_store(context).write_unassigned_key_cursor(outgoing.status.id, next_key)?;
+    send_to_destination(context, outgoing, SourceMessage::Entries(entries));
+    outgoing.batch.required_bytes = None;
+    Ok(used_bytes)
 }
 
 fn send_module(context: &mut BlockContext, outgoing: &mut OutgoingMove, module_id: u64) -> Result<u64, StateError> {

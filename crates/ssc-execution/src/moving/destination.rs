@@ -22,7 +22,7 @@ use crate::clock::MAX_TIMER_ADVANCE_MS;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::disk_space::DiskLevel;
-use crate::idempotency::open_key_store;
+use crate::idempotency::{GROUP_ID, KeyStore, open_key_store};
 use crate::keys::{Key, Table, join_key, read_record};
 use crate::management::{allocate_service, release_module, store_moved_module};
 use crate::reclaim::start_reclaiming;
@@ -240,9 +240,24 @@ pub(super) fn read_staged_service(context: &mut BlockContext, key: &[u8]) -> Res
     Ok(read_record(context.tree, key)?.unwrap_or_else(|| allocate_service(context, 0)))
 }
 
+fn store_unassigned_keys(context: &mut BlockContext, entries: &[CopiedEntry]) -> Result<(), StateError> {
+    for CopiedEntry { table, suffix, value, lifetime_ms, .. } in entries {
+        let key = join_key(&table.build_prefix(GROUP_ID), suffix);
+        if let Some((value, lifetime_ms)) = value.clone().zip(*lifetime_ms)
+            && KeyStore::build_unassigned_key_range().contains(&key)
+        {
+            open_key_store(context).store_unassigned_key(&key, value, lifetime_ms)?;
+        }
+    }
+    Ok(())
+}
+
 /// Stores `entries`, which belong to one service, and counts them as that service would.
 fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[CopiedEntry]) -> Result<(), StateError> {
     context.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
+    if entries[0].service_id == GROUP_ID {
+        return store_unassigned_keys(context, entries);
+    }
     let staged_key = batch.build_staged_key(entries[0].service_id);
     let mut staged = read_staged_service(context, &staged_key)?;
     let measure_service = |context: &BlockContext, service: &Service| -> Result<i64, StateError> {

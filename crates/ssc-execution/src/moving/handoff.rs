@@ -70,9 +70,6 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     let mut bytes = queues.iter().map(|name| scheduler.get_call_bytes(name)).sum();
     let mut services = Vec::new();
     for (name, service) in list_live_members(context, &outgoing.batch)? {
-        if open_key_store(context).has_unassigned_keys(&name, service.id)? {
-            return Ok(Err("a service has idempotency keys from before the migration; wait until they expire".into()));
-        }
         services.push(read_moved_service(context, name, service, &mut bytes)?);
     }
     if bytes > MAX_HANDOFF_BYTES {

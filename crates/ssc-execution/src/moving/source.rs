@@ -18,7 +18,7 @@ use super::key_expiry::convert_key_expiries;
 use super::trust::{add_successor, exchange_successors};
 use crate::clock::MAX_BLOCK_INTERVAL_MS;
 use crate::context::BlockContext;
-use crate::idempotency::open_key_store;
+use crate::idempotency::{KeyStore, open_key_store};
 use crate::keys::{Key, Table, build_record_error, decode_record, scan_records};
 use crate::management::{list_pinned_modules, read_moved_records};
 use crate::services::Service;
@@ -250,6 +250,8 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     if unserved_ms > std::mem::replace(&mut outgoing.batch.unserved_ms, unserved_ms) + MAX_BLOCK_INTERVAL_MS {
         send_to_destination(context, outgoing, SourceMessage::Abort);
         outgoing.status.total_bytes = outgoing.status.copied_bytes;
+        let cursor = Some(KeyStore::build_unassigned_key_range().start);
+        open_key_store(context).write_unassigned_key_cursor(outgoing.status.id, cursor)?;
         start_batch(context, outgoing);
         return Ok(Ok(()));
     }

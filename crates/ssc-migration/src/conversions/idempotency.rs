@@ -14,7 +14,7 @@ use ssc_types::{
     Bytes, CallOutcome, Digest, Nonce, PublicKey, Registry, RequestId, StateRead, StateWrite, Timestamp, codec,
 };
 
-use super::{put_entry, visit_table};
+use super::{put_entry, visit_range, visit_table};
 
 const SERVICE_TABLE: u8 = 0x02;
 const OLD_KEY_TABLE: u8 = 0x09;
@@ -35,6 +35,7 @@ enum Section {
     KeyBytes = 4,
     UnassignedKeys = 6,
     UnassignedKeyNames = 7,
+    UnassignedKeyExpiry = 0x40,
 }
 
 type RequestOrigin = (RequestId, Nonce, Timestamp, bool);
@@ -99,6 +100,21 @@ pub fn convert_idempotency_keys(tree: &mut StateTree, genesis: &Registry) -> Res
     })
 }
 
+/// Records until when the group has unassigned keys.
+pub fn write_unassigned_key_expiry(tree: &mut StateTree, _: &Registry) -> Result<()> {
+    let [start, end] =
+        [Section::UnassignedKeys, Section::UnassignedKeyNames].map(|section| build_key(GROUP_ID, section, &[]));
+    let mut max_expiry = None;
+    visit_range(tree, &start, &end, |_, entry| {
+        max_expiry = max_expiry.max(Some(entry.expiry));
+        Ok(())
+    })?;
+    if let Some(expiry) = max_expiry {
+        put_entry(tree, &build_key(GROUP_ID, Section::UnassignedKeyExpiry, &[]), codec::encode(&expiry), expiry);
+    }
+    Ok(())
+}
+
 fn convert_running_keys(tree: &mut StateTree) -> Result<()> {
     visit_table(tree, REQUEST_TABLE, |tree, StateEntry { key, value, .. }| {
         let (digest, name, account): (Digest, String, PublicKey) = codec::decode(&value)?;
@@ -141,8 +157,6 @@ fn convert_usages(tree: &mut StateTree) -> Result<BTreeMap<Timestamp, u64>> {
             } else {
                 let provenance = codec::encode(&(name, name, Some(end_time)));
                 tree.put(&build_key(service_id, Section::Provenance, &[]), provenance);
-                let name_key = build_key(GROUP_ID, Section::UnassignedKeyNames, name.as_bytes());
-                put_entry(tree, &name_key, Bytes::new(), end_time);
             }
         }
         put_entry(tree, &build_key(service_id, Section::KeyBytes, &[]), value, expiry);

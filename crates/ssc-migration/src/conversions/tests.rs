@@ -36,6 +36,6 @@ fn tables_larger_than_the_memtable_are_converted_in_parts() {
     const FLUSH_BYTES: u64 = 64 << 10;
     let (entries, memtable_bytes) = convert_keys(FLUSH_BYTES);
     assert!(memtable_bytes < FLUSH_BYTES, "the memtable has {memtable_bytes} bytes");
-    assert_eq!(entries.len(), 2 + 2 * KEY_COUNT);
+    assert_eq!(entries.len(), 3 + 2 * KEY_COUNT);
     assert!(entries == convert_keys(1 << 30).0, "the result depends on the flushes");
 }

@@ -1,5 +1,6 @@
 //! Migrations with the real binaries of the old releases, which `scripts/test-migration` builds.
 
+mod version_1_keys;
 mod version_2_features;
 
 use std::io::BufRead;

@@ -1,0 +1,61 @@
+//! Idempotency keys of version 1, which name neither their service nor their signer.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::super::old_cluster::{VERSION_1, VERSION_2};
+use super::super::scenario::build_update;
+use super::{migrate_cluster, start_counters};
+
+/// Two services of group 0 share their usage bucket. That of group 1 has its own, and is replaced by its old export.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn keys_follow_their_services_through_moves_and_a_growth() {
+    for release in [VERSION_1, VERSION_2] {
+        let (old, mut retries, mut names) = (start_counters(VERSION_1), Vec::new(), Vec::new());
+        let run_old = |line: &str| VERSION_1.run_line(&old.hosts.cluster, line);
+        for (prefix, group) in [("caller", 0), ("callee", 0), ("exported", 1)] {
+            let service = old.hosts.cluster.open_service(prefix, group);
+            // The replies with this line fill several pages of a move.
+            old.run_action(group, build_update(&service, "append", &("x".repeat(60_000),)));
+            for index in 0..6 {
+                let call = if index % 2 == 0 { "list_lines []" } else { "append [\"keyed\"]" };
+                let line = format!("call {} {call} --idempotency-key key-{index}", service.name);
+                retries.push((run_old(&line)["reply"].take(), line));
+            }
+            names.push(service.name);
+        }
+        run_old(&format!("service export {} old.export", names[2]));
+        let mut hosts = old.kill_processes();
+        if release == VERSION_2 {
+            VERSION_2.run_line(&hosts.cluster, &format!("migrate --old-binary {}", VERSION_1.get_binary()));
+        }
+        migrate_cluster(release, &hosts, "");
+        hosts.cluster.start_dev(&[]);
+        let run_and_retry = |command: String| {
+            hosts.cluster.run_line(&command).parse_json(0);
+            for (expected, line) in &retries {
+                assert!(
+                    hosts.cluster.run_line(line).parse_json(0)["reply"] == *expected,
+                    "`{line}` ran again after `{command}`"
+                );
+            }
+        };
+        run_and_retry(format!("service import {} old.export --replace", names[2]));
+        hosts
+            .cluster
+            .run_line(&format!("service export {} new.export", names[2]))
+            .assert_error(4, "from before the migration");
+        run_and_retry(format!("service move {} --group 0", names[2]));
+        run_and_retry(format!("service move {} --group 1", names[0]));
+        run_and_retry("cluster grow --groups 4".into());
+        let mut random = StdRng::seed_from_u64(release.version.into());
+        for _ in 0..6 {
+            run_and_retry(format!(
+                "service move {} --group {}",
+                names[random.random_range(0..3)],
+                random.random_range(0..4)
+            ));
+        }
+    }
+}
