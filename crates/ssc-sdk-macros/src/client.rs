@@ -98,7 +98,7 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
             #(#writer.write_parameter(
                 #parameter_names,
                 #parameter_identifiers,
-                #support::TypeProbe::<#parameter_types>::check_decoding,
+                #support::TypeProbe::<#parameter_types>::get_decoding_check(),
             );)*
             self.0.#deliver(#name, &#writer.into_bytes())
         }

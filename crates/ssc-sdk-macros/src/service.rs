@@ -8,7 +8,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, Path, Result, Type, parse_quote};
 
 use crate::client::generate_client;
 use crate::description::describe_interface;
-use crate::method::{Kind, Method};
+use crate::method::Method;
 use crate::value_checks::insert_value_checks;
 
 /// The longest tuple that serde decodes.
@@ -162,12 +162,11 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     };
     let read_parameters = quote!(let (#(#values,)*) = #parameters;);
     let await_suffix = method.is_async.then(|| quote!(.await));
-    let is_query = method.kind == Kind::Query;
     let run_method = quote! {
         let mut service = <#service as #support::Storage>::open();
         let reply = service.#identifier(#(#values),*) #await_suffix;
         let is_error = #support::ReplyProbe(&reply).is_error();
-        #support::send_encoded_reply(#support::TypeProbe::new(&reply).encode_reply::<#is_query>(&reply), reply, is_error);
+        #support::send_encoded_reply(#support::TypeProbe::new(&reply).encode_reply(&reply), reply, is_error);
     };
     let body = if method.is_async {
         // Parameters that the task captured would occupy the continuation twice, so the task reads them itself.

@@ -6,14 +6,54 @@
 //! An unknown field in the argument of a client is an error. In that of a service it is skipped, because calls and timers
 //! connect different versions of a type during an upgrade.
 
+use std::cell::RefCell;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::cbor::{Error, Fingerprint, Head, NULL, Reader, Reencode, Writer, decode_exactly};
+use crate::cbor::{Encoding, Error, Fingerprint, Head, NULL, Reader, Reencode, Writer, decode_exactly};
 use crate::{Caller, get_caller, host};
 
 /// Decodes a parameter as the callee will; see [`crate::cbor::check_decoding`].
-pub type CheckDecoding = fn(&[u8]) -> Result<Option<Fingerprint>, Error>;
+pub type CheckDecoding = fn(Encoding) -> Result<Option<Fingerprint>, Error>;
+
+/// A parameter for which `check_decoding` returned `None`.
+struct CheckedParameter {
+    check_decoding: CheckDecoding,
+    bytes: Vec<u8>,
+    variant_digest: u64,
+}
+
+thread_local! {
+    /// A fan-out sends one value many times, and decodes it once.
+    static LATEST_PARAMETER: RefCell<Option<CheckedParameter>> = const { RefCell::new(None) };
+}
+
+/// Frees the copy of the latest parameter, which would otherwise be part of a continuation.
+pub(crate) fn clear_parameter_cache() {
+    LATEST_PARAMETER.set(None);
+}
+
+#[inline]
+fn is_cached(encoding: Encoding, check_decoding: CheckDecoding) -> bool {
+    LATEST_PARAMETER.with_borrow(|latest| {
+        latest.as_ref().is_some_and(|latest| {
+            std::ptr::fn_addr_eq(latest.check_decoding, check_decoding)
+                && encoding == Encoding { bytes: &latest.bytes, variant_digest: latest.variant_digest }
+        })
+    })
+}
+
+/// Fails unless `encoding`, which is that of `value`, decodes to an equal value.
+#[inline(never)]
+fn check_round_trip(value: &impl Serialize, encoding: Encoding, check_decoding: CheckDecoding) -> Result<(), Error> {
+    if let Some(decoded) = check_decoding(encoding)? {
+        return decoded.check_value(value);
+    }
+    let Encoding { bytes, variant_digest } = encoding;
+    LATEST_PARAMETER.set(Some(CheckedParameter { check_decoding, bytes: bytes.to_vec(), variant_digest }));
+    Ok(())
+}
 
 /// Encodes the parameters of a generated client. It panics if the callee would not receive one of them unchanged.
 pub struct ArgumentWriter(Writer);
@@ -36,12 +76,12 @@ impl ArgumentWriter {
 
     /// Appends the next parameter.
     #[inline]
-    pub fn write_parameter(&mut self, name: &str, value: impl Serialize, check_decoding: CheckDecoding) {
-        match self.0.write_value(&value).and_then(check_decoding) {
-            Ok(None) => {}
-            Ok(Some(decoded)) => decoded.check_value(&value).unwrap_or_else(|error| refuse_parameter(name, error)),
-            Err(error) => refuse_parameter(name, error),
-        }
+    pub fn write_parameter(&mut self, name: &str, value: impl Serialize, check_decoding: Option<CheckDecoding>) {
+        let result = self.0.write_value(&value).and_then(|encoding| match check_decoding {
+            Some(check) if !is_cached(encoding, check) => check_round_trip(&value, encoding, check),
+            _ => Ok(()),
+        });
+        result.unwrap_or_else(|error| refuse_parameter(name, error));
     }
 
     /// Returns the argument.

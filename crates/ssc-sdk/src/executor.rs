@@ -106,6 +106,7 @@ impl Executor {
     }
 
     fn suspend(&self) {
+        crate::argument::clear_parameter_cache();
         let handles = self.handles.take();
         match self.waiters.borrow().as_slice() {
             [] => host::abort("the invocation awaits a future that waits for no call, credit or timer"),

@@ -7,7 +7,8 @@ use std::marker::PhantomData;
 
 use serde::Serialize;
 
-use crate::cbor::{self, Encodable, Error, Fingerprint, RoundTrip};
+use crate::argument::CheckDecoding;
+use crate::cbor::{self, Encodable, Error, RoundTrip};
 
 /// The checks of a type that implements both `Serialize` and `Deserialize`.
 pub struct TypeProbe<T>(PhantomData<T>);
@@ -25,20 +26,16 @@ impl<T: RoundTrip> TypeProbe<T> {
         Some(value)
     }
 
-    /// Decodes an encoded parameter.
+    /// Returns the function that decodes an encoded parameter, unless every value of `T` round-trips.
     #[inline]
-    pub fn check_decoding(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
-        cbor::check_decoding::<T>(encoded)
+    pub fn get_decoding_check() -> Option<CheckDecoding> {
+        (!cbor::always_round_trips::<T>()).then_some(cbor::check_decoding::<T>)
     }
 
     /// Encodes a reply if it round-trips.
     #[inline]
-    pub fn encode_reply<const IS_QUERY: bool>(&self, value: &T) -> Result<Vec<u8>, Error> {
-        if IS_QUERY {
-            cbor::encode_query_reply(value)
-        } else {
-            cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
-        }
+    pub fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error> {
+        cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
     }
 }
 
@@ -49,13 +46,13 @@ pub trait OneDirection<T> {
         None
     }
 
-    /// Accepts any encoding.
-    fn check_decoding(_: &[u8]) -> Result<Option<Fingerprint>, Error> {
-        Ok(None)
+    /// Returns `None`.
+    fn get_decoding_check() -> Option<CheckDecoding> {
+        None
     }
 
     /// Encodes a reply.
-    fn encode_reply<const IS_QUERY: bool>(&self, value: &T) -> Result<Vec<u8>, Error>
+    fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error>
     where
         T: Serialize,
     {

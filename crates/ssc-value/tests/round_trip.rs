@@ -9,8 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use ssc_value::Bytes;
 use ssc_value::cbor::{
-    Error, MAX_DEPTH, Reader, check_decoding, decode, decode_unambiguously, encode, encode_checked, encode_query_reply,
-    try_encode,
+    Error, MAX_DEPTH, Reader, Writer, check_decoding, decode, decode_unambiguously, encode, encode_checked, try_encode,
 };
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -42,7 +41,6 @@ struct Chain(Option<Box<Chain>>);
 
 #[track_caller]
 fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
-    assert_eq!(encode_query_reply(&value), try_encode(&value));
     assert_eq!(decode_unambiguously::<T>(&encode(&value)).as_ref(), Ok(&value));
     assert_eq!(read_parameter::<T>(&encode(&value)).as_ref(), Ok(&value));
     assert_eq!(decode(&encode_checked(&value, MAX_DEPTH).unwrap().into_bytes()), Ok(value));
@@ -52,7 +50,6 @@ fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value:
 fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
     let message = encode_checked(&value, MAX_DEPTH).map(drop).unwrap_err().into_message();
     assert!(message.contains(expected), "{message}");
-    assert_eq!(encode_query_reply(&value).unwrap_err().into_message(), message);
 }
 
 fn read_parameter<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
@@ -130,6 +127,72 @@ fn field_that_tells_null_from_absent_round_trips() {
 }
 
 #[test]
+fn asymmetric_decoder_gets_exactly_the_values_that_it_preserves() {
+    fn wrap_in_some<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Option<u8>>, D::Error> {
+        Deserialize::deserialize(input).map(Some)
+    }
+    fn sort_elements<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
+        std::collections::BinaryHeap::deserialize(input).map(|heap| heap.into_sorted_vec())
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    enum Status {
+        Paid,
+        #[serde(rename(serialize = "Paid"))]
+        Refunded,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Patch {
+        #[serde(default, deserialize_with = "wrap_in_some")]
+        email: Option<Option<u8>>,
+        #[serde(deserialize_with = "sort_elements")]
+        scores: Vec<u8>,
+        status: Status,
+    }
+    fn check_value<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+        if decode(&encode(&value)).as_ref() == Ok(&value) {
+            assert_round_trip(value);
+        } else {
+            assert_refusal(value, "it would");
+        }
+    }
+    for email in [None, Some(None), Some(Some(1))] {
+        for scores in [vec![], vec![2, 3], vec![3, 2]] {
+            for status in [Status::Paid, Status::Refunded] {
+                let patch = Patch { email, scores: scores.clone(), status };
+                check_value(vec![(4, Some(patch.clone()))]);
+                check_value(Tagged::Only { content: patch.clone() });
+                check_value(HashMap::<u8, _>::from_iter((5..25).map(|key| (key, patch.clone()))));
+                check_value(patch);
+            }
+        }
+    }
+}
+
+#[test]
+fn tuple_that_omits_an_element_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct PriceRange(
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u32>,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<u32>,
+    );
+    assert_round_trip(PriceRange(Some(1), Some(500)));
+    assert_refusal([PriceRange(None, Some(500))], "a tuple omits an element");
+}
+
+#[test]
+fn byte_comparison_finds_a_difference_at_any_index() {
+    for length in 0..200 {
+        let left = vec![1; length];
+        assert!(ssc_value::cbor::are_bytes_equal(&left, &left.clone()));
+        for index in 0..length {
+            let mut right = left.clone();
+            right[index] = 0;
+            assert!(!ssc_value::cbor::are_bytes_equal(&left, &right), "index {index} of {length}");
+        }
+    }
+}
+
+#[test]
 fn value_that_would_not_decode_is_refused() {
     #[derive(Serialize, Deserialize)]
     struct Required {
@@ -177,7 +240,7 @@ fn variants_with_the_same_encoding_are_refused_in_any_position() {
         assert_refusal(Tagged::Only { content: Box::new(build()) }, expected);
         assert_refusal(Flattened { id: 1, others: [("a".into(), build())].into() }, expected);
         assert_refusal([Untagged::<bool, _>::Second(build())], expected);
-        assert!(check_decoding::<Untagged<T, T>>(&encode(&build())).is_err());
+        assert!(check_decoding::<Untagged<T, T>>(Writer::default().write_value(&build()).unwrap()).is_err());
         assert_receiver_refusal(build(), false);
         assert_receiver_refusal(Newtype(Some(Box::new(build()))), false);
         assert_receiver_refusal(Ok::<_, ()>(vec![(Untagged::<u8, bool>::First(1), Some(build()))]), false);
@@ -280,7 +343,9 @@ fn optional_newtype_after_untagged_enums_round_trips() {
 #[test]
 fn hash_tables_and_nan_are_not_mistaken_for_changes() {
     let content = (HashSet::<u32>::from_iter(0..50), HashMap::<u8, u8>::from_iter((0..50).zip(1..)));
+    assert_round_trip(Box::new(content.clone()));
     assert_round_trip(Tagged::Only { content });
+    assert!(encode_checked(&[f32::from_bits(0x7f80_0001)], MAX_DEPTH).is_ok());
     assert!(encode_checked(&Tagged::Only { content: f32::from_bits(0x7f80_0001) }, MAX_DEPTH).is_ok());
 }
 

@@ -40,8 +40,7 @@ impl<K: Key, V: Value> Map<K, V> {
         host::has_value(&build_key(self.prefix, key))
     }
 
-    /// Sets the value of `key`. Stored fields that `V` does not know are kept, which costs a read if `value` contains
-    /// a struct or a map.
+    /// Sets the value of `key`. Stored fields that `V` does not know are kept, which costs a read.
     pub fn insert<Q: Key + ?Sized>(&mut self, key: &Q, value: &V)
     where
         K: Borrow<Q>,

@@ -1,245 +1,280 @@
-//! Keeps the fields that newer code stored when older code rewrites a value.
+//! Makes a write change only what the code changed: all other stored data stays with its owner, or the write fails.
 //!
 //! This is a three-way merge of CBOR. `stored` is the value in storage, `known` is `stored` after decoding and encoding
-//! with the current type, and `new` is the value to write. A map entry that is in `stored` and not in `known` is an
-//! unknown field, and is copied to the same position in `new`. An entry that is in `known` and not in `new` was
-//! removed on purpose. The merge runs only if a scan without allocation finds a stored map key that `new` lacks.
+//! with the current type, and `new` is the value to write. *Unknown data* is what `stored` has and `known` [lacks](loss), such as
+//! an unknown field, the digits that an `f32` rounds off, or the name of a variant that reads as `#[serde(other)]`.
+//!
+//! 1. An item without unknown data is replaced, and so is a changed scalar.
+//! 2. A struct, map or tuple merges by key or index, and an enum only within one variant.
+//! 3. An element of a list or set has no identity, so it keeps its unknown data only if it is unchanged and unambiguous.
+//! 4. An item with unknown data may be removed, unless the write adds one that may be its continuation.
+//! 5. Anything else fails, and so does a result that does not decode to `new`.
 
-mod pairing;
+mod loss;
+mod probe;
+#[cfg(test)]
+mod properties;
+mod tree;
 
-use self::pairing::{Index, pair_items};
-use super::Value;
-use crate::cbor::{self, Error, Head, Reader};
+use self::loss::{Loss, Parts, find_loss};
+use self::probe::Prober;
+use self::tree::{Index, Node};
+use super::{Value, try_decode_value};
+use crate::cbor::{self, Error, Fingerprint, Head, ItemKind, Reader, hash_integer};
 
 const ARRAY_START: u8 = 0x9f;
 const MAP_START: u8 = 0xbf;
 const BREAK: u8 = 0xff;
 
-/// Decodes and encodes a value with the current type.
-pub type Reencode = fn(&[u8]) -> Option<Vec<u8>>;
+/// Decodes a value with the current type, and returns its fingerprint, on request with annotations.
+pub type Reencode = fn(&[u8], bool) -> Result<Fingerprint, Error>;
 
-pub fn reencode<T: Value>(encoded: &[u8]) -> Option<Vec<u8>> {
-    cbor::decode::<T>(encoded).ok().map(|value| cbor::encode(&value))
+pub fn reencode<T: Value>(encoded: &[u8], is_annotated: bool) -> Result<Fingerprint, Error> {
+    Fingerprint::with_annotations(&try_decode_value::<T>(encoded)?, is_annotated)
 }
 
-/// Returns whether `encoded` has a map at any depth. If not, it has no position for an unknown field.
-fn contains_map(encoded: &[u8]) -> bool {
-    let mut reader = Reader::new(encoded);
-    while !reader.is_at_end() {
-        if !reader.skip_byte(BREAK) && matches!(reader.read_head(), Ok(Head::Map(_)) | Err(_)) {
-            return true;
-        }
-    }
-    false
+/// Returns `new` with the unknown data of `stored`, or `None` if `new` can be written as it is.
+pub fn keep_unknown_fields(
+    stored: &[u8],
+    known: &[u8],
+    new: &[u8],
+    reencode: Reencode,
+) -> Result<Option<Vec<u8>>, Error> {
+    if cbor::are_bytes_equal(stored, known) { Ok(None) } else { merge_checked(stored, known, new, reencode) }
 }
 
-/// Reads one item from each reader, and returns whether `new` has every map key of `stored` at the same position.
-fn has_all_keys(stored: &mut Reader, new: &mut Reader) -> Result<bool, Error> {
-    let (is_map, mut stored_count, mut new_count) = match (stored.read_head()?, new.read_head()?) {
-        (Head::Map(stored_count), Head::Map(new_count)) => (true, stored_count, new_count),
-        (Head::Array(stored_count), Head::Array(new_count)) => (false, stored_count, new_count),
-        (Head::Map(_) | Head::Array(_) | Head::Tag(_), _) | (_, Head::Map(_) | Head::Array(_) | Head::Tag(_)) => {
-            return Ok(false);
+/// Reads one item from each reader, and returns whether `known` equals `stored` apart from additional map entries.
+fn is_contained(stored: &mut Reader, known: &mut Reader) -> Result<bool, Error> {
+    let (is_map, mut stored_count, mut known_count) = match (stored.read_head()?, known.read_head()?) {
+        (Head::Map(stored_count), Head::Map(known_count)) => (true, stored_count, known_count),
+        (Head::Array(stored_count), Head::Array(known_count)) => (false, stored_count, known_count),
+        (Head::Tag(stored_tag), Head::Tag(known_tag)) if stored_tag == known_tag => (false, Some(1), Some(1)),
+        (Head::Float(stored), Head::Float(known)) => return Ok(stored.to_bits() == known.to_bits()),
+        (Head::Text(stored), Head::Text(known)) | (Head::Bytes(stored), Head::Bytes(known)) => {
+            return Ok(cbor::are_bytes_equal(stored, known));
         }
-        _ => return Ok(true),
+        (stored, known) => return Ok(stored == known),
     };
-    while stored.has_next(&mut stored_count) {
-        if !new.has_next(&mut new_count) {
-            if is_map || contains_map(stored.read_item()?) {
-                return Ok(false);
-            }
-        } else if (is_map && stored.read_item()? != new.read_item()?)
-            || !stored.read_nested(|stored| has_all_keys(stored, new))?
-        {
+    let mut has_stored_child = stored.has_next(&mut stored_count);
+    let mut stored_key = None;
+    while known.has_next(&mut known_count) {
+        if is_map && has_stored_child && stored_key.is_none() {
+            stored_key = Some(stored.read_item()?);
+        }
+        if is_map && !cbor::are_bytes_equal(known.read_item()?, stored_key.unwrap_or_default()) {
+            known.read_item()?;
+        } else if has_stored_child && stored.read_nested(|stored| is_contained(stored, known))? {
+            (has_stored_child, stored_key) = (stored.has_next(&mut stored_count), None);
+        } else {
             return Ok(false);
         }
     }
-    while new.has_next(&mut new_count) {
-        new.read_item()?;
-        if is_map {
-            new.read_item()?;
-        }
-    }
-    Ok(true)
+    Ok(!has_stored_child)
 }
 
-/// Returns `new` with the unknown fields of `stored`, or `None` if `new` can be written as it is.
-pub fn keep_unknown_fields(stored: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
-    if has_all_keys(&mut Reader::new(stored), &mut Reader::new(new))? {
+#[cold]
+#[inline(never)]
+fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
+    if is_contained(&mut Reader::new(stored), &mut Reader::new(known))? {
         return Ok(None);
     }
-    match reencode(stored) {
-        Some(known) if known != stored => merge_checked(stored, &known, new, reencode),
-        Some(_) => Ok(None),
-        // Newer code may have stored it since the caller read it, so its unknown fields cannot be told from the others.
-        None => Err(Error::new(format_args!("the stored value does not decode; use overwrite to replace it"))),
+    let known = reencode(stored, true)?;
+    let (stored_tree, known_tree) =
+        (Node::parse_item(stored, &[])?, Node::parse_item(&known.encoded, &known.annotations)?);
+    let Some(loss) = find_loss(&mut Prober::new(stored, known.digest, reencode), 0, &stored_tree, &known_tree) else {
+        return Ok(None);
+    };
+    let new = reencode(new, true)?;
+    let new_tree = Node::parse_item(&new.encoded, &new.annotations)?;
+    // A field that the type reads and does not write may be an earlier form of one that it writes, and then overrides that.
+    for keeps_read_fields in [true, false] {
+        let mut merger = Merger { keeps_read_fields, ..Merger::default() };
+        merger.merge_items(Some(&loss), &known_tree, &new_tree)?;
+        merger.check_moves(&known_tree, &new_tree)?;
+        if reencode(&merger.output, false).is_ok_and(|merged| merged.digest == new.digest) {
+            return Ok(Some(merger.output));
+        }
     }
+    Err(describe_conflict("would not decode to the written value with that data"))
 }
 
-/// A field that `#[serde(alias)]` renames looks unknown, but copying it would change or break the decoded value.
 #[cold]
-fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
-    let merge = |is_selected: &dyn Fn(&[u8]) -> bool| {
-        let mut merger = Merger { output: Vec::new(), unknown_keys: Vec::new(), is_selected };
-        merger.merge_items(stored, known, new).map(|()| (merger.output, merger.unknown_keys))
-    };
-    let compute_digest = |encoded: &[u8]| reencode(encoded).and_then(|known| cbor::compute_digest(&known).ok());
-    let expected_digest = compute_digest(new);
-    let is_equivalent = |merged: &[u8]| compute_digest(merged) == expected_digest;
-    let (merged, unknown_keys) = merge(&|_| true)?;
-    if unknown_keys.is_empty() || is_equivalent(&merged) {
-        return Ok((!unknown_keys.is_empty()).then_some(merged));
-    }
-    let mut kept_keys = Vec::new();
-    for unknown_key in unknown_keys {
-        if is_equivalent(&merge(&|key| key == unknown_key)?.0) {
-            kept_keys.push(unknown_key);
-        }
-    }
-    Ok(Some(merge(&|key| kept_keys.contains(&key))?.0))
+fn describe_conflict(problem: &str) -> Error {
+    Error::new(format_args!(
+        "an item has unknown fields, variants or digits, and {problem}; deploy a type that reads them, or use overwrite to \
+         discard them"
+    ))
 }
 
-pub enum Item<'a> {
-    Array(Vec<&'a [u8]>),
-    /// Keys and values alternate.
-    Map(Vec<&'a [u8]>),
-    Other,
+#[cold]
+fn describe_lost_owner() -> Error {
+    describe_conflict("the write does not show whether it was changed, moved or replaced")
 }
 
-pub fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
-    let mut reader = Reader::new(encoded);
-    let (is_map, mut remaining_count) = match reader.read_head()? {
-        Head::Array(count) => (false, count),
-        Head::Map(count) => (true, count.map(|count| 2 * count)),
-        _ => return Ok(Item::Other),
-    };
-    let mut children = Vec::new();
-    while reader.has_next(&mut remaining_count) {
-        children.push(reader.read_item()?);
-    }
-    Ok(if is_map { Item::Map(children) } else { Item::Array(children) })
-}
-
-fn list_keys<'a>(entries: &[[&'a [u8]; 2]]) -> Vec<&'a [u8]> {
-    entries.iter().map(|[key, _]| *key).collect()
-}
-
-struct Merger<'a, 'f> {
+#[derive(Default)]
+struct Merger<'a> {
     output: Vec<u8>,
-    /// The distinct keys of the unknown fields.
-    unknown_keys: Vec<&'a [u8]>,
-    /// Tells whether to copy the unknown fields with a given key.
-    is_selected: &'f dyn Fn(&[u8]) -> bool,
+    /// Whether to copy the lost fields that have no unknown data.
+    keeps_read_fields: bool,
+    /// The known items with unknown data that the write removes.
+    removed_items: Vec<&'a Node<'a>>,
+    /// The new or changed items that got no unknown data.
+    added_items: Vec<&'a Node<'a>>,
+    /// The known and the new form of each changed struct that kept unknown data.
+    changed_structs: Vec<[&'a Node<'a>; 2]>,
 }
 
-impl<'a> Merger<'a, '_> {
-    fn merge_items(&mut self, stored: &'a [u8], known: &'a [u8], new: &'a [u8]) -> Result<(), Error> {
-        if stored != known {
-            match (split_item(stored)?, split_item(known)?, split_item(new)?) {
-                (Item::Map(stored), Item::Map(known), Item::Map(new)) => {
-                    return self.merge_maps(stored.as_chunks().0, known.as_chunks().0, new.as_chunks().0);
+impl<'a> Merger<'a> {
+    fn merge_items(&mut self, loss: Option<&Loss>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
+        let is_changed = known.digest != new.digest;
+        match loss {
+            Some(Loss { parts: Some(parts), has_unknown_data, .. })
+                if (known.kind, known.type_digest) == (new.kind, new.type_digest) =>
+            {
+                if is_changed && *has_unknown_data && known.kind == ItemKind::Struct {
+                    self.changed_structs.push([known, new]);
                 }
-                (Item::Array(stored), Item::Array(known), Item::Array(new)) => {
-                    return self.merge_arrays(&stored, &known, &new);
-                }
-                _ => {}
+                return self.merge_containers(parts, known, new);
             }
+            Some(loss) if !is_changed => self.append_bytes(loss.stored.bytes),
+            Some(loss) if loss.has_unknown_data && loss.stored.is_container() => {
+                if !is_removal(known, new) {
+                    return Err(describe_lost_owner());
+                }
+                self.removed_items.push(known);
+                self.append_bytes(new.bytes);
+            }
+            _ if is_changed => self.add_item(new),
+            _ => self.append_bytes(new.bytes),
         }
-        self.output.extend_from_slice(new);
         Ok(())
     }
 
-    /// Writes the head of a container. Only a short one gets a definite length, which an enum variant needs.
-    fn write_container(
-        &mut self,
-        start_byte: u8,
-        write_children: impl FnOnce(&mut Self) -> Result<usize, Error>,
-    ) -> Result<(), Error> {
-        let head_offset = self.output.len();
-        self.output.push(start_byte);
-        match write_children(self)? {
-            count @ 0..24 => self.output[head_offset] = start_byte & 0xe0 | count as u8,
-            _ => self.output.push(BREAK),
+    #[inline(never)]
+    fn append_bytes(&mut self, bytes: &[u8]) {
+        self.output.extend_from_slice(bytes);
+    }
+
+    #[inline(never)]
+    fn add_item(&mut self, new: &'a Node) {
+        self.added_items.push(new);
+        self.append_bytes(new.bytes);
+    }
+
+    fn merge_containers(&mut self, parts: &Parts, known: &'a Node, new: &'a Node) -> Result<(), Error> {
+        let (stride, head_offset) = (new.get_stride(), self.output.len());
+        let origins = self.find_origins(parts, known, new)?;
+        self.append_bytes(&[if new.is_map() { MAP_START } else { ARRAY_START }]);
+        for (index, child) in new.children.iter().enumerate() {
+            match origins[index / stride].map(|origin| origin * stride + index % stride) {
+                Some(origin) => self.merge_items(parts.children[origin].as_deref(), &known.children[origin], child)?,
+                None => self.add_item(child),
+            }
+        }
+        let mut count = origins.len();
+        for field in &parts.fields {
+            let [key, value] = field.entry;
+            if new.get_entries().iter().any(|[new_key, _]| new_key.digest == key.digest) {
+                if field.has_unknown_data && (value.is_container() || !field.is_read) {
+                    return Err(describe_conflict("the write sets a field that the type omitted or ignored"));
+                }
+            } else if field.has_unknown_data || self.keeps_read_fields {
+                self.append_bytes(key.bytes);
+                self.append_bytes(value.bytes);
+                count += 1;
+            }
+        }
+        // Only a short container gets a definite length, which an enum variant needs.
+        match count {
+            0..24 => self.output[head_offset] = self.output[head_offset] & 0xe0 | count as u8,
+            _ => self.append_bytes(&[BREAK]),
         }
         Ok(())
     }
 
-    fn merge_maps(
-        &mut self,
-        stored: &[[&'a [u8]; 2]],
-        known: &[[&'a [u8]; 2]],
-        new: &[[&'a [u8]; 2]],
-    ) -> Result<(), Error> {
-        let (known_keys, new_keys) = (list_keys(known), Index::new(list_keys(new)));
-        let sources = pair_items(&list_keys(stored), &known_keys)?;
-        let known_keys = Index::new(known_keys);
-        let mut is_known = vec![false; stored.len()];
-        sources.iter().flatten().for_each(|index| is_known[*index] = true);
-        self.write_container(MAP_START, |this| {
-            for [key, new_value] in new {
-                match known_keys.find_item(key).and_then(|index| Some((stored[sources[index]?], known[index][1]))) {
-                    Some(([stored_key, stored_value], known_value)) => {
-                        this.merge_items(stored_key, key, key)?;
-                        this.merge_items(stored_value, known_value, new_value)?;
-                    }
-                    None => this.output.extend_from_slice(&[*key, *new_value].concat()),
+    /// Returns for each element or entry of `new` the index of the known one that it continues, and records the removed ones.
+    #[inline(never)]
+    fn find_origins(&mut self, parts: &Parts, known: &'a Node, new: &Node) -> Result<Vec<Option<usize>>, Error> {
+        let stride = new.get_stride();
+        let mut pairs = known.children.iter().zip(&new.children).step_by(stride);
+        if known.children.len() == new.children.len()
+            && (new.kind == ItemKind::Tuple || pairs.all(|(known, new)| known.digest == new.digest))
+        {
+            return Ok((0..new.children.len() / stride).map(Some).collect());
+        }
+        let (mut known_index, new_index) = (Index::from_container(known), Index::from_container(new));
+        let origins =
+            Vec::from_iter(new.children.iter().step_by(stride).map(|child| known_index.take_index(child.digest)));
+        let has_added_child = origins.contains(&None);
+        let get_stored_digest = |index: usize| parts.children[index].as_ref().map(|loss| loss.stored.digest);
+        let mut is_checked = vec![false; known.children.len()];
+        for (index, loss) in parts.children.iter().enumerate() {
+            if is_checked[index] || !loss.as_ref().is_some_and(|loss| loss.has_unknown_data) {
+                continue;
+            }
+            let digest = known.children[index - index % stride].digest;
+            let (sources, targets) = (known_index.find_entries(digest), new_index.find_entries(digest));
+            if targets.is_empty() {
+                if has_added_child {
+                    return Err(describe_lost_owner());
+                }
+                self.removed_items.push(&known.children[index]);
+            } else if !new.is_map() {
+                sources.iter().for_each(|source| is_checked[source.1] = true);
+                let is_uniform = sources.iter().all(|source| get_stored_digest(source.1) == get_stored_digest(index));
+                if sources != targets && !(is_uniform && targets.len() <= sources.len()) {
+                    return Err(describe_conflict("its known fields equal those of another element"));
                 }
             }
-            let mut entry_count = new.len();
-            for ([key, value], is_known) in stored.iter().zip(is_known) {
-                // Only a scalar key names a field.
-                let is_field = matches!(split_item(key)?, Item::Other);
-                if !is_known && is_field && new_keys.find_item(key).is_none() && (this.is_selected)(key) {
-                    this.output.extend_from_slice(key);
-                    this.output.extend_from_slice(value);
-                    entry_count += 1;
-                    if !this.unknown_keys.contains(key) {
-                        this.unknown_keys.push(key);
-                    }
-                }
-            }
-            Ok(entry_count)
-        })
+        }
+        Ok(origins)
     }
 
-    fn merge_arrays(&mut self, stored: &[&'a [u8]], known: &[&'a [u8]], new: &[&'a [u8]]) -> Result<(), Error> {
-        let sources = pair_items(stored, known)?.into_iter().zip(known);
-        let stored: Vec<_> = sources.map(|(source, known)| source.map_or(*known, |index| stored[index])).collect();
-        let origins = find_origins(&stored, known, new)?;
-        self.write_container(ARRAY_START, |this| {
-            for (element, origin) in new.iter().zip(origins) {
-                match origin {
-                    Some(index) => this.merge_items(stored[index], known[index], element)?,
-                    None => this.output.extend_from_slice(element),
-                }
-            }
-            Ok(new.len())
-        })
+    /// Fails if a struct may have moved to another key or container, away from its unknown data or into that of another.
+    #[inline(never)]
+    fn check_moves(&self, known: &Node, new: &Node) -> Result<(), Error> {
+        let removed_types = index_structs(&self.removed_items, |node| node.type_digest);
+        let mut has_move = false;
+        for item in &self.added_items {
+            item.visit_nodes(&mut |node| has_move |= !removed_types.find_entries(node.type_digest).is_empty());
+        }
+        let (known_structs, new_structs) = (index_structs(&[known], hash_struct), index_structs(&[new], hash_struct));
+        let compare_counts = |node: &Node| {
+            let digest = hash_struct(node);
+            new_structs.find_entries(digest).len().cmp(&known_structs.find_entries(digest).len())
+        };
+        // A change in place leaves one copy less of the known form, and one more of the new form.
+        has_move |= self
+            .changed_structs
+            .iter()
+            .any(|[known, new]| compare_counts(known).is_ge() || compare_counts(new).is_le());
+        if has_move { Err(describe_lost_owner()) } else { Ok(()) }
     }
 }
 
-/// Returns for each element of `new` the index of the stored element that it continues.
-///
-/// An unchanged element is found wherever it moved. If none moved and the length is the same, the others were changed
-/// in place. Otherwise a changed element cannot be told from a removal and an insertion, which is an error if it has
-/// unknown fields.
-fn find_origins(stored: &[&[u8]], known: &[&[u8]], new: &[&[u8]]) -> Result<Vec<Option<usize>>, Error> {
-    let (origins, unmatched) = pairing::match_equal_items(known, new);
-    if new.len() == known.len() && !pairing::has_moved_item(&origins) {
-        return Ok((0..new.len()).map(Some).collect());
-    }
-    let has_added_element = origins.contains(&None);
-    for index in unmatched.into_iter().filter(|_| has_added_element) {
-        let mut merger = Merger { output: Vec::new(), unknown_keys: Vec::new(), is_selected: &|_| true };
-        merger.merge_items(stored[index], known[index], known[index])?;
-        if !merger.unknown_keys.is_empty() {
-            return Err(Error::new(format_args!(
-                "array element {index} has unknown fields and was changed or removed in a write that also adds or \
-                 moves elements; use two writes"
-            )));
+/// Returns whether `new` has no part that could continue the content of `known`.
+fn is_removal(known: &Node, new: &Node) -> bool {
+    match new.get_entries() {
+        [[_, tag]] if tag.kind == ItemKind::Tag => true,
+        [[_, content]] if new.kind == ItemKind::Variant => {
+            content.children.is_empty() && known.children.iter().all(|child| child.digest != content.digest)
         }
+        _ => new.children.is_empty(),
     }
-    Ok(origins)
+}
+
+fn hash_struct(node: &Node) -> u64 {
+    hash_integer(node.type_digest, node.digest)
+}
+
+/// Indexes each struct within `items` by `compute_digest`.
+#[inline(never)]
+fn index_structs(items: &[&Node], compute_digest: fn(&Node) -> u64) -> Index {
+    let mut digests = Vec::new();
+    for item in items {
+        item.visit_nodes(&mut |node| digests.extend((node.kind == ItemKind::Struct).then(|| compute_digest(node))));
+    }
+    Index::new(digests)
 }
 
 #[cfg(test)]
@@ -266,12 +301,13 @@ mod tests {
         New { extra, id }
     }
 
-    fn rewrite<S: Value, T: Value>(stored: &S, change: impl FnOnce(&mut T)) -> Result<S, Error> {
+    pub(super) fn rewrite<S: Value, T: Value>(stored: &S, change: impl FnOnce(&mut T)) -> Result<S, Error> {
         let stored = cbor::encode(stored);
         let mut value = cbor::decode(&stored).unwrap();
+        let known = cbor::encode(&value);
         change(&mut value);
         let new = cbor::encode(&value);
-        cbor::decode(&keep_unknown_fields(&stored, &new, reencode::<T>)?.unwrap_or(new))
+        cbor::decode(&keep_unknown_fields(&stored, &known, &new, reencode::<T>)?.unwrap_or(new))
     }
 
     #[test]
@@ -286,7 +322,7 @@ mod tests {
     #[test]
     fn value_that_only_newer_code_decodes_is_not_replaced() {
         let stored = cbor::encode(&BTreeMap::from([("extra", 9), ("id", 256)]));
-        let error = keep_unknown_fields(&stored, &cbor::encode(&Old { id: 1 }), reencode::<Old>).unwrap_err();
+        let error = crate::storage::reencode_stored::<Old>(&stored).unwrap_err();
         assert!(error.to_string().contains("does not decode"), "{error}");
     }
 
@@ -305,10 +341,10 @@ mod tests {
         let rewrite_array = |change: fn(&mut Vec<Old>)| rewrite(&stored, change);
         assert_eq!(rewrite_array(|old| old.reverse()), Ok(vec![c.clone(), b.clone(), a.clone()]));
         assert_eq!(rewrite_array(|old| old.retain(|item| item.id > 1)), Ok(vec![b.clone(), c.clone()]));
-        assert_eq!(rewrite_array(|old| old[1].id = 5), Ok(vec![a.clone(), build_new(5, 12), c.clone()]));
+        assert_eq!(rewrite_array(|old| old[1] = Old { id: 5 }), Err(describe_lost_owner()));
         assert_eq!(rewrite_array(|old| old.insert(0, Old { id: 0 })), Ok(vec![build_new(0, 0), a, b, c]));
         let error = rewrite_array(|old| *old = vec![Old { id: 2 }, Old { id: 3 }, Old { id: 4 }]).unwrap_err();
-        assert!(error.to_string().contains("array element 0 has unknown fields"), "{error}");
+        assert_eq!(error, describe_lost_owner());
     }
 
     #[test]
@@ -366,9 +402,9 @@ mod tests {
     }
 
     #[test]
-    fn values_of_the_same_shape_are_not_decoded() {
-        let (stored, new) = (cbor::encode(&[build_new(1, 1)]), cbor::encode(&[build_new(200, 2), build_new(3, 3)]));
-        assert_eq!(keep_unknown_fields(&stored, &new, |_| panic!("decoded")), Ok(None));
-        assert!(contains_map(&stored) && !contains_map(&cbor::encode(&(1, "a", [2, 3]))));
+    fn value_that_lacks_only_default_fields_is_not_decoded_again() {
+        let (stored, known) = (cbor::encode(&[Old { id: 1 }]), cbor::encode(&[build_new(1, 0)]));
+        let new = cbor::encode(&[build_new(200, 2), build_new(3, 3)]);
+        assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded")), Ok(None));
     }
 }

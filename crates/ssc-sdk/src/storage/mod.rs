@@ -57,12 +57,30 @@ fn abort_access(key: &[u8], problem: &str, cause: &dyn std::fmt::Display) -> ! {
     host::abort(&format!("storage field `{field}`: {problem}: {cause}"))
 }
 
+#[inline(never)]
+fn try_decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, cbor::Error> {
+    cbor::decode(encoded)
+}
+
 fn decode_value<T: DeserializeOwned>(key: &[u8], encoded: &[u8]) -> T {
-    match cbor::decode_exactly(encoded, true) {
-        Some(value) => value,
-        None => cbor::decode_inexactly(encoded)
-            .unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error)),
-    }
+    try_decode_value(encoded).unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error))
+}
+
+/// Returns the encoding of what `T` reads of `stored`.
+fn reencode_stored<T: Value>(stored: &[u8]) -> Result<Vec<u8>, cbor::Error> {
+    // Newer code may have stored it since the caller read it.
+    let value = try_decode_value::<T>(stored).map_err(describe_undecodable)?;
+    encode_known(&value)
+}
+
+#[cold]
+fn describe_undecodable(cause: cbor::Error) -> cbor::Error {
+    cbor::Error::new(format_args!("the stored value does not decode ({cause}); use overwrite to replace it"))
+}
+
+#[inline(never)]
+fn encode_known<T: Value>(value: &T) -> Result<Vec<u8>, cbor::Error> {
+    cbor::try_encode(value)
 }
 
 #[inline]
@@ -81,14 +99,18 @@ fn read_value<T: DeserializeOwned>(key: &[u8]) -> Option<T> {
     host::get_value(key, &mut host::InputBuffer::uninit()).map(|encoded| decode_value(key, &encoded))
 }
 
-/// Writes `value`, and keeps the fields of the stored value that `T` does not know.
+/// Writes `value`, and keeps the data of the stored value that `T` does not know.
 #[inline(never)]
 fn write_value<T: Value>(key: &[u8], value: &T) {
-    let encoded = encode_value(key, value);
-    // A value without a map has no position for an unknown field.
-    let mut buffer = host::InputBuffer::uninit();
-    let stored = if encoded.has_map() { host::get_value(key, &mut buffer) } else { None };
-    write_merged(key, stored.as_deref(), &encoded.into_bytes(), merge::reencode::<T>);
+    let encoded = encode_value(key, value).into_bytes();
+    match host::get_value(key, &mut host::InputBuffer::uninit()) {
+        Some(stored) if cbor::always_round_trips::<T>() => match try_decode_value::<T>(&stored) {
+            Ok(_) => host::put_value(key, &encoded),
+            Err(error) => abort_merge(key, describe_undecodable(error)),
+        },
+        Some(stored) => write_merged(key, &stored, reencode_stored::<T>(&stored), &encoded, merge::reencode::<T>),
+        None => host::put_value(key, &encoded),
+    }
 }
 
 #[inline(never)]
@@ -107,15 +129,32 @@ fn update_existing_value<T: Value, R>(key: &[u8], change: impl FnOnce(&mut T) ->
 }
 
 fn write_changed<T: Value, R>(key: &[u8], stored: Option<&[u8]>, mut value: T, change: impl FnOnce(&mut T) -> R) -> R {
+    // Such a type decodes a value without loss or not at all.
+    let stored = stored.filter(|_| !cbor::always_round_trips::<T>()).map(|stored| (stored, encode_known(&value)));
     let result = change(&mut value);
-    let encoded = encode_value(key, &value);
-    write_merged(key, stored.filter(|_| encoded.has_map()), &encoded.into_bytes(), merge::reencode::<T>);
+    let encoded = encode_value(key, &value).into_bytes();
+    match stored {
+        Some((stored, known)) => write_merged(key, stored, known, &encoded, merge::reencode::<T>),
+        None => host::put_value(key, &encoded),
+    }
     result
 }
 
-fn write_merged(key: &[u8], stored: Option<&[u8]>, encoded: &[u8], reencode: merge::Reencode) {
-    match stored.map_or(Ok(None), |stored| merge::keep_unknown_fields(stored, encoded, reencode)) {
+#[inline(never)]
+fn write_merged(
+    key: &[u8],
+    stored: &[u8],
+    known: Result<Vec<u8>, cbor::Error>,
+    encoded: &[u8],
+    reencode: merge::Reencode,
+) {
+    match known.and_then(|known| merge::keep_unknown_fields(stored, &known, encoded, reencode)) {
         Ok(merged) => host::put_value(key, merged.as_deref().unwrap_or(encoded)),
-        Err(error) => abort_access(key, "cannot keep the fields that other code stored", &error),
+        Err(error) => abort_merge(key, error),
     }
+}
+
+#[cold]
+fn abort_merge(key: &[u8], cause: cbor::Error) -> ! {
+    abort_access(key, "cannot keep the fields that other code stored", &cause)
 }

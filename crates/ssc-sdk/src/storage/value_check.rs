@@ -4,10 +4,13 @@
 use std::cell::RefCell;
 
 use super::Value;
-use super::merge::{Item, Reencode, reencode, split_item};
+use super::reencode_stored;
+use crate::cbor::{Error, Head, Reader};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
 use crate::schema::{Schema, UNDECODABLE_VALUE};
 use crate::{Bytes, host};
+
+type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
 
 thread_local! {
     /// The prefix and the codec of each visited field, while [`check_values`] runs.
@@ -16,7 +19,7 @@ thread_local! {
 
 /// Adds a field to `schema`, or to [`FIELDS`] during a check, which needs no format.
 pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String, key_names: Vec<(String, usize)>) {
-    if !register_field(prefix, reencode::<T>) {
+    if !register_field(prefix, reencode_stored::<T>) {
         schema.add_field::<T>(prefix, key_layout, key_names);
     }
 }
@@ -72,6 +75,27 @@ fn count_lost_parts(stored: &[u8], read: &[u8]) -> u32 {
         }
         _ => 1,
     }
+}
+
+enum Item<'a> {
+    Array(Vec<&'a [u8]>),
+    /// Keys and values alternate.
+    Map(Vec<&'a [u8]>),
+    Other,
+}
+
+fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
+    let mut reader = Reader::new(encoded);
+    let (is_map, mut remaining_count) = match reader.read_head()? {
+        Head::Array(count) => (false, count),
+        Head::Map(count) => (true, count.map(|count| 2 * count)),
+        _ => return Ok(Item::Other),
+    };
+    let mut children = Vec::new();
+    while reader.has_next(&mut remaining_count) {
+        children.push(reader.read_item()?);
+    }
+    Ok(if is_map { Item::Map(children) } else { Item::Array(children) })
 }
 
 #[cfg(test)]

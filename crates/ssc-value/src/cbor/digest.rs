@@ -1,5 +1,7 @@
 //! Small hashes that detect accidental differences. They do not resist chosen collisions.
 
+use std::collections::BinaryHeap;
+
 use super::{Error, Head, Reader};
 
 /// The finalizer of SplitMix64.
@@ -10,12 +12,19 @@ pub fn hash_integer(seed: u64, value: u64) -> u64 {
     hash ^ hash >> 31
 }
 
+/// Returns a hash of `seed` and `bytes`.
 #[inline(never)]
 pub fn hash_bytes(seed: u64, bytes: &[u8]) -> u64 {
     let (words, remainder) = bytes.as_chunks();
     let last_word = remainder.iter().fold(1, |word, byte| word << 8 | u64::from(*byte));
     let hash = words.iter().fold(hash_integer(seed, 0), |hash, word| hash_integer(hash, u64::from_le_bytes(*word)));
     hash_integer(hash, last_word)
+}
+
+/// Returns `hashes` in ascending order, each with its index. A heap sort adds the least code to a module.
+#[inline(never)]
+pub fn sort_hashes(hashes: Vec<u64>) -> Vec<(u64, usize)> {
+    hashes.into_iter().zip(0..).collect::<BinaryHeap<_>>().into_sorted_vec()
 }
 
 /// Returns a hash of the item `encoded`. It ignores the payload of a NaN, and the order of elements and entries, which

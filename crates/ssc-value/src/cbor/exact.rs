@@ -1,9 +1,8 @@
-//! The fast path of decoding and of the round-trip check: a deserializer that accepts only the inverse of each call of
-//! the serializer. After any error, the general decoder starts over.
+//! The fast path of decoding: a deserializer that accepts only the inverse of each call of the serializer. After any
+//! error, the general decoder starts over.
 //!
-//! A type that it decodes has asked for each item by its kind and has got each of its fields, so it has read what was
-//! written. Its errors carry no data, so its state stays in registers. In a check the value is unused, so the compiler
-//! also removes most copies and allocations.
+//! A type that it decodes has asked for each item by its kind and has got each of its fields. Its errors carry no data, so
+//! its state stays in registers.
 
 use std::any::type_name;
 use std::fmt;
@@ -14,18 +13,8 @@ use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 
 use super::reader::convert_wide_big_endian;
-use super::round_trip::{RoundTrip, erase_lifetime};
 use super::{ARRAY, BYTES, FALSE, FLOAT32, FLOAT64, MAP, MAX_DEPTH, NEGATIVE, NULL, SIMPLE, SOME_HEAD, TEXT, UNSIGNED};
 use crate::{Bytes, PublicKey};
-
-/// Returns whether `T` decodes `encoded` without a choice, a default or a skipped item.
-///
-/// With `DROPS_ELEMENTS`, each element of a sequence is decoded, but the sequence appears empty. That saves nearly all
-/// allocations, and misses only a type that refuses the sequence as a whole.
-#[inline]
-pub fn is_decoded_exactly<T: RoundTrip, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
-    always_round_trips::<T>() || try_decoding::<T, DROPS_ELEMENTS>(encoded)
-}
 
 /// Returns whether every value of `T` is known to decode to itself. The result is a constant.
 #[inline(always)]
@@ -35,22 +24,14 @@ pub fn always_round_trips<T>() -> bool {
             $(type_name::<T>() == type_name::<$plain>())||*
         };
     }
-    is_one_of!((), bool, u8, u16, u32, u64, i32, i64, String, Bytes, PublicKey)
-}
-
-/// As the only caller of `T::deserialize` with this deserializer, it inlines that function.
-#[inline(never)]
-fn try_decoding<T: RoundTrip, const DROPS_ELEMENTS: bool>(encoded: &[u8]) -> bool {
-    // SAFETY: The value is dropped at once.
-    let mut input = Input::<true, DROPS_ELEMENTS>::new(unsafe { erase_lifetime(encoded) }, true);
-    T::deserialize(&mut input).is_ok() && input.is_complete()
+    is_one_of!((), bool, u8, u16, u32, u64, i32, i64, String, &str, Bytes, PublicKey, Vec<u8>)
 }
 
 /// Returns the value that spans `encoded`, or `None` if that takes the general decoder. Unless it `accepts_maps`, of whose
 /// duplicate keys a type may keep one, no part of the input is discarded.
 #[inline(always)]
 pub fn decode_exactly<'a, T: de::Deserialize<'a>>(encoded: &'a [u8], accepts_maps: bool) -> Option<T> {
-    let mut input = Input::<false, false>::new(encoded, accepts_maps);
+    let mut input = Input::new(encoded, accepts_maps);
     T::deserialize(&mut input).ok().filter(|_| input.is_complete())
 }
 
@@ -66,12 +47,10 @@ impl de::Error for Inexact {
 
 type Result<T> = std::result::Result<T, Inexact>;
 
-/// With `IS_CHECK`, it is output of the serializer, which has bounded its depth.
-///
 /// Each nested item is read from a copy. So a function that is not inlined gets the address of that copy only, and the
 /// original stays in registers.
 #[derive(Clone, Copy)]
-struct Input<'de, const IS_CHECK: bool, const DROPS_ELEMENTS: bool> {
+struct Input<'de> {
     /// The unread bytes are a `&'de [u8]` from here to `end`. Unlike with a slice, a read changes one word.
     position: *const u8,
     end: *const u8,
@@ -82,12 +61,12 @@ struct Input<'de, const IS_CHECK: bool, const DROPS_ELEMENTS: bool> {
     lifetime: PhantomData<&'de [u8]>,
 }
 
-struct Container<'de, const C: bool, const D: bool> {
-    input: Input<'de, C, D>,
+struct Container<'de> {
+    input: Input<'de>,
     remaining_count: usize,
 }
 
-impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
+impl<'de> Input<'de> {
     #[inline(always)]
     fn new(bytes: &'de [u8], accepts_maps: bool) -> Self {
         let Range { start, end } = bytes.as_ptr_range();
@@ -128,7 +107,6 @@ impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
     #[inline(always)]
     fn copy_one_level_deeper(self) -> Result<Self> {
         match self.depth {
-            _ if C => Ok(self),
             depth if u32::from(depth) < MAX_DEPTH => Ok(Self { depth: depth + 1, ..self }),
             _ => Err(Inexact),
         }
@@ -179,29 +157,12 @@ impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
         if self.peek_byte()? == initial_byte { self.read_argument(SIMPLE) } else { Err(Inexact) }
     }
 
-    /// Returns whether the name of the next variant may occur twice in `variants`, which includes aliases.
-    #[inline(always)]
-    fn may_share_variant_name(mut self, variants: &[Name]) -> Result<bool> {
-        // Without a loop, the compiler reduces the comparisons to a constant.
-        macro_rules! has_duplicate {
-            () => { false };
-            ($index:literal $($later:literal)*) => {
-                $(($later < variants.len() && variants[$index] == variants[$later]) ||)* has_duplicate!($($later)*)
-            };
-        }
-        if variants.len() <= 8 {
-            return Ok(has_duplicate!(0 1 2 3 4 5 6 7));
-        }
-        self.skip_byte(MAP | 1);
-        Ok(is_listed_twice(variants, self.read_string(TEXT)?))
-    }
-
     #[inline(always)]
     fn visit_container<T>(
         &mut self,
         major_type: u8,
         expected_count: Option<usize>,
-        visit: impl FnOnce(&mut Container<'de, C, D>) -> Result<T>,
+        visit: impl FnOnce(&mut Container<'de>) -> Result<T>,
     ) -> Result<T> {
         let remaining_count = match expected_count {
             Some(count @ 0..24) => self.skip_byte(major_type | count as u8).then_some(count),
@@ -217,11 +178,6 @@ impl<'de, const C: bool, const D: bool> Input<'de, C, D> {
     }
 }
 
-#[inline(never)]
-fn is_listed_twice(names: &[Name], name: &[u8]) -> bool {
-    names.iter().filter(|other| other.as_bytes() == name).count() > 1
-}
-
 /// Defines each of the methods before an arrow with the body after it.
 macro_rules! define_methods {
     ($input:ident, $visitor:ident: $($($method:ident($($name:tt: $kind:ty),*))+ => $body:expr,)*) => {
@@ -234,7 +190,7 @@ macro_rules! define_methods {
 
 type Name = &'static str;
 
-impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C, D> {
+impl<'de> Deserializer<'de> for &mut Input<'de> {
     type Error = Inexact;
 
     define_methods! { input, visitor:
@@ -265,9 +221,7 @@ impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C,
         deserialize_unit() deserialize_unit_struct(_: Name) =>
             if input.skip_byte(NULL[0]) { visitor.visit_unit() } else { Err(Inexact) },
         deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(input),
-        deserialize_seq() => input.visit_container(ARRAY, None, |elements| {
-            if D { visitor.visit_seq(DroppedElements(elements)) } else { visitor.visit_seq(elements) }
-        }),
+        deserialize_seq() => input.visit_container(ARRAY, None, |elements| visitor.visit_seq(elements)),
         deserialize_tuple(count: usize) deserialize_tuple_struct(_: Name, count: usize) =>
             input.visit_container(ARRAY, Some(count), |elements| visitor.visit_seq(elements)),
         deserialize_map() => match input.accepts_maps {
@@ -276,9 +230,7 @@ impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C,
         },
         deserialize_struct(_: Name, fields: &'static [Name]) =>
             input.visit_container(MAP, Some(fields.len()), |entries| visitor.visit_map(entries)),
-        deserialize_enum(_: Name, variants: &'static [Name]) => if C && input.may_share_variant_name(variants)? {
-            Err(Inexact)
-        } else if input.skip_byte(MAP | 1) {
+        deserialize_enum(_: Name, _: &'static [Name]) => if input.skip_byte(MAP | 1) {
             let mut content = input.copy_one_level_deeper()?;
             let result = visitor.visit_enum(&mut content);
             input.continue_after(&content);
@@ -299,7 +251,7 @@ impl<'de, const C: bool, const D: bool> Deserializer<'de> for &mut Input<'de, C,
     }
 }
 
-impl<'de, const C: bool, const D: bool> de::SeqAccess<'de> for Container<'de, C, D> {
+impl<'de> de::SeqAccess<'de> for Container<'de> {
     type Error = Inexact;
 
     #[inline(always)]
@@ -319,23 +271,7 @@ impl<'de, const C: bool, const D: bool> de::SeqAccess<'de> for Container<'de, C,
     }
 }
 
-struct DroppedElements<A>(A);
-
-impl<'de, A: de::SeqAccess<'de, Error = Inexact>> de::SeqAccess<'de> for DroppedElements<A> {
-    type Error = Inexact;
-
-    #[inline(always)]
-    fn next_element<T: de::Deserialize<'de>>(&mut self) -> Result<Option<T>> {
-        while self.0.next_element::<T>()?.is_some() {}
-        Ok(None)
-    }
-
-    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
-        self.0.next_element_seed(seed)
-    }
-}
-
-impl<'de, const C: bool, const D: bool> de::MapAccess<'de> for Container<'de, C, D> {
+impl<'de> de::MapAccess<'de> for Container<'de> {
     type Error = Inexact;
 
     #[inline]
@@ -352,7 +288,7 @@ impl<'de, const C: bool, const D: bool> de::MapAccess<'de> for Container<'de, C,
     }
 }
 
-impl<'de, const C: bool, const D: bool> de::EnumAccess<'de> for &mut Input<'de, C, D> {
+impl<'de> de::EnumAccess<'de> for &mut Input<'de> {
     type Error = Inexact;
     type Variant = Self;
 
@@ -362,7 +298,7 @@ impl<'de, const C: bool, const D: bool> de::EnumAccess<'de> for &mut Input<'de, 
     }
 }
 
-impl<'de, const C: bool, const D: bool> de::VariantAccess<'de> for &mut Input<'de, C, D> {
+impl<'de> de::VariantAccess<'de> for &mut Input<'de> {
     type Error = Inexact;
 
     define_methods! { input, visitor:

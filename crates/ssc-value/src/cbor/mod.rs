@@ -5,6 +5,7 @@
 //! sends without a schema, such as an integer for a float.
 
 mod ambiguity;
+mod annotation;
 mod deserializer;
 mod digest;
 mod exact;
@@ -18,16 +19,19 @@ mod writer;
 use std::cell::Cell;
 use std::fmt;
 
-pub use digest::compute_digest;
+pub use annotation::{Annotation, ItemKind};
+use digest::compute_digest;
+pub use digest::{hash_bytes, hash_integer, sort_hashes};
 pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;
 pub use reader::{Head, Reader};
 pub use round_trip::{
-    Fingerprint, RoundTrip, check_decoding, decode_unambiguously, encode_checked, encode_query_reply,
+    Encoding, Fingerprint, RoundTrip, are_bytes_equal, check_decoding, decode_unambiguously, encode_checked,
 };
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};
 pub use strict::{Encodable, Reencode};
+pub use unread_fields::INVALID_ITEM;
 pub use writer::Writer;
 
 /// The encoding of `()` and `None`.

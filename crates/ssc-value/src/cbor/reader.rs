@@ -50,6 +50,8 @@ pub(super) struct Observations {
     pub has_untyped_item: bool,
     /// The type took a map other than a struct, of whose duplicate keys it may keep one.
     pub has_map: bool,
+    /// A tuple had fewer elements than its type declares.
+    pub has_short_tuple: bool,
 }
 
 impl Observations {
@@ -124,6 +126,12 @@ impl<'a> Reader<'a> {
     /// Returns whether all input is consumed.
     pub fn is_at_end(&self) -> bool {
         self.input.is_empty()
+    }
+
+    /// Returns the length of the unread input.
+    #[inline]
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.input.len()
     }
 
     /// Fails unless all input is consumed.

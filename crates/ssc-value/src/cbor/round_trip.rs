@@ -1,7 +1,7 @@
 //! Checks before a write that the value will decode to itself.
 //!
-//! A serializer cannot see whether a type is untagged, internally tagged or validated on input, so the encoding is
-//! decoded. Unless that shows that the type reads exactly what was written, both values are compared by [`Fingerprint`].
+//! A serializer cannot see how a type decodes, so the encoding is decoded, and the result is compared with the value: by
+//! [`Encoding`] if the type has asked for each item by its kind, and otherwise or after a difference by [`Fingerprint`].
 
 use std::any::type_name;
 use std::mem::discriminant;
@@ -9,8 +9,7 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use super::ambiguity::{Probe, Samples, check_untyped_items};
-use super::exact::is_decoded_exactly;
-use super::{Error, MAX_DEPTH, Reader, Writer, compute_digest, decode_exactly, decode_inexactly};
+use super::{Annotation, Error, MAX_DEPTH, Reader, Writer, always_round_trips, decode_exactly, decode_inexactly};
 
 /// A type whose round trip can be checked.
 ///
@@ -24,32 +23,66 @@ impl<T: Serialize + Deserialize<'static>> RoundTrip for T {}
 ///
 /// Every value that is decoded from the result must be dropped before `input`.
 #[inline(always)]
-pub(super) unsafe fn erase_lifetime(input: &[u8]) -> &'static [u8] {
+unsafe fn erase_lifetime(input: &[u8]) -> &'static [u8] {
     // SAFETY: The caller ends all uses within the original lifetime.
     unsafe { &*std::ptr::from_ref(input) }
 }
 
+/// The output of a [`Writer`] for one value.
+#[derive(Clone, Copy)]
+pub struct Encoding<'a> {
+    /// The CBOR item.
+    pub bytes: &'a [u8],
+    /// A hash of the indices of its enum variants, which distinguishes two variants with one name.
+    pub variant_digest: u64,
+}
+
+impl PartialEq for Encoding<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.variant_digest == other.variant_digest && are_bytes_equal(self.bytes, other.bytes)
+    }
+}
+
 /// All that serde shows of a value.
 pub struct Fingerprint {
-    encoded: Vec<u8>,
-    type_digest: u64,
+    /// The CBOR item.
+    pub encoded: Vec<u8>,
+    /// A hash of the items and their serde types. It ignores only the order within a map or set, and the payload of a NaN.
+    pub digest: u64,
+    /// Empty, unless the fingerprint is from [`Self::with_annotations`].
+    pub annotations: Vec<Annotation>,
     samples: Option<Box<Samples>>,
 }
 
 impl Fingerprint {
+    pub(super) fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
+        Self::record_value(value, is_sampled, false)
+    }
+
+    /// Returns the fingerprint of `value`, with annotations if `is_annotated`.
+    pub fn with_annotations<T: Serialize>(value: &T, is_annotated: bool) -> Result<Self, Error> {
+        Self::record_value(value, false, is_annotated)
+    }
+
     #[cold]
     #[inline(never)]
-    pub(super) fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
-        Self::record_output(is_sampled, &|writer| writer.write_item(value))
+    fn record_value<T: Serialize + ?Sized>(value: &T, is_sampled: bool, is_annotated: bool) -> Result<Self, Error> {
+        Self::record_output(is_sampled, is_annotated, &|writer| writer.write_item(value))
     }
 
     #[inline(never)]
-    fn record_output(is_sampled: bool, write: &dyn Fn(&mut Writer<true>) -> Result<(), Error>) -> Result<Self, Error> {
+    fn record_output(
+        is_sampled: bool,
+        is_annotated: bool,
+        write: &dyn Fn(&mut Writer<true>) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
         let mut writer = Writer::new(MAX_DEPTH);
         *writer.samples = is_sampled.then(Box::default);
+        *writer.annotations = is_annotated.then(Vec::new);
         let result = write(&mut writer);
-        let samples = writer.samples.take();
-        result.map(|()| Self { type_digest: writer.type_digest, encoded: writer.output, samples })
+        let (samples, annotations) = (writer.samples.take(), writer.annotations.take().unwrap_or_default());
+        result.map(|()| Self { digest: writer.digest, encoded: writer.output, annotations, samples })
     }
 
     /// Fails if a sample is ambiguous. `decode` returns whether its input decodes as the type of the value.
@@ -64,35 +97,46 @@ impl Fingerprint {
 
     /// Fails unless `value` has this fingerprint.
     pub fn check_value<T: Serialize + ?Sized>(&self, value: &T) -> Result<(), Error> {
-        self.check_equality(&Self::new(value, false)?)
-    }
-
-    #[cold]
-    fn check_equality(&self, other: &Self) -> Result<(), Error> {
-        let is_equal = self.type_digest == other.type_digest
-            && (are_bytes_equal(&self.encoded, &other.encoded)
-                || compute_digest(&self.encoded)? == compute_digest(&other.encoded)?);
-        if is_equal { Ok(()) } else { Err(describe_change()) }
+        if self.digest == Self::new(value, false)?.digest { Ok(()) } else { Err(describe_change()) }
     }
 }
 
-/// The `memcmp` of a guest compares single bytes, which would take the fuel of a whole query for 1 MB.
-fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
-    let ((left_words, left_tail), (right_words, right_tail)) = (left.as_chunks(), right.as_chunks());
+/// Returns `left == right`. The `memcmp` of a guest compares single bytes, which would take the fuel of a whole query for 1 MB.
+#[inline(never)]
+pub fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
     left.len() == right.len()
-        && left_words
-            .iter()
-            .zip(right_words)
-            .all(|(left, right)| u128::from_ne_bytes(*left) == u128::from_ne_bytes(*right))
-        && left_tail == right_tail
+        && match left.len() {
+            64.. => are_blocks_equal::<64>(left, right),
+            8.. => are_blocks_equal::<8>(left, right),
+            _ => left == right,
+        }
+}
+
+/// Compares two slices of one length, which is at least `N`. The last block may overlap the one before it.
+#[inline(never)]
+fn are_blocks_equal<const N: usize>(left: &[u8], right: &[u8]) -> bool {
+    let is_equal = |(left, right): (&[u8; N], &[u8; N])| {
+        let words = left.as_chunks().0.iter().zip(right.as_chunks().0);
+        words.fold(0, |bits, (left, right)| bits | (u64::from_ne_bytes(*left) ^ u64::from_ne_bytes(*right))) == 0
+    };
+    left.as_chunks().0.iter().zip(right.as_chunks().0).all(is_equal)
+        && left.last_chunk().zip(right.last_chunk()).is_some_and(is_equal)
 }
 
 #[cold]
 fn describe_change() -> Error {
     Error::new(format_args!(
         "it would decode as a different value; look for an earlier variant of an untagged enum that also matches, two \
-         variants with the same serde name, a key that two flattened fields share, or a skipped field that differs from \
-         its default"
+         variants with the same serde name, a key that two flattened fields share, a skipped field that differs from \
+         its default, or a `deserialize_with` or `from` that changes the value"
+    ))
+}
+
+#[cold]
+pub(super) fn describe_short_tuple() -> Error {
+    Error::new(format_args!(
+        "it could decode as a different value, because a tuple omits an element, which shifts the later ones; remove \
+         `skip_serializing_if` from its elements"
     ))
 }
 
@@ -112,13 +156,39 @@ fn decode_again<T: RoundTrip>(encoded: &[u8]) -> Result<(T, bool), Error> {
     let mut reader = Reader::new(encoded);
     let result = reader.read_value().and_then(|value| reader.check_end().map(|()| value));
     let is_buffered = reader.observations.has_untyped_item;
-    result.map(|value| (value, is_buffered)).map_err(|error| describe_undecodable(error, is_buffered))
+    let value = result.map_err(|error| describe_undecodable(error, is_buffered))?;
+    if reader.observations.has_short_tuple { Err(describe_short_tuple()) } else { Ok((value, is_buffered)) }
 }
 
-/// Fails unless `encoded` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
+/// Fails unless `encoding` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
 #[inline]
-pub fn check_decoding<T: RoundTrip>(encoded: &[u8]) -> Result<Option<Fingerprint>, Error> {
-    if is_decoded_exactly::<T, false>(encoded) { Ok(None) } else { decode_fingerprint::<T>(encoded, None).map(Some) }
+pub fn check_decoding<T: RoundTrip>(encoding: Encoding) -> Result<Option<Fingerprint>, Error> {
+    if always_round_trips::<T>() || is_reproduced::<T>(encoding, None) {
+        return Ok(None);
+    }
+    decode_fingerprint::<T>(encoding.bytes, None).map(Some)
+}
+
+/// Returns whether `encoding` decodes exactly, to a value with the same encoding and the variant of `original`.
+#[inline(never)]
+fn is_reproduced<T: RoundTrip>(encoding: Encoding, original: Option<&T>) -> bool {
+    // SAFETY: The value is dropped before this function returns.
+    decode_exactly::<T>(unsafe { erase_lifetime(encoding.bytes) }, true).is_some_and(|decoded| {
+        !is_other_variant(original, &decoded)
+            && encode_value(&decoded, &mut Writer::default()).is_ok_and(|reproduced| reproduced == encoding)
+    })
+}
+
+#[inline(never)]
+fn encode_value<'a, T: Serialize>(value: &T, writer: &'a mut Writer) -> Result<Encoding<'a>, Error> {
+    writer.write_value(value)
+}
+
+#[inline]
+fn is_other_variant<T>(original: Option<&T>, decoded: &T) -> bool {
+    // A borrowed `Cow` decodes as an equal owned one.
+    original.is_some_and(|original| discriminant(original) != discriminant(decoded))
+        && !type_name::<T>().starts_with("alloc::borrow::Cow<")
 }
 
 /// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
@@ -126,10 +196,7 @@ pub fn check_decoding<T: RoundTrip>(encoded: &[u8]) -> Result<Option<Fingerprint
 #[inline(never)]
 fn decode_fingerprint<T: RoundTrip>(encoded: &[u8], original: Option<&T>) -> Result<Fingerprint, Error> {
     let (decoded, is_buffered) = decode_again::<T>(encoded)?;
-    // A borrowed `Cow` decodes as an equal owned one.
-    if original.is_some_and(|original| discriminant(original) != discriminant(&decoded))
-        && !type_name::<T>().starts_with("alloc::borrow::Cow<")
-    {
+    if is_other_variant(original, &decoded) {
         return Err(describe_change());
     }
     Fingerprint::new(&decoded, is_buffered)?.check_samples(|input| decode_again::<T>(input).is_ok())
@@ -171,22 +238,10 @@ fn decode_and_probe<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T, Erro
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
 #[inline]
 pub fn encode_checked<T: RoundTrip>(value: &T, max_depth: u32) -> Result<Writer, Error> {
-    encode_and_compare::<T, false>(value, max_depth)
-}
-
-/// Like [`encode_checked`], for the reply of a query. It is cheaper, because it leaves it to the receiver to refuse a
-/// sequence whose elements are all valid.
-#[inline]
-pub fn encode_query_reply<T: RoundTrip>(value: &T) -> Result<Vec<u8>, Error> {
-    encode_and_compare::<T, true>(value, MAX_DEPTH).map(Writer::into_bytes)
-}
-
-#[inline]
-fn encode_and_compare<T: RoundTrip, const DROPS_ELEMENTS: bool>(value: &T, max_depth: u32) -> Result<Writer, Error> {
     let mut writer = Writer::new(max_depth);
-    value.serialize(&mut writer)?;
-    if !is_decoded_exactly::<T, DROPS_ELEMENTS>(&writer.output) {
-        compare_decoded(value, &writer.output)?;
+    let encoding = encode_value(value, &mut writer)?;
+    if !always_round_trips::<T>() && !is_reproduced(encoding, Some(value)) {
+        compare_decoded(value, encoding.bytes)?;
     }
     Ok(writer)
 }

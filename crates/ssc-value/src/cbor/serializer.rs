@@ -1,13 +1,18 @@
 //! The serde interface of [`Writer`].
 
-use serde::ser::{self, Serialize};
+use std::any::type_name;
 
+use serde::ser::{self, Serialize, SerializeSeq};
+
+use super::annotation::{ItemKind, classify_sequence, classify_tuple};
 use super::{
     ARRAY, BREAK, BYTES, Error, FALSE, FLOAT32, FLOAT64, MAP, NEGATIVE, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG,
     TAG, TEXT, UNSIGNED, Writer,
 };
 
 const INDEFINITE_LENGTH: u8 = 31;
+/// The digest at the start of each entry of a map or set.
+const ENTRY_SEED: u64 = 0x243f_6a88_85a3_08d3;
 
 type Status = Result<(), Error>;
 
@@ -17,24 +22,54 @@ pub struct Container<'a, const R: bool> {
     is_indefinite: bool,
     /// Whether it is the content of an enum variant, whose map ends with it.
     is_variant: bool,
+    annotation_index: Option<usize>,
+    /// With `R`, in a map or set: the digest before its first entry, plus that of each entry.
+    unordered_digest: Option<u64>,
+}
+
+impl<const R: bool> Container<'_, R> {
+    #[inline]
+    fn end_entry(&mut self) {
+        if R && let Some(sum) = &mut self.unordered_digest {
+            *sum = sum.wrapping_add(std::mem::replace(&mut self.writer.digest, ENTRY_SEED));
+        }
+    }
+
+    #[inline]
+    fn declare_field(&mut self, name: &str) {
+        if R {
+            self.writer.annotate_field(self.annotation_index, name);
+        }
+    }
 }
 
 impl<const R: bool> Writer<R> {
     #[inline]
-    fn start_container(&mut self, major_type: u8, count: Option<usize>) -> Result<Container<'_, R>, Error> {
+    fn start_container(&mut self, kind: ItemKind, name: &str, count: Option<usize>) -> Result<Container<'_, R>, Error> {
         self.enter_container()?;
-        self.has_map |= major_type == MAP;
+        let major_type = if matches!(kind, ItemKind::Struct | ItemKind::Map) { MAP } else { ARRAY };
+        // A struct with a flattened field is a map of unknown length.
+        let is_flattened = kind == ItemKind::Map && count.is_none();
+        let annotation_index = self.annotate_item(if is_flattened { ItemKind::Struct } else { kind }, name);
         match count {
             Some(count @ ..24) => self.write_byte(major_type | count as u8),
             Some(count) => self.write_head(major_type, count as u64),
             None => self.write_byte(major_type | INDEFINITE_LENGTH),
         }
-        Ok(Container { writer: self, is_indefinite: count.is_none(), is_variant: false })
+        let is_unordered = R && matches!(kind, ItemKind::Map | ItemKind::Set);
+        let unordered_digest = is_unordered.then(|| std::mem::replace(&mut self.digest, ENTRY_SEED));
+        Ok(Container {
+            writer: self,
+            is_indefinite: count.is_none(),
+            is_variant: false,
+            annotation_index,
+            unordered_digest,
+        })
     }
 
     fn start_variant(&mut self, name: &str, index: u32, variant: &str) -> Status {
         self.record_variant(name, index);
-        self.has_map = true;
+        self.annotate_item(ItemKind::Variant, variant);
         self.write_byte(MAP | 1);
         self.write_string(TEXT, variant.as_bytes());
         self.enter_container()
@@ -74,11 +109,13 @@ impl<const R: bool> Writer<R> {
 
     fn write_f32(&mut self, value: f32) {
         self.write_byte(FLOAT32);
+        self.record_integer(FLOAT32, if value.is_nan() { u64::MAX } else { value.to_bits().into() });
         self.output.extend_from_slice(&value.to_be_bytes());
     }
 
     fn write_f64(&mut self, value: f64) {
         self.write_byte(FLOAT64);
+        self.record_integer(FLOAT64, if value.is_nan() { u64::MAX } else { value.to_bits() });
         self.output.extend_from_slice(&value.to_be_bytes());
     }
 }
@@ -160,6 +197,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     #[inline]
     fn serialize_unit_variant(self, name: &'static str, index: u32, variant: &'static str) -> Status {
         self.record_variant(name, index);
+        self.annotate_item(ItemKind::UnitVariant, name);
         self.serialize_str(variant)
     }
 
@@ -183,7 +221,20 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
 
     #[inline]
     fn serialize_seq(self, count: Option<usize>) -> Result<Container<'a, R>, Error> {
-        self.start_container(ARRAY, count)
+        self.start_container(if R { classify_sequence(self.item_type) } else { ItemKind::List }, "", count)
+    }
+
+    /// Unlike the item, which may be a wrapper, `I` is the collection itself.
+    #[inline]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Status {
+        if R && classify_sequence(self.item_type) != ItemKind::Set {
+            self.item_type = type_name::<I>();
+        }
+        let mut elements = elements.into_iter();
+        let (min_count, max_count) = elements.size_hint();
+        let mut container = self.serialize_seq(max_count.filter(|count| *count == min_count))?;
+        elements.try_for_each(|element| container.serialize_element(&element))?;
+        container.end()
     }
 
     #[inline]
@@ -194,7 +245,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
     #[inline]
     fn serialize_tuple_struct(self, name: &'static str, count: usize) -> Result<Container<'a, R>, Error> {
         self.record_type(name);
-        self.start_container(ARRAY, Some(count))
+        self.start_container(if R { classify_tuple(self.item_type) } else { ItemKind::Tuple }, name, Some(count))
     }
 
     #[inline]
@@ -206,7 +257,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         count: usize,
     ) -> Result<Container<'a, R>, Error> {
         self.start_variant(name, index, variant)?;
-        Ok(Container { is_variant: true, ..self.start_container(ARRAY, Some(count))? })
+        Ok(Container { is_variant: true, ..self.start_container(ItemKind::Tuple, variant, Some(count))? })
     }
 
     #[inline]
@@ -214,7 +265,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         if R && let Some(samples) = &mut *self.samples {
             samples.new_map = Some(self.output.len());
         }
-        self.start_container(MAP, count)
+        self.start_container(ItemKind::Map, "", count)
     }
 
     #[inline]
@@ -223,7 +274,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         if R && let Some(samples) = &mut *self.samples {
             samples.new_struct = Some((Some(name), self.output.len()));
         }
-        self.start_container(MAP, Some(count))
+        self.start_container(ItemKind::Struct, name, Some(count))
     }
 
     #[inline]
@@ -235,7 +286,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         count: usize,
     ) -> Result<Container<'a, R>, Error> {
         self.start_variant(name, index, variant)?;
-        Ok(Container { is_variant: true, ..self.start_container(MAP, Some(count))? })
+        Ok(Container { is_variant: true, ..self.start_container(ItemKind::Struct, variant, Some(count))? })
     }
 
     fn is_human_readable(&self) -> bool {
@@ -245,19 +296,31 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
 
 /// Implements a container trait whose methods write an optional field name and one item.
 macro_rules! implement_container {
-    ($($name:ident { $($method:ident($($field_name:ident)?)),* })*) => {
+    ($($name:ident { $($method:ident($($field_name:ident)?) $(=> $end_entry:ident)?),* })*) => {
         $(impl<const R: bool> ser::$name for Container<'_, R> {
             type Ok = ();
             type Error = Error;
 
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
-                $(self.writer.write_string(TEXT, $field_name.as_bytes());)?
-                self.writer.write_item(item)
-            })*
+                $(self.declare_field($field_name);
+                self.writer.write_string(TEXT, $field_name.as_bytes());)?
+                self.writer.write_item(item)?;
+                $(self.$end_entry();)?
+                Ok(())
+            }
+
+            $(#[inline]
+            fn skip_field(&mut self, $field_name: &'static str) -> Status {
+                self.declare_field($field_name);
+                Ok(())
+            })?)*
 
             #[inline]
             fn end(self) -> Status {
+                if R && let Some(sum) = self.unordered_digest {
+                    self.writer.record_integer(BREAK, sum);
+                }
                 if self.is_indefinite {
                     self.writer.write_byte(BREAK);
                 }
@@ -272,11 +335,11 @@ macro_rules! implement_container {
 }
 
 implement_container! {
-    SerializeSeq { serialize_element() }
+    SerializeSeq { serialize_element() => end_entry }
     SerializeTuple { serialize_element() }
     SerializeTupleStruct { serialize_field() }
     SerializeTupleVariant { serialize_field() }
-    SerializeMap { serialize_key(), serialize_value() }
+    SerializeMap { serialize_key(), serialize_value() => end_entry }
     SerializeStruct { serialize_field(name) }
     SerializeStructVariant { serialize_field(name) }
 }

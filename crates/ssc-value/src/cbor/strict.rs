@@ -4,12 +4,10 @@
 //! input into a buffer of serde, and drops the field unobserved. Each field that the encoding of the decoded value lacks is
 //! therefore [probed](super::unread_fields).
 
-use std::collections::BinaryHeap;
-
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::digest::{hash_bytes, hash_integer};
+use super::digest::{hash_bytes, hash_integer, sort_hashes};
 use super::round_trip::{Fingerprint, check_ambiguity};
 use super::unread_fields::{Decode, find_unread_field};
 use super::{Error, Head, Observations, Reader, always_round_trips, describe_f32_overflow, overflows_f32, try_encode};
@@ -156,12 +154,6 @@ impl<'a> Outline<'a> {
         }
         matches
     }
-}
-
-/// Returns `hashes` in ascending order, each with its index. A heap sort adds the least code to a module.
-#[inline(never)]
-fn sort_hashes(hashes: Vec<u64>) -> Vec<(u64, usize)> {
-    hashes.into_iter().zip(0..).collect::<BinaryHeap<_>>().into_sorted_vec()
 }
 
 #[inline(never)]

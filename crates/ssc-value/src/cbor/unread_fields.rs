@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use super::{Error, Head, Reader, compute_digest, count_errors};
 
-/// `{[true, h'', -1]: true}`
-const INVALID_ITEM: &[u8] = b"\xa1\x83\xf5\x40\x20\xf5";
+/// An item that no type accepts: `{[true, h'', -1]: true}`.
+pub const INVALID_ITEM: &[u8] = b"\xa1\x83\xf5\x40\x20\xf5";
 /// Up to these limits, splitting a collection takes longer than probing it whole.
 const MAX_UNSPLIT_BYTES: usize = 128;
 const MAX_UNSPLIT_FIELD_COUNT: usize = 3;

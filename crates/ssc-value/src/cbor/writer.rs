@@ -6,19 +6,23 @@ use std::mem::ManuallyDrop;
 use serde::Serialize;
 
 use super::ambiguity::Samples;
-use super::digest::hash_bytes;
-use super::{ARRAY, Error, MAX_DEPTH, NULL, SOME_HEAD, describe_excess_depth};
+use super::annotation::strip_pointers;
+use super::digest::{hash_bytes, hash_integer};
+use super::{ARRAY, Annotation, Encoding, Error, ItemKind, MAX_DEPTH, NULL, SOME_HEAD, describe_excess_depth};
 
-/// CBOR output. With `RECORDS_TYPES`, it also hashes the serde types of the items, which CBOR does not distinguish.
+/// CBOR output. With `RECORDS_TYPES`, it also hashes the items with their serde types, which CBOR does not distinguish.
 pub struct Writer<const RECORDS_TYPES: bool = false> {
     pub(super) output: Vec<u8>,
     remaining_depth: u32,
     max_depth: u32,
-    pub(super) has_map: bool,
-    /// The sum of the hashes of the types.
-    pub(super) type_digest: u64,
+    /// With `RECORDS_TYPES`, a hash of the items and their types. Otherwise, a hash of the indices of the enum variants.
+    pub(super) digest: u64,
+    /// With `RECORDS_TYPES`, the Rust type of the latest item that has started.
+    pub(super) item_type: &'static str,
     /// Only a writer with `RECORDS_TYPES` has any, and its owner takes them.
     pub(super) samples: ManuallyDrop<Option<Box<Samples>>>,
+    /// In the order of their offsets. They are owned like `samples`.
+    pub(super) annotations: ManuallyDrop<Option<Vec<Annotation>>>,
 }
 
 const MAX_HEAD_BYTES: usize = 9;
@@ -107,6 +111,11 @@ fn append_string(output: &mut Vec<u8>, major_type: u8, content: &[u8]) {
     append_item(output, major_type, content.len() as u64, content);
 }
 
+#[inline(never)]
+fn hash_head(seed: u64, initial_byte: u8, argument: u64) -> u64 {
+    hash_integer(seed.wrapping_mul(2 * u64::from(initial_byte) + 1), argument)
+}
+
 impl Default for Writer {
     #[inline]
     fn default() -> Self {
@@ -121,16 +130,11 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
             output: Vec::with_capacity(512),
             remaining_depth: max_depth,
             max_depth,
-            has_map: false,
-            type_digest: 0,
+            digest: 0,
+            item_type: "",
+            annotations: ManuallyDrop::new(None),
             samples: ManuallyDrop::new(None),
         }
-    }
-
-    /// Returns whether the output has a map at any depth.
-    #[inline]
-    pub fn has_map(&self) -> bool {
-        self.has_map
     }
 
     /// Starts an array that consists of the next `count` values.
@@ -142,10 +146,11 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
 
     /// Appends `value`, and returns its encoding.
     #[inline]
-    pub fn write_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<&[u8], Error> {
+    pub fn write_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<Encoding<'_>, Error> {
         let start = self.output.len();
+        self.digest = 0;
         self.write_item(value)?;
-        Ok(&self.output[start..])
+        Ok(Encoding { bytes: &self.output[start..], variant_digest: self.digest })
     }
 
     #[inline]
@@ -154,6 +159,10 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
             return item.serialize(self);
         }
         let start = self.output.len();
+        self.item_type = type_name::<T>();
+        if type_name::<T>() == "str" || type_name::<T>().ends_with("::AdjacentlyTaggedEnumVariant") {
+            self.annotate_item(ItemKind::Tag, "");
+        }
         item.serialize(&mut *self).map(|()| self.record_sample(type_name::<T>(), start))
     }
 
@@ -172,14 +181,50 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
 
     #[inline]
     pub(super) fn record_type(&mut self, name: &str) {
-        self.record_variant(name, 0);
+        if RECORDS_TYPES {
+            self.record_variant(name, 0);
+        }
     }
 
     /// Only `index` distinguishes two variants of the enum `name` that have the same serde name.
     #[inline]
     pub(super) fn record_variant(&mut self, name: &str, index: u32) {
+        let seed = self.digest ^ u64::from(index);
+        self.digest = if RECORDS_TYPES {
+            hash_bytes(seed, name.as_bytes())
+        } else {
+            seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23)
+        };
+    }
+
+    #[inline]
+    pub(super) fn record_integer(&mut self, initial_byte: u8, value: u64) {
         if RECORDS_TYPES {
-            self.type_digest = self.type_digest.wrapping_add(hash_bytes(index.into(), name.as_bytes()));
+            self.digest = hash_head(self.digest, initial_byte, value);
+        }
+    }
+
+    /// Describes the item that starts next, and returns the index of its annotation, if those are recorded.
+    #[inline]
+    pub(super) fn annotate_item(&mut self, kind: ItemKind, name: &str) -> Option<usize> {
+        if RECORDS_TYPES { self.append_annotation(kind, name) } else { None }
+    }
+
+    #[inline(never)]
+    fn append_annotation(&mut self, kind: ItemKind, name: &str) -> Option<usize> {
+        let (annotations, offset) = (self.annotations.as_mut()?, self.output.len());
+        if annotations.last().is_none_or(|last| last.offset != offset) {
+            let type_digest = hash_bytes(hash_bytes(0, strip_pointers(self.item_type)), name.as_bytes());
+            annotations.push(Annotation { offset, kind, type_digest });
+        }
+        Some(annotations.len() - 1)
+    }
+
+    /// Adds the field `name` to the type of the struct with the annotation `index`.
+    #[inline(never)]
+    pub(super) fn annotate_field(&mut self, index: Option<usize>, name: &str) {
+        if let Some((annotations, index)) = self.annotations.as_mut().zip(index) {
+            annotations[index].type_digest = hash_bytes(annotations[index].type_digest, name.as_bytes());
         }
     }
 
@@ -199,12 +244,14 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
 
     #[inline]
     pub(super) fn write_byte(&mut self, byte: u8) {
+        self.record_integer(0xff, byte.into());
         if RECORDS_TYPES { append_byte(&mut self.output, byte) } else { self.output.push(byte) }
     }
 
     #[inline]
     pub(super) fn write_head(&mut self, major_type: u8, argument: u64) {
         if RECORDS_TYPES {
+            self.record_integer(major_type, argument);
             append_head(&mut self.output, major_type, argument)
         } else {
             append_item(&mut self.output, major_type, argument, &[])
@@ -214,6 +261,7 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     #[inline]
     pub(super) fn write_string(&mut self, major_type: u8, content: &[u8]) {
         if RECORDS_TYPES {
+            self.digest = hash_bytes(self.digest ^ u64::from(major_type), content);
             append_string(&mut self.output, major_type, content)
         } else {
             append_item(&mut self.output, major_type, content.len() as u64, content)
@@ -223,7 +271,9 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     /// Writes the content of a `Some`, with a tag if it would otherwise read as `None`.
     #[inline]
     pub(super) fn write_some<T: Serialize + ?Sized>(&mut self, content: &T) -> Result<(), Error> {
-        let encoded = self.write_value(content)?;
+        let start = self.output.len();
+        self.write_item(content)?;
+        let encoded = &self.output[start..];
         match encoded.first() {
             Some(first) if *first == NULL[0] || *first == SOME_HEAD[0] => {
                 let length = encoded.len();

@@ -1,0 +1,215 @@
+//! Finds the stored data that decoding loses, and the known item that owns it.
+
+use super::probe::{Outcome, Prober};
+use super::tree::{Index, Node};
+use crate::cbor::{Head, ItemKind, NULL, Reader, are_bytes_equal, hash_integer};
+
+/// What a stored item has and the corresponding known item lacks.
+pub struct Loss<'a> {
+    pub stored: &'a Node<'a>,
+    /// False if the known item lacks only fields that the type reads completely and does not write.
+    pub has_unknown_data: bool,
+    /// `None` if the loss cannot be attributed to parts of the item, as in a rounded float.
+    pub parts: Option<Parts<'a>>,
+}
+
+pub struct Parts<'a> {
+    /// The loss of each child of the known item.
+    pub children: Vec<Option<Box<Loss<'a>>>>,
+    pub fields: Vec<LostField<'a>>,
+}
+
+/// A stored field that the known item lacks.
+pub struct LostField<'a> {
+    pub entry: &'a [Node<'a>; 2],
+    /// Whether the type reads the field, and omits it as `skip_serializing_if` does.
+    pub is_read: bool,
+    pub has_unknown_data: bool,
+}
+
+/// Returns what `known` lacks of `stored`. `context` identifies the type of their parent.
+pub fn find_loss<'a>(prober: &mut Prober, context: u64, stored: &'a Node, known: &Node) -> Option<Box<Loss<'a>>> {
+    if stored.digest == known.digest || are_bytes_equal(stored.bytes, known.bytes) {
+        return None;
+    }
+    let parts = if stored.is_container() && known.is_container() && stored.is_map() == known.is_map() {
+        find_parts(prober, stored, known)
+    } else {
+        None
+    };
+    let context = hash_integer(context, known.type_digest);
+    let has_unknown_data = match &parts {
+        Some(Parts { children, fields }) if fields.is_empty() && children.iter().all(Option::is_none) => return None,
+        Some(Parts { children, fields }) => {
+            children.iter().flatten().any(|child| child.has_unknown_data)
+                || fields.iter().any(|field| field.has_unknown_data)
+        }
+        None if is_variant_alias(prober, context, stored, known) => return None,
+        None if (stored.is_container() || known.is_container())
+            && is_converted(prober, context, &[stored], &[known]) =>
+        {
+            return None;
+        }
+        None => true,
+    };
+    Some(Box::new(Loss { stored, has_unknown_data, parts }))
+}
+
+fn is_variant_alias(prober: &mut Prober, context: u64, stored: &Node, known: &Node) -> bool {
+    matches!(known.kind, ItemKind::UnitVariant | ItemKind::Tag)
+        && prober.is_equivalent_name(context, stored, known)
+        && prober.replace_name(context, stored) != Outcome::SameValue
+}
+
+/// Pairs the children of two containers. Returns `None` if a stored child with unknown data has no owner in `known`.
+#[inline(never)]
+fn find_parts<'a>(prober: &mut Prober, stored: &'a Node, known: &Node) -> Option<Parts<'a>> {
+    let (context, stride, mut fields) = (known.type_digest, known.get_stride(), Vec::new());
+    let is_paired_by_index = stored.children.len() == known.children.len()
+        && match (known.kind, &stored.children[..], &known.children[..]) {
+            (ItemKind::Variant, [stored_name, _], [name, _]) => {
+                stored_name.digest == name.digest || prober.is_equivalent_name(context, stored_name, name)
+            }
+            (kind, ..) => matches!(kind, ItemKind::List | ItemKind::Tuple),
+        };
+    let sources = match known.kind {
+        _ if is_paired_by_index => stored.children.chunks(stride).map(Some).collect(),
+        ItemKind::Variant => return None,
+        _ => pair_by_content(prober, stored, known, &mut fields)?,
+    };
+    let mut children = Vec::with_capacity(known.children.len());
+    for (index, child) in known.children.iter().enumerate() {
+        let is_name = matches!(known.kind, ItemKind::Struct | ItemKind::Variant) && index % 2 == 0;
+        let source = sources[index / stride].filter(|_| !is_name);
+        children.push(source.and_then(|source| find_loss(prober, context, &source[index % stride], child)));
+    }
+    Some(Parts { children, fields })
+}
+
+/// Returns for each element or entry of `known` the stored one from which it was decoded, and appends the lost `fields`.
+#[inline(never)]
+fn pair_by_content<'a>(
+    prober: &mut Prober,
+    stored: &'a Node,
+    known: &Node,
+    fields: &mut Vec<LostField<'a>>,
+) -> Option<Vec<Option<&'a [Node<'a>]>>> {
+    let (context, stride, mut index) = (known.type_digest, known.get_stride(), Index::from_container(known));
+    let (mut sources, mut changed, mut unpaired) = (vec![None; known.children.len() / stride], Vec::new(), Vec::new());
+    for source in stored.children.chunks(stride) {
+        match index.take_index(source[0].digest) {
+            Some(target) => sources[target] = Some(source),
+            None => changed.push(source),
+        }
+    }
+    for source in changed {
+        if let Some(target) = index.take_index(hash_known_fields(prober, context, &source[0])) {
+            sources[target] = Some(source);
+            continue;
+        }
+        let Some(entry) = source.first_chunk().filter(|[key, _]| key.is_text()) else {
+            unpaired.extend(source);
+            continue;
+        };
+        if prober.is_unknown_field(context, entry) {
+            fields.push(LostField { entry, is_read: false, has_unknown_data: true });
+        } else if let Some(target) = (0..sources.len())
+            .find(|target| sources[*target].is_none() && is_key_alias(prober, &entry[0], known, *target))
+        {
+            sources[target] = Some(source);
+        } else if known.kind == ItemKind::Struct {
+            let is_complete =
+                is_read_completely(prober, hash_integer(context, entry[0].digest), &entry[1], &mut is_read_exactly);
+            fields.push(LostField { entry, is_read: true, has_unknown_data: !is_complete });
+        } else {
+            unpaired.extend(source);
+        }
+    }
+    let targets = known.children.iter().enumerate().filter(|(index, _)| sources[index / stride].is_none());
+    (unpaired.is_empty() || is_converted(prober, context, &unpaired, &Vec::from_iter(targets.map(|(_, child)| child))))
+        .then_some(sources)
+}
+
+/// Returns whether `stored_key` is another name for the key of the entry `index` of `known`.
+fn is_key_alias(prober: &mut Prober, stored_key: &Node, known: &Node, index: usize) -> bool {
+    let ([key, value], context) = (&known.get_entries()[index], known.type_digest);
+    // Two fields with equal values have equivalent names too, but only two names of one field exclude each other.
+    let may_be_alias = key.kind == ItemKind::UnitVariant
+        || (known.kind == ItemKind::Struct
+            && prober.replace_item(
+                hash_integer(context, stored_key.digest),
+                stored_key,
+                &[key.bytes, value.bytes, stored_key.bytes],
+            ) != Outcome::SameValue);
+    may_be_alias && prober.is_equivalent_name(context, stored_key, key)
+}
+
+/// Returns the context of the child `index` of a stored container that has no known counterpart.
+fn derive_context(context: u64, container: &Node, index: usize) -> u64 {
+    hash_integer(context, container.get_entries().get(index / 2).map_or(0, |[key, _]| key.digest))
+}
+
+/// Adds the keys of `stored` to `context`, because the variants of an enum have different fields at one position.
+fn hash_keys(context: u64, stored: &Node) -> u64 {
+    stored.get_entries().iter().fold(context, |context, [key, _]| hash_integer(context, key.digest))
+}
+
+/// Returns the digest of `stored` without its unknown fields.
+fn hash_known_fields(prober: &mut Prober, context: u64, stored: &Node) -> u64 {
+    if !stored.is_container() {
+        return stored.digest;
+    }
+    let context = hash_keys(context, stored);
+    stored.hash_children(&mut |index| {
+        let is_unknown =
+            stored.get_entries().get(index / 2).is_some_and(|entry| prober.is_unknown_field(context, entry));
+        (!is_unknown)
+            .then(|| hash_known_fields(prober, derive_context(context, stored, index), &stored.children[index]))
+    })
+}
+
+type ScalarPredicate<'a> = &'a mut dyn FnMut(&mut Prober, u64, &Node) -> bool;
+
+/// Returns whether `stored` has no unknown field, and each of its scalar values satisfies `is_kept`.
+fn is_read_completely(prober: &mut Prober, context: u64, stored: &Node, is_kept: ScalarPredicate) -> bool {
+    if !stored.is_container() {
+        return is_kept(prober, context, stored);
+    }
+    let context = hash_keys(context, stored);
+    stored.children.iter().enumerate().all(|(index, child)| match stored.get_entries().get(index / 2) {
+        Some(entry) if index % 2 == 0 && child.is_text() => !prober.is_unknown_field(context, entry),
+        _ => is_read_completely(prober, derive_context(context, stored, index), child, is_kept),
+    })
+}
+
+/// Returns whether the type can neither round the scalar `stored` nor read it as its `#[serde(other)]` variant.
+fn is_read_exactly(prober: &mut Prober, context: u64, stored: &Node) -> bool {
+    match Reader::new(stored.bytes).read_head() {
+        Ok(Head::Float(value)) => f64::from(value as f32) == value,
+        Ok(Head::Text(_)) => prober.replace_name(context, stored) != Outcome::SameValue,
+        _ => true,
+    }
+}
+
+/// Returns whether `known` holds all data of `stored`, in any order and structure.
+#[inline(never)]
+fn is_converted(prober: &mut Prober, context: u64, stored: &[&Node], known: &[&Node]) -> bool {
+    let (mut digests, mut variants) = (Vec::new(), Vec::<&Node>::new());
+    for item in known {
+        item.visit_nodes(&mut |node| {
+            digests.push(node.digest);
+            if matches!(node.kind, ItemKind::UnitVariant | ItemKind::Tag)
+                && variants.iter().all(|other| other.digest != node.digest)
+            {
+                variants.push(node);
+            }
+        });
+    }
+    let mut index = Index::new(digests);
+    let mut is_kept = |prober: &mut Prober, context: u64, scalar: &Node| {
+        scalar.bytes == NULL
+            || index.take_index(scalar.digest).is_some()
+            || variants.iter().any(|variant| is_variant_alias(prober, context, scalar, variant))
+    };
+    stored.iter().all(|item| is_read_completely(prober, context, item, &mut is_kept))
+}
