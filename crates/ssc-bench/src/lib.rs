@@ -30,7 +30,7 @@ pub fn run_check(arguments: CheckArguments) -> Result<()> {
     print_report(&Report::build(&histories)?, arguments.json, arguments.require_objective)
 }
 
-/// Prints `report`, and then fails if it has a violation, or misses a required objective.
+/// Prints `report`, and then fails if it has a violation or an unanswered operation, or misses a required objective.
 fn print_report(report: &Report, is_json: bool, is_objective_required: bool) -> Result<()> {
     if is_json {
         eprintln!("{report}");
@@ -39,5 +39,6 @@ fn print_report(report: &Report, is_json: bool, is_objective_required: bool) -> 
         writeln!(std::io::stdout(), "{report}")?;
     }
     ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
+    ensure!(report.unanswered_count == 0, "{} operations or calls are unanswered", report.unanswered_count);
     if is_objective_required { report.check_objective() } else { Ok(()) }
 }

@@ -62,6 +62,19 @@ fn invalid_run_also_names_its_missed_objective() {
 }
 
 #[test]
+fn one_unanswered_operation_fails_a_run_without_any_option() {
+    for unanswered_count in [0, 1] {
+        let history = build_history(|operation| {
+            if operation.intended_us < 1000 * unanswered_count {
+                operation.outcome = Outcome::Unanswered;
+            }
+        });
+        let result = crate::print_report(&Report::build(&[history]).unwrap(), false, false);
+        assert_eq!(result.is_ok(), unanswered_count == 0, "{result:?}");
+    }
+}
+
+#[test]
 fn shards_merge_and_one_lagging_generator_invalidates_the_run() {
     let mut histories = [build_history(|_| {}), build_history(|operation| operation.send_lag_us = 11_000)];
     for (index, history) in histories.iter_mut().enumerate() {

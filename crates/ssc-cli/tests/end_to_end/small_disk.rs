@@ -19,16 +19,19 @@ struct SmallDiskCluster {
 }
 
 impl SmallDiskCluster {
-    /// Returns `None` if this user cannot create namespaces.
-    fn create() -> Option<Self> {
-        Command::new("unshare").args(["-rm", "true"]).output().ok().filter(|output| output.status.success())?;
+    fn create() -> Self {
+        let status = Command::new("unshare").args(["-rm", "true"]).status();
+        assert!(
+            status.is_ok_and(|status| status.success()),
+            "this test needs user namespaces, and `unshare -rm` fails"
+        );
         let cluster = Cluster::prepare();
         let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
         ClusterDirectory::create(cluster.get_path(".ssc"), &[4], 0, limits).unwrap();
         let mut command = build_command("unshare", &cluster.get_path(""));
         let mut namespace_holder = Process::spawn(command.args(["-rm", "sh", "-c", MOUNT_SCRIPT]));
         assert_eq!(namespace_holder.take_stdout().lines().next().unwrap().unwrap(), "mounted");
-        Some(Self { namespace_holder, cluster })
+        Self { namespace_holder, cluster }
     }
 
     fn spawn_process(&self, program: &str, arguments: &str) -> Process {
@@ -51,9 +54,7 @@ impl SmallDiskCluster {
 
 #[test]
 fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
-    let Some(fixture) = SmallDiskCluster::create() else {
-        return eprintln!("skipped: this test needs unprivileged user namespaces");
-    };
+    let fixture = SmallDiskCluster::create();
     let (cluster, replicas) = (&fixture.cluster, fixture.start_replicas());
     fixture.wait_for_phase("serving");
     let [large, small] = ["large", "small"].map(|name| cluster.deploy(name, 0, TEST_MODULE));
