@@ -8,9 +8,18 @@ export class DecodeError extends Error {
 const textEncoder = new TextEncoder();
 const textDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-/** Encodes `text` as UTF-8. */
-export function encodeText(text: string): Uint8Array {
+/** Encodes `text` as UTF-8. A value that would share its encoding with another is a `TypeError` about `name`. */
+export function encodeNamedText(name: string, text: string): Uint8Array {
+  if (typeof text !== "string") {
+    throw new TypeError(`${name} must be a string, found ${text === null ? "null" : typeof text}`);
+  }
+  if (/\p{Surrogate}/u.test(text)) throw new TypeError(`${name} has a lone surrogate, which has no UTF-8 encoding`);
   return textEncoder.encode(text);
+}
+
+/** Encodes `text` as UTF-8, and throws a `TypeError` if it is not a well-formed string. */
+export function encodeText(text: string): Uint8Array {
+  return encodeNamedText("the text", text);
 }
 
 /** Decodes UTF-8, and throws a `DecodeError` if it is malformed. */

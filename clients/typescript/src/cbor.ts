@@ -52,7 +52,6 @@ class Writer {
       if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
       this.writeItem(value.content, depth + 1);
     } else if (typeof value === "string") {
-      if (/\p{Surrogate}/u.test(value)) throw new TypeError("a string with a lone surrogate has no UTF-8 encoding");
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Uint8Array) {
       this.writeString(BYTES, value);

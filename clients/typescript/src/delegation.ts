@@ -25,16 +25,25 @@ export interface DelegationTerms {
   isReadOnly?: boolean;
 }
 
+/** Throws a `RangeError`, because the `DecodeError` of an update means that it ran. */
+function decodeField(name: string, text: string, expectedLength: number): Uint8Array {
+  try {
+    return decodeHex(text, expectedLength);
+  } catch {
+    throw new RangeError(`invalid ${name} in the delegation: expected ${2 * expectedLength} hexadecimal digits`);
+  }
+}
+
 function encodeTerms({ account, device, scope, is_read_only, expiry_ms }: Omit<Delegation, "signature">): Uint8Array {
   if (!isServicePrefix(scope)) {
     throw new RangeError(`invalid scope ${JSON.stringify(scope)}: expected a namespace or namespace/path`);
   }
-  const keys = [decodeHex(account, 32), decodeHex(device, 32)];
+  const keys = [decodeField("account", account, 32), decodeField("device", device, 32)];
   return joinBytes([...keys, prefixLength(encodeText(scope)), [Number(is_read_only)], encodeUint(expiry_ms)]);
 }
 
 export function encodeDelegation(delegation: Delegation): Uint8Array {
-  return joinBytes([encodeTerms(delegation), decodeHex(delegation.signature, 64)]);
+  return joinBytes([encodeTerms(delegation), decodeField("signature", delegation.signature, 64)]);
 }
 
 /** Lets a device act as `account`. Pass the result and the device's key to its `Client`. */

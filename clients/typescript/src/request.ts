@@ -1,6 +1,6 @@
 /** Routing, encoding and signing of requests (docs/protocol.md). */
 
-import { decodeHex, encodeText, encodeUint, joinBytes, prefixLength } from "./bytes.js";
+import { decodeHex, encodeNamedText, encodeText, encodeUint, joinBytes, prefixLength } from "./bytes.js";
 import { type Delegation, encodeDelegation } from "./delegation.js";
 import type { ClusterKeys, Signer } from "./keys.js";
 import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
@@ -69,7 +69,7 @@ function encodeOption<T>(value: T | undefined, encodeValue: (value: T) => ArrayL
 }
 
 function encodeIdempotencyKey(key: string): Uint8Array {
-  const bytes = encodeText(key);
+  const bytes = encodeNamedText("the idempotency key", key);
   if (bytes.length === 0 || bytes.length > MAX_IDEMPOTENCY_KEY_BYTES) {
     throw new RangeError(`the idempotency key has ${bytes.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
   }

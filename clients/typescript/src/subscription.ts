@@ -6,10 +6,18 @@
  * can withhold the newest ones only until the lease ends.
  */
 
-import { Reader, decodeText } from "./bytes.js";
+import { DecodeError, Reader, decodeText } from "./bytes.js";
 import { decodeCbor } from "./cbor.js";
 import type { Codec } from "./codec.js";
-import { EventGapError, EventsWithheldError, UnknownOutcomeError, VerificationError, isRefusal } from "./errors.js";
+import {
+  EventGapError,
+  EventsWithheldError,
+  ExpiredError,
+  MovedError,
+  UnknownOutcomeError,
+  VerificationError,
+  isRefusal,
+} from "./errors.js";
 import type { ClusterKeys } from "./keys.js";
 import { Domain, computeHash } from "./statement.js";
 import { type Exchange, waitForDelay } from "./transport.js";
@@ -31,7 +39,10 @@ export interface SubscribeOptions {
   argument?: unknown;
   /** Subscribes anonymously even if the client has a signer, which costs the group less. */
   isAnonymous?: boolean;
-  /** Is told of events that are no longer retained, and the subscription continues. By default the error is thrown. */
+  /**
+   * Is told of events that are no longer retained, and the subscription continues. By default the error is thrown.
+   * If it throws, the subscription ends with that error, and `nextIndex` stays before the gap.
+   */
   onGap?: (gap: EventGapError) => void | Promise<void>;
   /** Ends the subscription. */
   signal?: AbortSignal;
@@ -109,6 +120,12 @@ export function verifyEvents(keys: ClusterKeys, group: number, service: string, 
   });
 }
 
+/** Returns whether a new subscription request may succeed after `error`. */
+function isTemporaryFailure(error: unknown): boolean {
+  if (error instanceof UnknownOutcomeError) return !isRefusal(error.cause);
+  return error instanceof ExpiredError || error instanceof MovedError;
+}
+
 /** The events of one service, in order and without a silent gap. Iterate over it once, or close it. */
 export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   private readonly controller = new AbortController();
@@ -150,7 +167,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   /** Gets the first grant. */
   async start(): Promise<this> {
     try {
-      this.lease = await this.requestLease();
+      while (!this.lease)
+        this.lease = await this.acceptGrant(await this.requestGrant(this.index, this.controller.signal));
       return this;
     } catch (error) {
       this.close();
@@ -170,9 +188,9 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
         while (batch) {
           for (const { timeMs, value } of batch.events) {
             if (signal.aborted) return;
-            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs };
+            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs, value: this.decodeEvent(value) };
             this.index = event.index + 1;
-            yield { ...event, value: this.event.decode(decodeCbor(value)) };
+            yield event;
           }
           const waitStartMs = performance.now();
           try {
@@ -195,6 +213,15 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     }
   }
 
+  private decodeEvent(value: Uint8Array): T {
+    try {
+      return this.event.decode(decodeCbor(value));
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      throw new DecodeError(`event ${this.nextIndex} of ${this.service}: ${error.message}`);
+    }
+  }
+
   /** Returns `undefined` if further events need a new grant. */
   private async receiveBatch({ exchange, group, backlog }: Lease): Promise<EventBatch | undefined> {
     const frame = await exchange.readFrame();
@@ -212,34 +239,41 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     return batch;
   }
 
-  /** Retries while the group certifies nothing. Returns `undefined` once the subscription is closed. */
+  /** Retries until the service has decided. Returns `undefined` once the subscription is closed. */
   private async renewLease(hasFailed: boolean): Promise<Lease | undefined> {
     const { signal } = this.controller;
-    for (; ; hasFailed = true) {
+    for (;;) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return undefined;
-      try {
-        return await this.requestLease();
-      } catch (error) {
-        if (!(error instanceof UnknownOutcomeError) || isRefusal(error.cause)) throw error;
-      }
+      const response = await this.requestGrant(this.index, signal).catch((error: unknown) => {
+        if (!isTemporaryFailure(error)) throw error;
+      });
+      const lease = response && (await this.acceptGrant(response));
+      if (lease) return lease;
+      hasFailed = !response;
     }
   }
 
-  private async requestLease(): Promise<Lease> {
-    const response = await this.requestGrant(this.index, this.controller.signal);
+  /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
+  private async acceptGrant(response: GrantResponse): Promise<Lease | undefined> {
     const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
     response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
     const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {
       const gap = new EventGapError(expectedIndex, this.index, isNewService);
       if (!this.options.onGap) throw gap;
-      await this.options.onGap(gap);
+      try {
+        await this.options.onGap(gap);
+      } catch (error) {
+        [this.index, this.knownServiceId] = previousCursor;
+        throw error;
+      }
     }
     if (!isNewService) return { ...response, backlog, startMs };
     response.exchange.close();
-    return this.requestLease();
+    return undefined;
   }
 }

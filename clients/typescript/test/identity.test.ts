@@ -99,3 +99,22 @@ test("a correction does not outlast the error of the clock", async (context) => 
   await client.update(bank.append("step"));
   assert.equal(await countLines("step"), 2);
 });
+
+test("an idempotency key that is no Unicode string is refused, and nothing is sent", async () => {
+  const [client, call] = [createClient(), ssc.buildCall("update", "dev/bank", "record_caller")];
+  const onPrepared = () => assert.fail("the request was signed");
+  for (const idempotencyKey of [null, 1, {}, ["a"], Promise.resolve("a"), "tip \ud83c", "\udf89"] as string[]) {
+    await assert.rejects(client.update(call, { idempotencyKey, onPrepared }), /^TypeError: the idempotency key/);
+    await assert.rejects(client.prepareUpdate(call, idempotencyKey), TypeError);
+  }
+  await client.update(call, { idempotencyKey: "tip \ud83c\udf89" });
+});
+
+test("a malformed delegation is a RangeError, because a DecodeError means that the update ran", async () => {
+  const { signer, delegation } = await createDevice();
+  for (const field of ["account", "signature"] as const) {
+    const client = createClient({ signer, delegation: { ...delegation, [field]: delegation[field].slice(1) } });
+    const expected = { name: "RangeError", message: new RegExp(`^invalid ${field} in the delegation`) };
+    await assert.rejects(client.update(ssc.buildCall("update", "dev/bank", "record_caller")), expected);
+  }
+});

@@ -11,8 +11,15 @@ var DecodeError = class extends Error {
 };
 var textEncoder = new TextEncoder();
 var textDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
-function encodeText(text2) {
+function encodeNamedText(name, text2) {
+  if (typeof text2 !== "string") {
+    throw new TypeError(`${name} must be a string, found ${text2 === null ? "null" : typeof text2}`);
+  }
+  if (/\p{Surrogate}/u.test(text2)) throw new TypeError(`${name} has a lone surrogate, which has no UTF-8 encoding`);
   return textEncoder.encode(text2);
+}
+function encodeText(text2) {
+  return encodeNamedText("the text", text2);
 }
 function decodeText(bytes2) {
   try {
@@ -139,7 +146,6 @@ var Writer = class {
       if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
       this.writeItem(value.content, depth + 1);
     } else if (typeof value === "string") {
-      if (/\p{Surrogate}/u.test(value)) throw new TypeError("a string with a lone surrogate has no UTF-8 encoding");
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Uint8Array) {
       this.writeString(BYTES, value);
@@ -471,15 +477,22 @@ function buildStatement(keys, purpose, group, epoch, digest) {
 }
 
 // src/delegation.ts
+function decodeField(name, text2, expectedLength) {
+  try {
+    return decodeHex(text2, expectedLength);
+  } catch {
+    throw new RangeError(`invalid ${name} in the delegation: expected ${2 * expectedLength} hexadecimal digits`);
+  }
+}
 function encodeTerms({ account, device, scope, is_read_only, expiry_ms }) {
   if (!isServicePrefix(scope)) {
     throw new RangeError(`invalid scope ${JSON.stringify(scope)}: expected a namespace or namespace/path`);
   }
-  const keys = [decodeHex(account, 32), decodeHex(device, 32)];
+  const keys = [decodeField("account", account, 32), decodeField("device", device, 32)];
   return joinBytes([...keys, prefixLength(encodeText(scope)), [Number(is_read_only)], encodeUint(expiry_ms)]);
 }
 function encodeDelegation(delegation) {
-  return joinBytes([encodeTerms(delegation), decodeHex(delegation.signature, 64)]);
+  return joinBytes([encodeTerms(delegation), decodeField("signature", delegation.signature, 64)]);
 }
 
 // src/request.ts
@@ -512,7 +525,7 @@ function encodeOption(value, encodeValue) {
   return joinBytes(value === void 0 ? [[0]] : [[1], encodeValue(value)]);
 }
 function encodeIdempotencyKey(key) {
-  const bytes2 = encodeText(key);
+  const bytes2 = encodeNamedText("the idempotency key", key);
   if (bytes2.length === 0 || bytes2.length > MAX_IDEMPOTENCY_KEY_BYTES) {
     throw new RangeError(`the idempotency key has ${bytes2.length} bytes; expected 1 to ${MAX_IDEMPOTENCY_KEY_BYTES}`);
   }
@@ -996,6 +1009,10 @@ function verifyEvents(keys, group, service, frame) {
     return batch;
   });
 }
+function isTemporaryFailure(error) {
+  if (error instanceof UnknownOutcomeError) return !isRefusal(error.cause);
+  return error instanceof ExpiredError || error instanceof MovedError;
+}
 var Subscription = class {
   /** Use `Client.subscribe`. */
   constructor(keys, service, event, options, requestGrant) {
@@ -1034,7 +1051,8 @@ var Subscription = class {
   /** Gets the first grant. */
   async start() {
     try {
-      this.lease = await this.requestLease();
+      while (!this.lease)
+        this.lease = await this.acceptGrant(await this.requestGrant(this.index, this.controller.signal));
       return this;
     } catch (error) {
       this.close();
@@ -1053,9 +1071,9 @@ var Subscription = class {
         while (batch) {
           for (const { timeMs, value } of batch.events) {
             if (signal.aborted) return;
-            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs };
+            const event = { index: this.nextIndex, serviceId: batch.serviceId, timeMs, value: this.decodeEvent(value) };
             this.index = event.index + 1;
-            yield { ...event, value: this.event.decode(decodeCbor(value)) };
+            yield event;
           }
           const waitStartMs = performance.now();
           try {
@@ -1077,6 +1095,14 @@ var Subscription = class {
       this.close();
     }
   }
+  decodeEvent(value) {
+    try {
+      return this.event.decode(decodeCbor(value));
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      throw new DecodeError(`event ${this.nextIndex} of ${this.service}: ${error.message}`);
+    }
+  }
   /** Returns `undefined` if further events need a new grant. */
   async receiveBatch({ exchange, group, backlog }) {
     const frame = await exchange.readFrame();
@@ -1092,34 +1118,41 @@ var Subscription = class {
     }
     return batch;
   }
-  /** Retries while the group certifies nothing. Returns `undefined` once the subscription is closed. */
+  /** Retries until the service has decided. Returns `undefined` once the subscription is closed. */
   async renewLease(hasFailed) {
     const { signal } = this.controller;
-    for (; ; hasFailed = true) {
+    for (; ; ) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return void 0;
-      try {
-        return await this.requestLease();
-      } catch (error) {
-        if (!(error instanceof UnknownOutcomeError) || isRefusal(error.cause)) throw error;
-      }
+      const response = await this.requestGrant(this.index, signal).catch((error) => {
+        if (!isTemporaryFailure(error)) throw error;
+      });
+      const lease = response && await this.acceptGrant(response);
+      if (lease) return lease;
+      hasFailed = !response;
     }
   }
-  async requestLease() {
-    const response = await this.requestGrant(this.index, this.controller.signal);
+  /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
+  async acceptGrant(response) {
     const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
     response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
     const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {
       const gap = new EventGapError(expectedIndex, this.index, isNewService);
       if (!this.options.onGap) throw gap;
-      await this.options.onGap(gap);
+      try {
+        await this.options.onGap(gap);
+      } catch (error) {
+        [this.index, this.knownServiceId] = previousCursor;
+        throw error;
+      }
     }
     if (!isNewService) return { ...response, backlog, startMs };
     response.exchange.close();
-    return this.requestLease();
+    return void 0;
   }
 };
 
