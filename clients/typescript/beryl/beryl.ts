@@ -4,13 +4,15 @@ import * as ssc from "ssc-client";
 
 import { type Delivery, ProfileCalls, type Error as ServiceError } from "./bindings/profile.js";
 import { type Entry, EntryCodec, RoomCalls } from "./bindings/room.js";
-import type { PendingMessage, PendingTransfer, PendingUpdate, Storage } from "./storage.js";
+import type { PendingMessage, PendingTransfer, PendingUpdate, Storage, TransferName } from "./storage.js";
 
 const NAME_PAGE = 0;
 const PUBLIC_READ = { isAnonymous: true };
 /** The cluster keeps an idempotency key for 24 hours. An older update could run twice. */
 const MAX_PENDING_AGE_MS = 23 * 3_600_000;
 const RETRY_DELAY_MS = 1000;
+/** Each attempt of a refused message takes an idempotency key, so its delay doubles up to this one. */
+const MAX_RETRY_DELAY_MS = 8000;
 /** How many earlier messages a page loads and keeps. */
 export const MAX_MESSAGE_COUNT = 100;
 
@@ -31,9 +33,21 @@ export interface Message {
 
 /** Users can store any bytes, so malformed UTF-8 is replaced and not refused. */
 const textDecoder = new TextDecoder();
+/** It replaces a lone surrogate in an input, which `ssc.encodeText` would refuse. */
+const textEncoder = new TextEncoder();
 
-export function waitForRetry(): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+export function waitForRetry(retryCount = 0): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, Math.min(RETRY_DELAY_MS * 2 ** retryCount, MAX_RETRY_DELAY_MS)));
+}
+
+/** Returns whether another request with the same idempotency key may succeed after `error`. */
+function isTemporaryError(error: unknown): boolean {
+  if (error instanceof ssc.RejectedError) return error.reason === "ServicePaused";
+  return [ssc.UnknownOutcomeError, ssc.ExpiredError, ssc.MovedError].some((type) => error instanceof type);
+}
+
+function decodeMessage(entry: Entry): Message {
+  return { ...entry, text: textDecoder.decode(entry.text.subarray(0, 4000)) };
 }
 
 function generateId(): bigint {
@@ -74,7 +88,7 @@ export class Beryl {
   }
 
   async saveName(name: string): Promise<void> {
-    const call = this.findProfile(this.user).setProfile(generateId(), NAME_PAGE, ssc.encodeText(name));
+    const call = this.findProfile(this.user).setProfile(generateId(), NAME_PAGE, textEncoder.encode(name));
     unwrapResult(await this.client.update(call));
   }
 
@@ -82,39 +96,30 @@ export class Beryl {
     return this.client.query(this.findProfile(this.user).getBalance(this.user), PUBLIC_READ);
   }
 
-  /** Yields the latest messages and then each new one, oldest first. It ends only with an error. */
-  async *receiveMessages(lastSequence: bigint): AsyncGenerator<Message> {
-    // The subscription starts first, so that each message is an event, or in the timeline, or both.
-    const subscription = await this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, PUBLIC_READ);
-    try {
-      for await (const entry of this.joinEntries(await this.readEntries(lastSequence), subscription)) {
-        if (entry.sequence <= lastSequence) continue;
-        lastSequence = entry.sequence;
-        yield { ...entry, text: textDecoder.decode(entry.text.subarray(0, 4000)) };
-      }
-    } finally {
-      subscription.close();
-    }
+  subscribeToRoom(options: ssc.SubscribeOptions): Promise<ssc.Subscription<Entry>> {
+    return this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, { ...options, ...PUBLIC_READ });
   }
 
-  private async *joinEntries(history: Entry[], subscription: ssc.Subscription<Entry>): AsyncGenerator<Entry> {
-    yield* history;
-    for await (const { value: entry } of subscription) {
-      // An event holds only the start of a long text.
-      yield entry.text.length < entry.text_bytes ? ((await this.readEntry(entry.sequence)) ?? entry) : entry;
-    }
+  /** An event holds only the start of a long text. */
+  async completeMessage(event: Entry): Promise<Message> {
+    return decodeMessage(
+      event.text.length < event.text_bytes ? ((await this.readEntry(event.sequence)) ?? event) : event,
+    );
+  }
+
+  async readLastSequence(): Promise<bigint> {
+    return (await this.client.query(this.room.getHead(), PUBLIC_READ)).sequence;
   }
 
   private readEntry(sequence: bigint): Promise<Entry | null> {
     return this.client.query(this.room.getEntry(sequence), PUBLIC_READ);
   }
 
-  /** Returns the latest entries with a sequence number above `lastSequence`, oldest first. */
-  private async readEntries(lastSequence: bigint): Promise<Entry[]> {
-    const { sequence } = await this.client.query(this.room.getHead(), PUBLIC_READ);
+  /** Returns the latest messages after `lastSequence` and up to `sequence`, oldest first. */
+  async readMessages(lastSequence: bigint, sequence: bigint): Promise<Message[]> {
     const length = Math.min(Number(sequence - lastSequence), MAX_MESSAGE_COUNT);
     const entries = Array.from({ length }, (_, index) => this.readEntry(sequence - BigInt(length - 1 - index)));
-    return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
+    return (await Promise.all(entries)).flatMap((entry) => (entry ? decodeMessage(entry) : []));
   }
 
   /** Stores a message for `sendMessages`, and returns all that are pending. */
@@ -130,7 +135,7 @@ export class Beryl {
       reportProgress(messages);
       while (messages[0]) {
         const message = messages[0];
-        const error = await this.sendMessage(message).catch(
+        const error = await this.deliverMessage(message).catch(
           (cause: Error) => new Error(`“${message.text}” is not confirmed. ${cause.message}`),
         );
         messages = await this.storage.changeMessages((messages) => messages.filter(({ id }) => id !== message.id));
@@ -139,82 +144,126 @@ export class Beryl {
     });
   }
 
-  private async sendMessage(message: PendingMessage): Promise<undefined> {
+  /** Sends `message` until the room has run it. It changes `message.id`, also in the storage. */
+  private async deliverMessage(message: PendingMessage): Promise<undefined> {
+    for (let retryCount = 0; ; retryCount++) {
+      const delivery = await this.sendMessage(message);
+      if (typeof delivery !== "string") return;
+      if (delivery !== "Refused" && delivery !== "Rejected") throw new Error(`The room answered: ${delivery}.`);
+      // It is certified that the room never ran the call, and the same key would only repeat that reply.
+      const usedId = message.id;
+      const id = generateId();
+      await this.storage.changeMessages((messages) =>
+        messages.map((other) => (other.id === usedId ? { ...other, id } : other)),
+      );
+      message.id = id;
+      await waitForRetry(retryCount);
+    }
+  }
+
+  private async sendMessage(message: PendingMessage): Promise<Delivery> {
     const call = this.findProfile(this.user).sendChat(
       message.id,
       this.configuration.room,
-      ssc.encodeText(message.text),
+      textEncoder.encode(message.text),
     );
     const send = () => this.client.update(call, { idempotencyKey: `chat ${message.id}` });
-    const { room } = unwrapResult(await this.retryUpdate(message, send, "Check the chat."));
-    if (typeof room === "string") throw new Error(`The room answered: ${room}.`);
+    return unwrapResult(await this.retryUpdate(message, send, "The outcome is unknown. Check the chat.")).room;
   }
 
-  /** Repeats `send` until its outcome is certified. `advice` ends the error for an update that is too old for that. */
+  /** Repeats `send` until its outcome is certified. `ageError` is the error for an update that is too old for that. */
   private async retryUpdate<T>(
     { timeMs }: PendingUpdate,
     send: () => Promise<T>,
-    advice: string,
+    ageError: string,
     reportDelay?: () => void,
   ): Promise<T> {
     while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
       try {
         return await send();
       } catch (error) {
-        if (!(error instanceof ssc.UnknownOutcomeError || error instanceof ssc.ExpiredError)) throw error;
+        if (!isTemporaryError(error)) throw error;
       }
       reportDelay?.();
       await waitForRetry();
     }
-    throw new Error(`The outcome is unknown. ${advice}`);
+    throw new Error(ageError);
   }
 
-  /** Stores the transfer before it is sent, so that a reload finishes it. */
-  sendTransfer(recipient: Uint8Array, amount: bigint, reportDelay: () => void): Promise<string> {
-    const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
-    return this.lockTransfers(async () => {
-      if (await this.storage.readValue("pendingTransfer")) {
-        throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
-      }
-      const hasAccount = await this.client
-        .query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ)
-        .catch((cause: unknown) => {
-          throw new Error("The cluster does not answer. Nothing was sent.", { cause });
-        });
-      if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
-      await this.storage.addValue("pendingTransfer", transfer);
-      return this.finishTransfer(transfer, reportDelay);
+  /** Stores the transfer before it waits for anything else, so that a reload after `reportStored` finishes it. */
+  sendTransfer(
+    recipient: Uint8Array,
+    amount: bigint,
+    reportStored: () => void,
+    reportDelay: () => void,
+  ): Promise<string> {
+    const transfer = {
+      id: generateId(),
+      recipient,
+      amount,
+      timeMs: this.client.getTimeMs(),
+      needsRecipientCheck: true,
+    };
+    const name: TransferName = `pendingTransfer ${transfer.timeMs} ${transfer.id}`;
+    return this.lockTransfer(name, async () => {
+      await this.storage.addValue(name, transfer);
+      reportStored();
+      return this.finishTransfer(name, transfer, reportDelay);
     });
   }
 
-  /** Finishes the transfer that an earlier page left, if there is one. */
-  resumeTransfer(reportDelay: () => void): Promise<string> {
-    return this.lockTransfers(async () => {
-      const transfer = await this.storage.readValue("pendingTransfer");
-      return transfer ? this.finishTransfer(transfer, reportDelay) : "";
-    });
+  /** Finishes the transfers that earlier pages left. The result, or the error if one fails, has all their outcomes. */
+  async resumeTransfers(reportDelay: () => void): Promise<string> {
+    const resumeTransfer = (name: TransferName) =>
+      this.lockTransfer(name, async () => {
+        const transfer = await this.storage.readValue(name);
+        return transfer
+          ? this.finishTransfer(name, transfer, reportDelay)
+          : "Another tab shows the outcome of a transfer.";
+      });
+    const results = await Promise.allSettled((await this.storage.listTransfers()).map(resumeTransfer));
+    const text = results
+      .map((result) => ("value" in result ? result.value : (result.reason as Error).message))
+      .join(" ");
+    if (results.some(({ status }) => status === "rejected")) throw new Error(text);
+    return text;
   }
 
-  /** All tabs share the stored transfer, so only one of them works on it at a time. */
-  private async lockTransfers(run: () => Promise<string>): Promise<string> {
-    return await navigator.locks.request("beryl-transfer", run);
+  /** All tabs share a stored transfer, so only one of them works on it at a time. */
+  private async lockTransfer(name: TransferName, run: () => Promise<string>): Promise<string> {
+    return await navigator.locks.request(name, run);
   }
 
-  private async finishTransfer(transfer: PendingTransfer, reportDelay: () => void): Promise<string> {
+  private async checkRecipient(transfer: PendingTransfer, reportDelay: () => void): Promise<void> {
+    const { recipient, amount } = transfer;
+    const send = () => this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ);
+    const hasAccount = await this.retryUpdate(transfer, send, `The transfer of ${amount} was not sent.`, reportDelay);
+    if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
+  }
+
+  private async finishTransfer(
+    name: TransferName,
+    transfer: PendingTransfer,
+    reportDelay: () => void,
+  ): Promise<string> {
     const { id, recipient, amount } = transfer;
     const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
     const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
     try {
+      if (transfer.needsRecipientCheck) {
+        await this.checkRecipient(transfer, reportDelay);
+        await this.storage.writeValue(name, { ...transfer, needsRecipientCheck: false });
+      }
       const send = () => this.client.update(call, { idempotencyKey: `transfer ${id}` });
       const result = await this.retryUpdate(
         transfer,
         send,
-        `Check whether ${amount} has left your balance.`,
+        `The outcome is unknown. Check whether ${amount} has left your balance.`,
         reportDelay,
       );
       return describeTransfer(amount, unwrapResult(result).recipient);
     } finally {
-      await this.storage.deleteValue("pendingTransfer");
+      await this.storage.deleteValue(name);
     }
   }
 }

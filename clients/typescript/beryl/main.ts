@@ -3,13 +3,17 @@
 import * as ssc from "ssc-client";
 
 import { Beryl, type Configuration, MAX_MESSAGE_COUNT, type Message, waitForRetry } from "./beryl.js";
+import { Chat } from "./chat.js";
 import { type PendingMessage, Storage } from "./storage.js";
 
-/** Messages arrive as events. The balance and the names are polled. */
+/** Messages arrive as events. The balance, the names and the room's last sequence number are polled. */
 const POLL_INTERVAL_MS = 1000;
+/** The header reports a poll that takes longer. */
+const MAX_POLL_DURATION_MS = 3000;
 /** Names change rarely, so only every tenth poll reads them again. */
 const NAME_POLL_PERIOD = 10;
 const FETCH_TIMEOUT_MS = 20_000;
+const WAITING_TEXT = "Waiting for the certificate…";
 
 function findElement<T extends HTMLElement = HTMLElement>(selector: string): T {
   return document.querySelector<T>(selector)!;
@@ -26,9 +30,15 @@ function describeReadError(error: unknown): string {
   return describeError(error instanceof ssc.UnknownOutcomeError ? error.cause : error);
 }
 
-function showConnection(isCurrent: boolean, text: string): void {
+/** A successful poll clears its own notice and that of failed requests, and never that of the other poll. */
+const notices = { requests: "", balance: "Connecting…", chat: "Connecting…" };
+
+function setNotice(source: keyof typeof notices, notice: string): void {
+  notices[source] = notice;
+  const problems = [...new Set(Object.values(notices))].filter(Boolean);
+  const text = problems.join(" · ") || "Every reply and event is verified in this browser";
   const element = findElement("#connection");
-  element.classList.toggle("is-current", isCurrent);
+  element.classList.toggle("is-current", problems.length === 0);
   if (element.textContent !== text) element.textContent = text;
 }
 
@@ -37,7 +47,7 @@ function showWarning(text: string): void {
 }
 
 function handleAttemptError(error: Error): void {
-  showConnection(false, "Retrying…");
+  setNotice("requests", "Retrying…");
   if (error instanceof ssc.VerificationError) {
     showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
@@ -47,7 +57,7 @@ function showPendingMessages(messages: PendingMessage[], error?: Error): void {
   const createItem = ({ text }: PendingMessage) =>
     Object.assign(document.createElement("li"), { dir: "auto", textContent: text });
   findElement("#pending-messages").replaceChildren(...messages.map(createItem));
-  if (error) showFormError("#chat-form", error);
+  if (error) showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${error.message}`.trim());
 }
 
 function showFormError(form: string, error: unknown): void {
@@ -60,7 +70,7 @@ async function retryAction<T>(action: () => Promise<T>): Promise<T> {
     try {
       return await action();
     } catch (error) {
-      showConnection(false, `Retrying: ${describeReadError(error)}`);
+      setNotice("requests", `Retrying: ${describeReadError(error)}`);
     }
   }
 }
@@ -76,7 +86,7 @@ async function runFormAction(form: string, action: () => Promise<string>): Promi
   const [button, output] = [findElement<HTMLButtonElement>(`${form} button`), findElement(`${form} output`)];
   const focusedElement = document.activeElement;
   button.disabled = true;
-  Object.assign(output, { className: "", textContent: "Waiting for the certificate…" });
+  Object.assign(output, { className: "", textContent: WAITING_TEXT });
   try {
     output.textContent = await action();
   } catch (error) {
@@ -86,65 +96,64 @@ async function runFormAction(form: string, action: () => Promise<string>): Promi
   if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
 }
 
-class View {
-  private pollCount = 0;
+/** Polls run one after another, so an older value never replaces a newer one. */
+class Poller {
   private endPollDelay = () => {};
   private isPollRequested = false;
 
-  constructor(private readonly beryl: Beryl) {}
+  constructor(private readonly source: "balance" | "chat") {}
 
-  bindForm(form: string, action: () => Promise<string>): void {
-    findElement(form).addEventListener("submit", (event) => {
-      event.preventDefault();
-      void runFormAction(form, action).then(() => this.requestPoll());
-    });
-    findElement<HTMLFieldSetElement>(`${form} fieldset`).disabled = false;
-  }
-
-  private requestPoll(): void {
+  requestPoll(): void {
     this.isPollRequested = true;
     this.endPollDelay();
   }
 
-  /** Polls run one after another, so an older value never replaces a newer one. */
-  async pollForever(): Promise<never> {
+  async pollForever(runPoll: () => Promise<void>): Promise<never> {
+    const reportProblem = (cause: string) => setNotice(this.source, `The ${this.source} is not up to date: ${cause}`);
     for (;;) {
       this.isPollRequested = false;
+      const timer = setTimeout(reportProblem, MAX_POLL_DURATION_MS, "the cluster does not answer");
       try {
-        await this.refreshPage();
-        showConnection(true, "Every reply and event is verified in this browser");
+        await runPoll();
+        setNotice(this.source, "");
+        setNotice("requests", "");
       } catch (error) {
-        showConnection(false, `Not up to date: ${describeReadError(error)}`);
+        reportProblem(describeReadError(error));
       }
+      clearTimeout(timer);
       await new Promise<void>((resolve) => {
         this.endPollDelay = resolve;
         setTimeout(resolve, this.isPollRequested ? 0 : POLL_INTERVAL_MS);
       });
     }
   }
+}
 
-  /** Starts again after an error, such as a gap after a day offline, and then reads what it has missed. */
-  async showMessagesForever(): Promise<never> {
-    for (let lastSequence = 0n; ;) {
-      try {
-        for await (const message of this.beryl.receiveMessages(lastSequence)) {
-          lastSequence = message.sequence;
-          this.showMessage(message);
-        }
-      } catch (error) {
-        showConnection(false, `The chat is not up to date: ${describeError(error)}`);
-      }
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    }
+class View {
+  private pollCount = 0;
+  private readonly poller = new Poller("balance");
+
+  constructor(private readonly beryl: Beryl) {}
+
+  bindForm(form: string, action: () => Promise<string>): void {
+    findElement(form).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void runFormAction(form, action).then(() => this.poller.requestPoll());
+    });
+    findElement<HTMLFieldSetElement>(`${form} fieldset`).disabled = false;
   }
 
-  private showMessage(message: Message): void {
+  pollForever(): Promise<never> {
+    return this.poller.pollForever(() => this.refreshPage());
+  }
+
+  showMessage(message: Message): void {
     const list = findElement("#messages");
     const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
     list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    if (list.querySelector("bdi:empty")) this.requestPoll();
+    if (list.querySelector("bdi:empty")) this.poller.requestPoll();
   }
 
   private async refreshPage(): Promise<void> {
@@ -231,22 +240,29 @@ async function startApp(): Promise<void> {
   };
 
   const view = new View(beryl);
-  const reportDelay = () => {
-    findElement("#transfer-form output").textContent =
-      "Not confirmed yet. It is being sent again, and will run at most once…";
-  };
+  const chatPoller = new Poller("chat");
+  const chat = new Chat(
+    beryl,
+    clusterKeys.cluster,
+    (message) => view.showMessage(message),
+    () => chatPoller.requestPoll(),
+  );
+  const showProgress = (text: string) => void (findElement("#transfer-form output").textContent = text);
+  const reportDelay = () => showProgress("Not confirmed yet. It is being sent again, and will run at most once…");
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
     const [recipient, amount] = [ssc.decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
     findInput("amount").value = "";
-    return beryl.sendTransfer(recipient, amount, reportDelay);
+    showProgress("Saving…");
+    return beryl.sendTransfer(recipient, amount, () => showProgress(WAITING_TEXT), reportDelay);
   });
-  void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
+  void runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
   await Promise.all([
     loadName().then(() => view.pollForever()),
     beryl.sendMessages(showPendingMessages),
-    view.showMessagesForever(),
+    chat.subscribeForever(),
+    chatPoller.pollForever(() => chat.pollRoom()),
   ]);
 }
 

@@ -1,4 +1,4 @@
-/** What survives a reload: the user's key, and the messages and the transfer whose outcome is not known yet. */
+/** What survives a reload: the user's key, and the messages and transfers whose outcomes are not known yet. */
 
 const STORE_NAME = "values";
 
@@ -12,15 +12,20 @@ export interface PendingUpdate {
 export interface PendingTransfer extends PendingUpdate {
   recipient: Uint8Array;
   amount: bigint;
+  /** Set until the recipient is known to have an account. The transfer is not sent before that. */
+  needsRecipientCheck?: boolean;
 }
 
 export interface PendingMessage extends PendingUpdate {
   text: string;
 }
 
+/** Each transfer is a value of its own. The names sort by the time of submission. */
+export type TransferName = `pendingTransfer${string}`;
+
 interface Values {
   keyPair: CryptoKeyPair;
-  pendingTransfer: PendingTransfer;
+  [name: TransferName]: PendingTransfer;
   pendingMessages: PendingMessage[];
 }
 
@@ -44,6 +49,15 @@ export class Storage {
   /** Fails if `name` has a value, which another tab may have added. */
   async addValue<Name extends keyof Values>(name: Name, value: Values[Name]): Promise<void> {
     await this.runTransaction("readwrite", (store) => store.add(value, name));
+  }
+
+  async writeValue<Name extends keyof Values>(name: Name, value: Values[Name]): Promise<void> {
+    await this.runTransaction("readwrite", (store) => store.put(value, name));
+  }
+
+  async listTransfers(): Promise<TransferName[]> {
+    const names = await this.runTransaction("readonly", (store) => store.getAllKeys());
+    return names.filter((name): name is TransferName => typeof name === "string" && name.startsWith("pendingTransfer"));
   }
 
   /** Changes the pending messages in one transaction, and returns them. */

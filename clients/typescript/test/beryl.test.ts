@@ -3,9 +3,13 @@
 import assert from "node:assert/strict";
 import { type TestContext, after, test } from "node:test";
 
-import { type Page, chromium } from "playwright-core";
+import { type Browser, type Page, chromium } from "playwright-core";
+import { Client, SigningKey, routeService } from "ssc-client";
 
+import type { Configuration } from "../beryl/beryl.js";
+import { ProfileCalls } from "../beryl/bindings/profile.js";
 import { Cluster, startEventProxy, waitUntil } from "./harness.js";
+import { startTcpProxy } from "./tcp_proxy.js";
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM!,
@@ -14,14 +18,20 @@ const browser = await chromium.launch({
 after(() => browser.close());
 const cluster = await Cluster.startCluster("demo", "--serve", "--port=0");
 after(() => cluster.stopCluster());
+const configuration = (await (await fetch(new URL("configuration.json", cluster.ready.app))).json()) as Configuration;
+const roomGroup = await routeService(configuration.cluster_keys, `beryl/room/${configuration.room}`);
 
 const waitForText = (page: Page, selector: string, text: string | RegExp) =>
   page.locator(selector).getByText(text, { exact: true }).first().waitFor();
 const readKey = (page: Page) => page.locator("#public-key").innerText();
 
 /** Opens the app as a new user. An uncaught error or a violation of the content security policy fails the test. */
-async function openApp(context: TestContext, eventProxy?: string): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1120, height: 720 } });
+async function openApp(
+  context: TestContext,
+  eventProxy?: string,
+  owner: Pick<Browser, "newPage"> = browser,
+): Promise<Page> {
+  const page = await owner.newPage({ viewport: { width: 1120, height: 720 } });
   const errors: string[] = [];
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (message) => /Content Security Policy/.test(message.text()) && errors.push(message.text()));
@@ -218,6 +228,135 @@ test("a page that is loaded during an outage starts after it", async (context) =
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await waitForText(page, "#balance", "1,000");
   await sendMessage(page, "Started late.");
+});
+
+async function findProfile(page: Page): Promise<string> {
+  const firstByte = parseInt((await readKey(page)).slice(0, 2), 16);
+  return `beryl/profile/${configuration.profiles[firstByte % configuration.profiles.length]}`;
+}
+
+/** Opens the app as a user whose profile service is not in the group of the room. */
+async function openAppOutsideRoomGroup(context: TestContext): Promise<Page> {
+  for (;;) {
+    const page = await openApp(context);
+    if ((await routeService(configuration.cluster_keys, await findProfile(page))) !== roomGroup) return page;
+    await page.goto("about:blank");
+  }
+}
+
+/** Opens `count` tabs of one user. */
+async function openTabs(context: TestContext, count: number): Promise<Page[]> {
+  const [owner, tabs] = [await browser.newContext(), [] as Page[]];
+  while (tabs.length < count) tabs.push(await openApp(context, undefined, { newPage: () => owner.newPage() }));
+  return tabs;
+}
+
+test("a reload finishes transfers that wait for the check of their recipient, also those of two tabs", async (context) => {
+  const [tabs, bob] = [await openTabs(context, 2), await openApp(context)];
+  for (const [index, tab] of tabs.entries()) {
+    await tab.route(`${cluster.ready.gateway}/**`, (route) =>
+      route.request().postDataBuffer()?.includes("has_account") ? route.abort() : route.continue(),
+    );
+    await submitTransfer(tab, bob, 10 ** index);
+    await waitForText(tab, "#transfer-form output", "Waiting for the certificate…");
+  }
+  for (const tab of tabs) await tab.goto("about:blank");
+  await tabs[0]!.unrouteAll({ behavior: "ignoreErrors" });
+  await tabs[0]!.goto(cluster.ready.app);
+  await waitForText(tabs[0]!, "#transfer-form output", /^Transferred 1,.* Transferred 10,/);
+  await waitForText(bob, "#balance", "1,011");
+});
+
+test("while the room has no quorum, the header says so, and messages stay pending", async (context) => {
+  const bob = await openAppOutsideRoomGroup(context);
+  let refusalCount = 0;
+  await bob.route(`${cluster.ready.gateway}/**`, async (route) => {
+    if (!route.request().postDataBuffer()?.includes("send_chat")) return route.continue();
+    const response = await route.fetch();
+    refusalCount += Number((await response.body()).includes("Refused"));
+    await route.fulfill({ response });
+  });
+  const members = cluster.ready.replicas.filter(({ replica }) => replica.startsWith(`${roomGroup}.`));
+  const signalMembers = (signal: string) => members.forEach(({ pid }) => process.kill(pid, signal));
+  context.after(() => signalMembers("SIGCONT"));
+  signalMembers("SIGSTOP");
+
+  await waitForText(bob, "#connection", /The chat is not up to date/);
+  for (let pollCount = 0; pollCount < 3; pollCount++) {
+    await bob.waitForRequest((request) => !!request.postDataBuffer()?.includes("get_balance"));
+    assert.match(await bob.locator("#connection").innerText(), /The chat is not up to date/);
+  }
+  // The profile's group refuses calls once an earlier one has stalled.
+  const signer = await SigningKey.generateKey();
+  const client = new Client({
+    clusterKeys: configuration.cluster_keys,
+    gateways: [cluster.ready.gateway],
+    signer,
+    timeoutMs: 3000,
+  });
+  const probe = new ProfileCalls(await findProfile(bob)).sendChat(0n, configuration.room, new Uint8Array());
+  const isRefused = () =>
+    client.update(probe).then(
+      (reply) => "Ok" in reply && reply.Ok.room === "Refused",
+      () => false,
+    );
+  for (let probeCount = 0; !(await isRefused()); probeCount++) assert.ok(probeCount < 40, "no call was refused");
+
+  const texts = ["outage 1", "outage 2", "outage 3"];
+  for (const text of texts) await submitField(bob, "Message", text);
+  await waitUntil(() => refusalCount >= 2);
+  await waitForText(bob, "#pending-messages", "outage 3");
+  assert.deepEqual(await bob.locator("#pending-messages li").allInnerTexts(), texts);
+  signalMembers("SIGCONT");
+  await waitForText(bob, "#messages", "outage 3");
+  assert.deepEqual(await bob.locator("#messages p", { hasText: "outage" }).allInnerTexts(), texts);
+  await waitForText(bob, "#connection", /^Every reply/);
+});
+
+test("seven tabs share one subscription, and another tab takes it over", async (context) => {
+  const [tabs, bob] = [await openTabs(context, 7), await openApp(context)];
+  const subscribers = new Set<Page>();
+  for (const tab of tabs.slice(1)) {
+    tab.on("request", (request) => request.url().includes("/v1/subscriptions") && subscribers.add(tab));
+    await tab.reload();
+  }
+  await sendMessage(tabs[6]!, "From the seventh tab.");
+  for (const tab of tabs) await waitForText(tab, "#messages", "From the seventh tab.");
+  assert.equal(subscribers.size, 0);
+  await tabs.shift()!.goto("about:blank");
+  await waitUntil(() => subscribers.size > 0);
+  await sendMessage(bob, "To the other tabs.");
+  for (const tab of tabs) await waitForText(tab, "#messages", "To the other tabs.");
+  assert.equal(subscribers.size, 1);
+});
+
+test("the chat continues after its connection is reset, and reports and replaces a silent one", async (context) => {
+  const proxy = await startTcpProxy(context, cluster.ready.gateway);
+  const [alice, bob] = [await openApp(context), await openApp(context, proxy.url)];
+  await sendMessage(bob, "connection open");
+  assert.ok(proxy.resetConnections() > 0);
+  await sendMessage(bob, "connection reset");
+  proxy.silenceConnections();
+  await sendMessage(alice, "connection silent");
+  await waitForText(bob, "#connection", /The chat is not up to date: messages are late/);
+  proxy.resumeRelay();
+  await waitForText(bob, "#messages", "connection silent");
+  await waitForText(bob, "#connection", /^Every reply/);
+  const texts = await bob.locator("#messages p", { hasText: "connection" }).allInnerTexts();
+  assert.deepEqual(texts, ["connection open", "connection reset", "connection silent"]);
+});
+
+test("a transfer whose connection dies silently runs once", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  let attemptCount = 0;
+  await alice.route(`${cluster.ready.gateway}/**`, (route) =>
+    route.request().postDataBuffer()?.includes("transfer") && ++attemptCount === 1 ? route.fetch() : route.continue(),
+  );
+  await submitTransfer(alice, bob, 10);
+  await waitForTransfer(alice, 10);
+  assert.ok(attemptCount > 1);
+  await submitTransfer(alice, bob, 1);
+  await waitForText(bob, "#balance", "1,011");
 });
 
 test("transfers and chat continue while the leaders are killed", async (context) => {

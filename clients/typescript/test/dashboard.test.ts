@@ -132,6 +132,29 @@ test("all problems are visible, an unknown backlog is not 0, and a refresh keeps
   assert.equal(await readSelection(), selection);
 });
 
+test("selected text follows the cluster, and a silent connection is reported", async (context) => {
+  const page = await openPage(context);
+  let [servingCount, isSilent] = [4, false];
+  await page.route("**/snapshot.json", async (route) => {
+    if (isSilent) return;
+    const snapshot = (await (await route.fetch()).json()) as { groups: object[] };
+    const groups = snapshot.groups.map((group) => ({ ...group, serving_count: servingCount }));
+    const problems = servingCount < 4 ? [{ severity: "critical", group: 0, message: `${servingCount} serve` }] : [];
+    await route.fulfill({ json: { ...snapshot, groups, problems } });
+  });
+  await page.goto(url.href);
+  await waitForText(page, "#verdict", "Healthy");
+  await page.locator("body").selectText();
+  servingCount = 2;
+  await waitForText(page, "#problems li", "2 serve");
+  assert.doesNotMatch(await page.locator("body").innerText(), /Healthy|0 problems|4 of 4|8 of 8/i);
+  await page.locator("body").selectText();
+  servingCount = 1;
+  await waitForText(page, "#problems li", "1 serve");
+  isSilent = true;
+  await waitForText(page, "#verdict", "ssc dashboard does not answer");
+});
+
 test("the page follows a cluster from health to a lost quorum", async (context) => {
   const page = await openPage(context);
   const [caller, callee] = [await deployService(0), await deployService(1)];

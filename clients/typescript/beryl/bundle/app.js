@@ -1775,10 +1775,19 @@ var NAME_PAGE = 0;
 var PUBLIC_READ = { isAnonymous: true };
 var MAX_PENDING_AGE_MS = 23 * 36e5;
 var RETRY_DELAY_MS2 = 1e3;
+var MAX_RETRY_DELAY_MS = 8e3;
 var MAX_MESSAGE_COUNT = 100;
 var textDecoder2 = new TextDecoder();
-function waitForRetry() {
-  return new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS2));
+var textEncoder2 = new TextEncoder();
+function waitForRetry(retryCount = 0) {
+  return new Promise((resolve) => setTimeout(resolve, Math.min(RETRY_DELAY_MS2 * 2 ** retryCount, MAX_RETRY_DELAY_MS)));
+}
+function isTemporaryError(error) {
+  if (error instanceof RejectedError) return error.reason === "ServicePaused";
+  return [UnknownOutcomeError, ExpiredError, MovedError].some((type) => error instanceof type);
+}
+function decodeMessage(entry) {
+  return { ...entry, text: textDecoder2.decode(entry.text.subarray(0, 4e3)) };
 }
 function generateId() {
   return crypto.getRandomValues(new BigUint64Array(1))[0];
@@ -1814,40 +1823,32 @@ var Beryl = class {
     return textDecoder2.decode(page?.data.subarray(0, 160));
   }
   async saveName(name) {
-    const call = this.findProfile(this.user).setProfile(generateId(), NAME_PAGE, encodeText(name));
+    const call = this.findProfile(this.user).setProfile(generateId(), NAME_PAGE, textEncoder2.encode(name));
     unwrapResult(await this.client.update(call));
   }
   readBalance() {
     return this.client.query(this.findProfile(this.user).getBalance(this.user), PUBLIC_READ);
   }
-  /** Yields the latest messages and then each new one, oldest first. It ends only with an error. */
-  async *receiveMessages(lastSequence) {
-    const subscription = await this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, PUBLIC_READ);
-    try {
-      for await (const entry of this.joinEntries(await this.readEntries(lastSequence), subscription)) {
-        if (entry.sequence <= lastSequence) continue;
-        lastSequence = entry.sequence;
-        yield { ...entry, text: textDecoder2.decode(entry.text.subarray(0, 4e3)) };
-      }
-    } finally {
-      subscription.close();
-    }
+  subscribeToRoom(options) {
+    return this.client.subscribe(`beryl/room/${this.configuration.room}`, EntryCodec, { ...options, ...PUBLIC_READ });
   }
-  async *joinEntries(history, subscription) {
-    yield* history;
-    for await (const { value: entry } of subscription) {
-      yield entry.text.length < entry.text_bytes ? await this.readEntry(entry.sequence) ?? entry : entry;
-    }
+  /** An event holds only the start of a long text. */
+  async completeMessage(event) {
+    return decodeMessage(
+      event.text.length < event.text_bytes ? await this.readEntry(event.sequence) ?? event : event
+    );
+  }
+  async readLastSequence() {
+    return (await this.client.query(this.room.getHead(), PUBLIC_READ)).sequence;
   }
   readEntry(sequence) {
     return this.client.query(this.room.getEntry(sequence), PUBLIC_READ);
   }
-  /** Returns the latest entries with a sequence number above `lastSequence`, oldest first. */
-  async readEntries(lastSequence) {
-    const { sequence } = await this.client.query(this.room.getHead(), PUBLIC_READ);
+  /** Returns the latest messages after `lastSequence` and up to `sequence`, oldest first. */
+  async readMessages(lastSequence, sequence) {
     const length = Math.min(Number(sequence - lastSequence), MAX_MESSAGE_COUNT);
     const entries = Array.from({ length }, (_, index) => this.readEntry(sequence - BigInt(length - 1 - index)));
-    return (await Promise.all(entries)).flatMap((entry) => entry ?? []);
+    return (await Promise.all(entries)).flatMap((entry) => entry ? decodeMessage(entry) : []);
   }
   /** Stores a message for `sendMessages`, and returns all that are pending. */
   queueMessage(text2) {
@@ -1861,7 +1862,7 @@ var Beryl = class {
       reportProgress(messages);
       while (messages[0]) {
         const message = messages[0];
-        const error = await this.sendMessage(message).catch(
+        const error = await this.deliverMessage(message).catch(
           (cause) => new Error(`\u201C${message.text}\u201D is not confirmed. ${cause.message}`)
         );
         messages = await this.storage.changeMessages((messages2) => messages2.filter(({ id }) => id !== message.id));
@@ -1869,70 +1870,99 @@ var Beryl = class {
       }
     });
   }
+  /** Sends `message` until the room has run it. It changes `message.id`, also in the storage. */
+  async deliverMessage(message) {
+    for (let retryCount = 0; ; retryCount++) {
+      const delivery = await this.sendMessage(message);
+      if (typeof delivery !== "string") return;
+      if (delivery !== "Refused" && delivery !== "Rejected") throw new Error(`The room answered: ${delivery}.`);
+      const usedId = message.id;
+      const id = generateId();
+      await this.storage.changeMessages(
+        (messages) => messages.map((other) => other.id === usedId ? { ...other, id } : other)
+      );
+      message.id = id;
+      await waitForRetry(retryCount);
+    }
+  }
   async sendMessage(message) {
     const call = this.findProfile(this.user).sendChat(
       message.id,
       this.configuration.room,
-      encodeText(message.text)
+      textEncoder2.encode(message.text)
     );
     const send = () => this.client.update(call, { idempotencyKey: `chat ${message.id}` });
-    const { room } = unwrapResult(await this.retryUpdate(message, send, "Check the chat."));
-    if (typeof room === "string") throw new Error(`The room answered: ${room}.`);
+    return unwrapResult(await this.retryUpdate(message, send, "The outcome is unknown. Check the chat.")).room;
   }
-  /** Repeats `send` until its outcome is certified. `advice` ends the error for an update that is too old for that. */
-  async retryUpdate({ timeMs }, send, advice, reportDelay) {
+  /** Repeats `send` until its outcome is certified. `ageError` is the error for an update that is too old for that. */
+  async retryUpdate({ timeMs }, send, ageError, reportDelay) {
     while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
       try {
         return await send();
       } catch (error) {
-        if (!(error instanceof UnknownOutcomeError || error instanceof ExpiredError)) throw error;
+        if (!isTemporaryError(error)) throw error;
       }
       reportDelay?.();
       await waitForRetry();
     }
-    throw new Error(`The outcome is unknown. ${advice}`);
+    throw new Error(ageError);
   }
-  /** Stores the transfer before it is sent, so that a reload finishes it. */
-  sendTransfer(recipient, amount, reportDelay) {
-    const transfer = { id: generateId(), recipient, amount, timeMs: this.client.getTimeMs() };
-    return this.lockTransfers(async () => {
-      if (await this.storage.readValue("pendingTransfer")) {
-        throw new Error("An earlier transfer is not confirmed yet. Reload the page to finish it.");
-      }
-      const hasAccount = await this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ).catch((cause) => {
-        throw new Error("The cluster does not answer. Nothing was sent.", { cause });
-      });
-      if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
-      await this.storage.addValue("pendingTransfer", transfer);
-      return this.finishTransfer(transfer, reportDelay);
+  /** Stores the transfer before it waits for anything else, so that a reload after `reportStored` finishes it. */
+  sendTransfer(recipient, amount, reportStored, reportDelay) {
+    const transfer = {
+      id: generateId(),
+      recipient,
+      amount,
+      timeMs: this.client.getTimeMs(),
+      needsRecipientCheck: true
+    };
+    const name = `pendingTransfer ${transfer.timeMs} ${transfer.id}`;
+    return this.lockTransfer(name, async () => {
+      await this.storage.addValue(name, transfer);
+      reportStored();
+      return this.finishTransfer(name, transfer, reportDelay);
     });
   }
-  /** Finishes the transfer that an earlier page left, if there is one. */
-  resumeTransfer(reportDelay) {
-    return this.lockTransfers(async () => {
-      const transfer = await this.storage.readValue("pendingTransfer");
-      return transfer ? this.finishTransfer(transfer, reportDelay) : "";
+  /** Finishes the transfers that earlier pages left. The result, or the error if one fails, has all their outcomes. */
+  async resumeTransfers(reportDelay) {
+    const resumeTransfer = (name) => this.lockTransfer(name, async () => {
+      const transfer = await this.storage.readValue(name);
+      return transfer ? this.finishTransfer(name, transfer, reportDelay) : "Another tab shows the outcome of a transfer.";
     });
+    const results = await Promise.allSettled((await this.storage.listTransfers()).map(resumeTransfer));
+    const text2 = results.map((result) => "value" in result ? result.value : result.reason.message).join(" ");
+    if (results.some(({ status }) => status === "rejected")) throw new Error(text2);
+    return text2;
   }
-  /** All tabs share the stored transfer, so only one of them works on it at a time. */
-  async lockTransfers(run) {
-    return await navigator.locks.request("beryl-transfer", run);
+  /** All tabs share a stored transfer, so only one of them works on it at a time. */
+  async lockTransfer(name, run) {
+    return await navigator.locks.request(name, run);
   }
-  async finishTransfer(transfer, reportDelay) {
+  async checkRecipient(transfer, reportDelay) {
+    const { recipient, amount } = transfer;
+    const send = () => this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ);
+    const hasAccount = await this.retryUpdate(transfer, send, `The transfer of ${amount} was not sent.`, reportDelay);
+    if (!hasAccount) throw new Error("There is no such user. Check the recipient's key.");
+  }
+  async finishTransfer(name, transfer, reportDelay) {
     const { id, recipient, amount } = transfer;
     const [payments, profile] = [this.configuration.payments, this.findProfileIndex(recipient)];
     const call = this.findProfile(this.user).transfer(id, payments, profile, recipient, amount, new Uint8Array());
     try {
+      if (transfer.needsRecipientCheck) {
+        await this.checkRecipient(transfer, reportDelay);
+        await this.storage.writeValue(name, { ...transfer, needsRecipientCheck: false });
+      }
       const send = () => this.client.update(call, { idempotencyKey: `transfer ${id}` });
       const result = await this.retryUpdate(
         transfer,
         send,
-        `Check whether ${amount} has left your balance.`,
+        `The outcome is unknown. Check whether ${amount} has left your balance.`,
         reportDelay
       );
       return describeTransfer(amount, unwrapResult(result).recipient);
     } finally {
-      await this.storage.deleteValue("pendingTransfer");
+      await this.storage.deleteValue(name);
     }
   }
 };
@@ -1941,6 +1971,75 @@ function describeTransfer(amount, delivery) {
   if (typeof delivery === "string") throw new Error(`The transfer was refunded: ${delivery}.`);
   return `Transferred ${amount}, as the cluster has certified.`;
 }
+
+// beryl/chat.ts
+var MAX_DELIVERY_DELAY_MS2 = 3e3;
+var Chat = class {
+  constructor(beryl, cluster, showMessage, requestPoll) {
+    this.beryl = beryl;
+    this.cluster = cluster;
+    this.showMessage = showMessage;
+    this.channel = new BroadcastChannel(`beryl-room ${cluster}`);
+    this.channel.onmessage = requestPoll;
+  }
+  beryl;
+  cluster;
+  showMessage;
+  channel;
+  lastSequence = 0n;
+  isSubscriber = false;
+  subscription;
+  expectedDelivery = { sequence: 0n, deadlineMs: 0 };
+  /** Reads new messages, or checks that the subscription has delivered them. It throws if the chat is not up to date. */
+  async pollRoom() {
+    const sequence = await this.readLastSequence();
+    if (!this.isSubscriber) return this.readMessages(sequence);
+    if (this.lastSequence >= this.expectedDelivery.sequence) {
+      this.expectedDelivery = { sequence, deadlineMs: performance.now() + MAX_DELIVERY_DELAY_MS2 };
+    } else if (performance.now() > this.expectedDelivery.deadlineMs) {
+      this.subscription?.close();
+      throw new Error("messages are late");
+    }
+  }
+  /** Waits until no other tab subscribes. It starts again after an error, such as a gap after a day offline. */
+  async subscribeForever() {
+    await navigator.locks.request(`beryl-subscription ${this.cluster}`, async () => {
+      for (; ; await waitForRetry()) {
+        this.isSubscriber = true;
+        await this.receiveEvents().catch((error) => console.warn("the subscription has failed:", error));
+        this.isSubscriber = false;
+      }
+    });
+  }
+  async receiveEvents() {
+    this.subscription = await this.beryl.subscribeToRoom({});
+    try {
+      await this.readMessages(await this.readLastSequence());
+      for (; ; ) {
+        for await (const { value } of this.subscription) {
+          this.channel.postMessage(null);
+          this.addMessage(await this.beryl.completeMessage(value));
+        }
+        const { nextIndex: startIndex, serviceId } = this.subscription;
+        this.subscription = await this.beryl.subscribeToRoom({ startIndex, serviceId });
+      }
+    } finally {
+      this.subscription.close();
+    }
+  }
+  /** The tabs read one after another, so that an unavailable room does not take all connections. */
+  async readLastSequence() {
+    return await navigator.locks.request(`beryl-room ${this.cluster}`, () => this.beryl.readLastSequence());
+  }
+  async readMessages(sequence) {
+    for (const message of await this.beryl.readMessages(this.lastSequence, sequence)) this.addMessage(message);
+  }
+  addMessage(message) {
+    if (message.sequence <= this.lastSequence) return;
+    this.lastSequence = message.sequence;
+    this.showMessage(message);
+  }
+};
 
 // beryl/storage.ts
 var STORE_NAME = "values";
@@ -1964,6 +2063,13 @@ var Storage = class _Storage {
   /** Fails if `name` has a value, which another tab may have added. */
   async addValue(name, value) {
     await this.runTransaction("readwrite", (store) => store.add(value, name));
+  }
+  async writeValue(name, value) {
+    await this.runTransaction("readwrite", (store) => store.put(value, name));
+  }
+  async listTransfers() {
+    const names = await this.runTransaction("readonly", (store) => store.getAllKeys());
+    return names.filter((name) => typeof name === "string" && name.startsWith("pendingTransfer"));
   }
   /** Changes the pending messages in one transaction, and returns them. */
   async changeMessages(change) {
@@ -1990,8 +2096,10 @@ var Storage = class _Storage {
 
 // beryl/main.ts
 var POLL_INTERVAL_MS = 1e3;
+var MAX_POLL_DURATION_MS = 3e3;
 var NAME_POLL_PERIOD = 10;
 var FETCH_TIMEOUT_MS = 2e4;
+var WAITING_TEXT = "Waiting for the certificate\u2026";
 function findElement(selector) {
   return document.querySelector(selector);
 }
@@ -2003,16 +2111,20 @@ function describeError(error) {
 function describeReadError(error) {
   return describeError(error instanceof UnknownOutcomeError ? error.cause : error);
 }
-function showConnection(isCurrent, text2) {
+var notices = { requests: "", balance: "Connecting\u2026", chat: "Connecting\u2026" };
+function setNotice(source, notice) {
+  notices[source] = notice;
+  const problems = [...new Set(Object.values(notices))].filter(Boolean);
+  const text2 = problems.join(" \xB7 ") || "Every reply and event is verified in this browser";
   const element = findElement("#connection");
-  element.classList.toggle("is-current", isCurrent);
+  element.classList.toggle("is-current", problems.length === 0);
   if (element.textContent !== text2) element.textContent = text2;
 }
 function showWarning(text2) {
   Object.assign(findElement("#warning"), { hidden: false, textContent: text2 });
 }
 function handleAttemptError(error) {
-  showConnection(false, "Retrying\u2026");
+  setNotice("requests", "Retrying\u2026");
   if (error instanceof VerificationError) {
     showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
@@ -2020,7 +2132,7 @@ function handleAttemptError(error) {
 function showPendingMessages(messages, error) {
   const createItem = ({ text: text2 }) => Object.assign(document.createElement("li"), { dir: "auto", textContent: text2 });
   findElement("#pending-messages").replaceChildren(...messages.map(createItem));
-  if (error) showFormError("#chat-form", error);
+  if (error) showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${error.message}`.trim());
 }
 function showFormError(form, error) {
   Object.assign(findElement(`${form} output`), { className: "is-error", textContent: describeError(error) });
@@ -2030,7 +2142,7 @@ async function retryAction(action) {
     try {
       return await action();
     } catch (error) {
-      showConnection(false, `Retrying: ${describeReadError(error)}`);
+      setNotice("requests", `Retrying: ${describeReadError(error)}`);
     }
   }
 }
@@ -2043,7 +2155,7 @@ async function runFormAction(form, action) {
   const [button, output] = [findElement(`${form} button`), findElement(`${form} output`)];
   const focusedElement = document.activeElement;
   button.disabled = true;
-  Object.assign(output, { className: "", textContent: "Waiting for the certificate\u2026" });
+  Object.assign(output, { className: "", textContent: WAITING_TEXT });
   try {
     output.textContent = await action();
   } catch (error) {
@@ -2052,55 +2164,54 @@ async function runFormAction(form, action) {
   button.disabled = false;
   if (document.activeElement === document.body && focusedElement instanceof HTMLElement) focusedElement.focus();
 }
-var View = class {
-  constructor(beryl) {
-    this.beryl = beryl;
+var Poller = class {
+  constructor(source) {
+    this.source = source;
   }
-  beryl;
-  pollCount = 0;
+  source;
   endPollDelay = () => {
   };
   isPollRequested = false;
-  bindForm(form, action) {
-    findElement(form).addEventListener("submit", (event) => {
-      event.preventDefault();
-      void runFormAction(form, action).then(() => this.requestPoll());
-    });
-    findElement(`${form} fieldset`).disabled = false;
-  }
   requestPoll() {
     this.isPollRequested = true;
     this.endPollDelay();
   }
-  /** Polls run one after another, so an older value never replaces a newer one. */
-  async pollForever() {
+  async pollForever(runPoll) {
+    const reportProblem = (cause) => setNotice(this.source, `The ${this.source} is not up to date: ${cause}`);
     for (; ; ) {
       this.isPollRequested = false;
+      const timer = setTimeout(reportProblem, MAX_POLL_DURATION_MS, "the cluster does not answer");
       try {
-        await this.refreshPage();
-        showConnection(true, "Every reply and event is verified in this browser");
+        await runPoll();
+        setNotice(this.source, "");
+        setNotice("requests", "");
       } catch (error) {
-        showConnection(false, `Not up to date: ${describeReadError(error)}`);
+        reportProblem(describeReadError(error));
       }
+      clearTimeout(timer);
       await new Promise((resolve) => {
         this.endPollDelay = resolve;
         setTimeout(resolve, this.isPollRequested ? 0 : POLL_INTERVAL_MS);
       });
     }
   }
-  /** Starts again after an error, such as a gap after a day offline, and then reads what it has missed. */
-  async showMessagesForever() {
-    for (let lastSequence = 0n; ; ) {
-      try {
-        for await (const message of this.beryl.receiveMessages(lastSequence)) {
-          lastSequence = message.sequence;
-          this.showMessage(message);
-        }
-      } catch (error) {
-        showConnection(false, `The chat is not up to date: ${describeError(error)}`);
-      }
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    }
+};
+var View = class {
+  constructor(beryl) {
+    this.beryl = beryl;
+  }
+  beryl;
+  pollCount = 0;
+  poller = new Poller("balance");
+  bindForm(form, action) {
+    findElement(form).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void runFormAction(form, action).then(() => this.poller.requestPoll());
+    });
+    findElement(`${form} fieldset`).disabled = false;
+  }
+  pollForever() {
+    return this.poller.pollForever(() => this.refreshPage());
   }
   showMessage(message) {
     const list = findElement("#messages");
@@ -2108,7 +2219,7 @@ var View = class {
     list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    if (list.querySelector("bdi:empty")) this.requestPoll();
+    if (list.querySelector("bdi:empty")) this.poller.requestPoll();
   }
   async refreshPage() {
     findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
@@ -2187,21 +2298,29 @@ async function startApp() {
     findInput("display-name").value ||= name;
   };
   const view = new View(beryl);
-  const reportDelay = () => {
-    findElement("#transfer-form output").textContent = "Not confirmed yet. It is being sent again, and will run at most once\u2026";
-  };
+  const chatPoller = new Poller("chat");
+  const chat = new Chat(
+    beryl,
+    clusterKeys.cluster,
+    (message) => view.showMessage(message),
+    () => chatPoller.requestPoll()
+  );
+  const showProgress = (text2) => void (findElement("#transfer-form output").textContent = text2);
+  const reportDelay = () => showProgress("Not confirmed yet. It is being sent again, and will run at most once\u2026");
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
     const [recipient, amount] = [decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
     findInput("amount").value = "";
-    return beryl.sendTransfer(recipient, amount, reportDelay);
+    showProgress("Saving\u2026");
+    return beryl.sendTransfer(recipient, amount, () => showProgress(WAITING_TEXT), reportDelay);
   });
-  void runFormAction("#transfer-form", () => beryl.resumeTransfer(reportDelay));
+  void runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
   await Promise.all([
     loadName().then(() => view.pollForever()),
     beryl.sendMessages(showPendingMessages),
-    view.showMessagesForever()
+    chat.subscribeForever(),
+    chatPoller.pollForever(() => chat.pollRoom())
   ]);
 }
 startApp().catch((error) => showWarning(`Beryl cannot start: ${describeError(error)}`));

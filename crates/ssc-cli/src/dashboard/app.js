@@ -2,6 +2,8 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+/** For this many refreshes, a selected problem keeps its outdated numbers, so that it can be copied. */
+const MAX_SKIPPED_REFRESH_COUNT = 10;
 /** Above this number of groups, their tiles are small. */
 const MAX_LARGE_TILE_COUNT = 30;
 const AXIS_WIDTH_PX = 26;
@@ -29,14 +31,25 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-/** Replaces the children of `parent`. It keeps unchanged nodes and selected text, so that a refresh does not end a selection. */
+const skippedRefreshCounts = new WeakMap();
+
+/** Counts and returns whether `node` skips this refresh. Only a selected problem does, if only its numbers change. */
+function skipRefresh(node, newNode) {
+  const removeNumbers = ({ textContent }) => textContent.replace(/[\d.,]+/g, "");
+  if (!(node instanceof Text) || node.isEqualNode(newNode) || !node.parentElement.matches("#problems li")) return false;
+  if (getSelection().isCollapsed || !getSelection().containsNode(node, true)) return false;
+  skippedRefreshCounts.set(node, (skippedRefreshCounts.get(node) ?? 0) + 1);
+  return skippedRefreshCounts.get(node) <= MAX_SKIPPED_REFRESH_COUNT && removeNumbers(node) === removeNumbers(newNode);
+}
+
+/** Replaces the children of `parent`. It keeps unchanged nodes, so that a refresh does not end their selection. */
 function updateChildren(parent, ...children) {
   const newNodes = [...createElement("div", "", ...children).childNodes];
   [...parent.childNodes].slice(newNodes.length).forEach((node) => node.remove());
   newNodes.forEach((newNode, index) => {
     const node = parent.childNodes[index];
     if (!node) parent.append(newNode);
-    else if (node instanceof Text && getSelection().containsNode(node, true) && !getSelection().isCollapsed) return;
+    else if (skipRefresh(node, newNode)) return;
     else if (!node.cloneNode().isEqualNode(newNode.cloneNode())) node.replaceWith(newNode);
     else updateChildren(node, ...newNode.childNodes);
   });
