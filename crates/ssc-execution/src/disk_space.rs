@@ -15,11 +15,12 @@
 //! | A large response | `Files` | It is replaced by a failure |
 //! | A handoff | `Files` | The source fails the move; the destination defers the message |
 //!
-//! The tasks of a block also have a write budget, so that merges keep up with the garbage of small overwrites.
+//! What is never refused is paced instead, so that the merges keep up with its garbage: see [`pressure`].
 //!
 //! Another program can take any amount of space at once, so accepted work also has an *allowance* beyond these levels.
 
 mod calls;
+mod pressure;
 mod responses;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use ssc_store::{SizeScale, StateTree, estimate_headroom_bytes};
 use ssc_types::{GroupId, Limits, StateError, StateWrite, codec};
 
 use self::calls::CallAdmission;
+use self::pressure::DiskPressure;
 use crate::Payload;
 use crate::context::BlockContext;
 use crate::disk_report::{MemberCapacities, UNLIMITED_CAPACITY_BYTES};
@@ -47,8 +49,6 @@ pub const SMALL_STEP_BYTES: u64 = 64 << 10;
 const ALLOWANCE_DIVISOR: u64 = 64;
 /// The stream to one group leaves this multiple of its size free, so that an outage of that group does not stop growth.
 const STREAM_SHARE_FACTOR: u64 = 3;
-/// A flush may exceed `flush_bytes` up to this fraction of the free space. Each of several merges writes a multiple of it.
-const FLUSH_SPACE_DIVISOR: u64 = 64;
 
 /// How much space must remain after a write. Work at a later level continues when that at an earlier one is refused.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +78,8 @@ pub struct DiskDemand {
     pub growth_bytes: i64,
     /// The size of the values that it writes.
     pub written_bytes: u64,
+    /// The size of the keys that it writes or deletes. It delays later tasks, and refuses none.
+    pub key_bytes: u64,
     /// The size of what is stored for a limited time: calls, a suspension, a large reply and an idempotency key.
     pub retained_bytes: u64,
 }
@@ -110,9 +112,8 @@ pub struct DiskState {
     /// The size of the files, plus what the open block has added so far.
     #[serde(skip)]
     file_bytes: u64,
-    /// The value of [`Table::DiskPressure`], which exists while the files exceed [`DiskLevel::Files`].
     #[serde(skip)]
-    lowest_file_bytes: Option<u64>,
+    pressure: DiskPressure,
     /// The storage with its allowance.
     #[serde(skip)]
     max_storage_bytes: u64,
@@ -133,8 +134,8 @@ impl DiskState {
     pub fn load(tree: &StateTree) -> Result<Self, StateError> {
         let state: Self = read_record(tree, &Table::Disk.build_key(&[]))?.unwrap_or_default();
         let deferred_groups = responses::list_deferred_groups(tree)?;
-        let lowest_file_bytes = read_record(tree, &Table::DiskPressure.build_key(&[]))?;
-        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, lowest_file_bytes, deferred_groups, ..state })
+        let pressure = read_record(tree, &Table::DiskPressure.build_key(&[]))?.unwrap_or_default();
+        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, pressure, deferred_groups, ..state })
     }
 
     /// Returns the size of the files, plus what the open block has added so far.
@@ -213,20 +214,7 @@ impl BlockContext<'_> {
         if self.update_exhaustion() || has_changed {
             self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
         }
-        self.update_lowest_file_bytes();
-    }
-
-    fn update_lowest_file_bytes(&mut self) {
-        let DiskState { file_bytes, lowest_file_bytes: previous_bytes, .. } = self.state.disk;
-        let lowest_bytes =
-            (!self.has_disk_space(DiskLevel::Files, 0)).then(|| file_bytes.min(previous_bytes.unwrap_or(u64::MAX)));
-        let key = Table::DiskPressure.build_key(&[]);
-        match lowest_bytes {
-            _ if lowest_bytes == previous_bytes => {}
-            Some(bytes) => self.tree.put_record(&key, &bytes, false),
-            None => self.tree.delete(&key),
-        }
-        self.state.disk.lowest_file_bytes = lowest_bytes;
+        self.update_disk_pressure();
     }
 
     /// Computes the allowances of the open block, and returns whether the [`Exhaustion`] has changed.
@@ -257,15 +245,6 @@ impl BlockContext<'_> {
         disk.pending_allowance_bytes = allowance_bytes.saturating_sub(pending_growth_bytes);
         disk.reply_allowance_bytes = (allowance_bytes / 2).saturating_sub(outcome_growth_bytes);
         std::mem::replace(&mut disk.exhaustion, exhaustion) != exhaustion
-    }
-
-    /// Returns the size of the writes after which the open block starts no further task.
-    pub fn compute_write_budget_bytes(&self) -> u64 {
-        let disk = &self.state.disk;
-        let free_bytes =
-            disk.capacity_bytes.saturating_sub(disk.compute_required_bytes(self.limits, DiskLevel::Files, 0));
-        let flush_bytes = disk.size_scale.scale_bytes(self.limits.flush_bytes);
-        self.tree.compute_write_budget_bytes(flush_bytes.max(free_bytes / FLUSH_SPACE_DIVISOR))
     }
 
     /// Checks that the disks have room for `growth_bytes` of new work.
@@ -302,7 +281,9 @@ impl BlockContext<'_> {
 
     /// Counts `demand`, which has passed [`Self::check_disk_demand`].
     pub fn add_disk_demand(&mut self, demand: DiskDemand) {
-        self.state.disk.add_written_bytes(demand.compute_added_bytes());
+        self.state.disk.add_written_bytes(
+            DiskDemand { written_bytes: demand.written_bytes + demand.key_bytes, ..demand }.compute_added_bytes(),
+        );
         if demand.retained_bytes > 0 && !self.has_disk_space(DiskLevel::Files, 0) {
             self.state.disk.use_pending_allowance(demand.retained_bytes);
         }

@@ -38,7 +38,7 @@ pub fn start_reclaiming(context: &mut BlockContext, service: &Service) {
 }
 
 pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateError> {
-    if context.state.counters.deleted_service_count == 0 {
+    if context.state.counters.deleted_service_count == 0 || context.compute_write_budget_bytes() == 0 {
         return Ok(());
     }
     let mut budget_bytes = STAGE_BUDGET_BYTES;
@@ -76,6 +76,8 @@ pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateE
             cursor = build_storage_prefix(service_id);
         }
         let page = read_page(context, &cursor, &build_storage_end(service_id), &mut budget_bytes)?;
+        let tombstone_bytes = page.entries.iter().map(|(key, _)| compute_entry_bytes(key, &[])).sum();
+        context.add_write_debt(tombstone_bytes, context.compute_write_budget_bytes());
         for (key, entry_bytes) in page.entries {
             context.tree.delete(&key);
             context.state.counters.storage_bytes -= entry_bytes;

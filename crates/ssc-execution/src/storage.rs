@@ -28,6 +28,8 @@ pub struct StorageEffects {
     pub growth_bytes: i64,
     /// The size of the last value of each key.
     pub written_bytes: u64,
+    /// The size of their entries without the values, which is also that of a tombstone.
+    pub key_bytes: u64,
 }
 
 impl StorageEffects {
@@ -89,6 +91,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         let measure_entry = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
         effects.write_range.end += 1;
         effects.growth_bytes += measure_entry(new_length) - measure_entry(old_length);
+        effects.key_bytes += if is_rewrite { 0 } else { fixed_bytes as u64 };
         effects.written_bytes += new_length.unwrap_or(0) as u64;
         effects.written_bytes -= old_length.filter(|_| is_rewrite).unwrap_or(0) as u64;
         Ok(old_length.filter(|_| !is_rewrite && last_read.is_none()).unwrap_or(0))

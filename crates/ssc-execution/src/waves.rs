@@ -12,14 +12,15 @@ use crate::turns::{TaskBudget, has_budget};
 const MAX_GROUPED_TURN_COUNT: usize = 1024;
 
 /// Runs tasks until none is runnable or the block is full. Every block can run at least one, unless small disks
-/// wait for a checkpoint.
+/// wait for their merges.
 pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Result<(), ExecutionError> {
     let max_block_fuel = context.limits.max_block_fuel;
+    let (start_file_bytes, budget_bytes) = (context.state.disk.get_file_bytes(), context.compute_write_budget_bytes());
     let budget = TaskBudget {
         // Tasks keep half of the fuel, whatever uploads and aborts have used.
         max_fuel: max_block_fuel.max(context.output.statistics.fuel_used + max_block_fuel.div_ceil(2)),
         max_reply_bytes: context.output.replies.get_bytes() + context.limits.max_block_reply_bytes.div_ceil(2),
-        max_file_bytes: context.state.disk.get_file_bytes() + context.compute_write_budget_bytes(),
+        max_file_bytes: start_file_bytes + budget_bytes,
     };
     let mut wave = Vec::new();
     loop {
@@ -34,6 +35,7 @@ pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Res
         }
         // No waiter may be left with available credit, because no event would wake it.
         if !context.grant_all_credits()? || !has_budget {
+            context.add_write_debt(context.state.disk.get_file_bytes() - start_file_bytes, budget_bytes);
             return Ok(());
         }
     }

@@ -48,6 +48,7 @@ impl DiskState {
         // Calls that end return their part of the allowance before their space.
         let has_file_allowance = bytes <= SMALL_OVERWRITE_BYTES
             || self
+                .pressure
                 .lowest_file_bytes
                 .is_none_or(|lowest_bytes| self.file_bytes < lowest_bytes + self.compute_allowance_bytes());
         has_file_allowance

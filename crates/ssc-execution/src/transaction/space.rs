@@ -78,6 +78,7 @@ impl BlockContext<'_> {
         DiskDemand {
             growth_bytes: effects.get_growth_bytes() + event_bytes,
             written_bytes: effects.storage.written_bytes + timer_sizes.sum::<u64>(),
+            key_bytes: effects.storage.key_bytes,
             retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),
         }
     }

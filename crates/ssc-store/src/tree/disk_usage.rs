@@ -21,20 +21,29 @@ pub fn estimate_headroom_bytes(flush_bytes: u64, file_bytes: u64) -> u64 {
 }
 
 impl StateTree {
+    /// The least number of executing blocks from one checkpoint to the next.
+    pub const MIN_CHECKPOINT_INTERVAL_BLOCKS: u64 = MIN_NAMING_DELAY_BLOCKS + 1;
+
     /// Returns the size of the tables, garbage included, and of the writes that are not in tables yet, after the newest
     /// finished block. It depends on the executed blocks alone.
     pub fn get_file_bytes(&self) -> u64 {
         self.schedule.get_state_bytes()
     }
 
-    /// Returns how much the open block may write so that a flush has about `flush_bytes`, which is at least the scaled
-    /// limit. Checkpoints are several blocks apart. It is 0 only while one is due, and depends on the executed blocks alone.
-    pub fn compute_write_budget_bytes(&self, flush_bytes: u64) -> u64 {
-        if self.schedule.memtable_bytes >= 2 * flush_bytes {
-            0
-        } else {
-            flush_bytes.div_ceil(MIN_NAMING_DELAY_BLOCKS + 1)
-        }
+    /// Returns the part of [`Self::get_file_bytes`] that was written after the last checkpoint.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.schedule.memtable_bytes
+    }
+
+    /// Returns whether the last checkpoint is named, and has no merge in progress.
+    pub fn has_finished_merges(&self) -> bool {
+        self.schedule.has_finished_merges
+    }
+
+    /// Makes the merges advance without further writes. All replicas must call it in the same blocks.
+    pub fn request_checkpoint(&mut self) {
+        assert!(self.open_block.is_some(), "a checkpoint is requested outside a block");
+        self.schedule.request_checkpoint(&self.limits);
     }
 
     /// Adapts the checkpoints to disks of `capacity_bytes`, and shifts them against those of other groups. All replicas must

@@ -40,6 +40,8 @@ const PAUSE_DIVISOR: u64 = 16;
 pub(super) struct Schedule {
     /// No header has named that checkpoint yet.
     has_unnamed_checkpoint: bool,
+    /// That checkpoint is named, and has no merge in progress.
+    pub has_finished_merges: bool,
     /// The block time from which that checkpoint is named regardless of the writes.
     naming_time: Timestamp,
     /// The block time from which the next checkpoint is taken regardless of the writes.
@@ -67,6 +69,7 @@ impl Schedule {
     pub fn after_checkpoint(forecast: Forecast) -> Self {
         Self {
             has_unnamed_checkpoint: true,
+            has_finished_merges: false,
             naming_time: forecast.naming_time,
             checkpoint_time: NEVER,
             table_bytes: forecast.table_bytes,
@@ -163,9 +166,15 @@ impl Schedule {
             && (self.has_reached_fraction(limits, 2) || time >= self.naming_time)
     }
 
+    /// Makes the next checkpoint due as soon as the last one can be named, as enough writes would.
+    pub fn request_checkpoint(&mut self, limits: &Limits) {
+        self.written_bytes = self.written_bytes.max(WRITTEN_BYTES_DIVISOR * self.get_flush_bytes(limits));
+    }
+
     /// Records that the open block names the last checkpoint, which has `manifest`.
     pub fn name_checkpoint(&mut self, manifest: &Manifest) {
         self.has_unnamed_checkpoint = false;
+        self.has_finished_merges = manifest.levels.iter().all(|level| level.merge.is_none());
         self.table_bytes = manifest.compute_table_bytes();
         self.checkpoint_time = self.checkpoint_time.min(manifest.review_time);
     }

@@ -23,6 +23,7 @@
   (global $sequence i32 (i32.const 24))
   (global $callee_length i32 (i32.const 28))
   (global $callee i32 (i32.const 32))
+  (global $key_step i32 (i32.const 60))
   ;; Buffers. `$results` holds the `CallCounts`, and `$runs` the run count and the count of calls out of order.
   (global $method i32 (i32.const 500000))
   (global $results i32 (i32.const 500016))
@@ -49,6 +50,27 @@
     (call $read_argument)
     (call $storage_delete (global.get $sequence) (i32.const 4))
     (call $reply_results))
+
+  ;; Each of the `$call_count` keys is a big-endian number, followed by `$padding_bytes` that depend on it.
+  (func $change_rows (param $is_deletion i32) (local $count i32) (local $key i32) (local $key_bytes i32)
+    (call $read_argument)
+    (local.set $key_bytes (i32.add (i32.const 4) (i32.load (global.get $padding_bytes))))
+    (loop $next_row
+      (local.set $key
+        (i32.mul (i32.add (i32.load (global.get $sequence)) (local.get $count)) (i32.load (global.get $key_step))))
+      (memory.fill (global.get $buffer) (local.get $key) (local.get $key_bytes))
+      (i32.store (global.get $buffer) (i32.or
+        (i32.and (i32.rotl (local.get $key) (i32.const 8)) (i32.const 0x00ff00ff))
+        (i32.and (i32.rotr (local.get $key) (i32.const 8)) (i32.const 0xff00ff00))))
+      (if (local.get $is_deletion)
+        (then (call $storage_delete (global.get $buffer) (local.get $key_bytes)))
+        (else (call $storage_put
+          (global.get $buffer) (local.get $key_bytes) (i32.const 0) (i32.load (global.get $value_bytes)))))
+      (local.set $count (i32.add (local.get $count) (i32.const 1)))
+      (br_if $next_row (i32.lt_u (local.get $count) (i32.load (global.get $call_count)))))
+    (call $reply_results))
+  (func (export "ssc_update_write_rows") (call $change_rows (i32.const 0)))
+  (func (export "ssc_update_delete_rows") (call $change_rows (i32.const 1)))
 
   ;; Numbers the calls to each callee, and sends them until one is refused. Then it awaits them and its sleep.
   (func (export "ssc_update_send_calls") (local $count i32) (local $handle i32)

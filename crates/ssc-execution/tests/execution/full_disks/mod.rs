@@ -9,8 +9,11 @@ use ssc_types::*;
 use crate::harness::*;
 
 const CAPACITY_BYTES: u64 = 32 << 20;
-/// With their log and merges, files of 22.7 MiB need [`CAPACITY_BYTES`]. The rest is for the allowances.
-const MAX_FILE_BYTES: u64 = 25 << 20;
+/// The space for the log, which these tests do not write.
+const LOG_BYTES: u64 = CAPACITY_BYTES / 16;
+/// With their log and merges, files of 22.7 MiB need [`CAPACITY_BYTES`]. A refused move may add 2 MiB on disks of any size, and
+/// the rest is for the allowances.
+const MAX_FILE_BYTES: u64 = 26 << 20;
 const VALUE_BYTES: u32 = 200_000;
 
 /// The argument of each method of `guest.wat`.
@@ -26,6 +29,8 @@ struct Parameters<'a> {
     is_one_way: bool,
     /// The key of a value. The guest replaces it by the sequence number of each call.
     key: u32,
+    /// The difference between the keys of consecutive rows.
+    key_step: u32,
     /// A service, or the method of a timer.
     callee: &'a str,
 }
@@ -36,7 +41,8 @@ impl Parameters<'_> {
         let (flags, length) = (self.is_one_way.into(), callee.len() as u32);
         let fields = [call_count, value_bytes, callee_delay_ms, caller_delay_ms, padding_bytes, flags, key, length];
         let mut argument = [fields.map(u32::to_le_bytes).as_flattened(), callee.as_bytes()].concat();
-        argument.resize(64, 0);
+        argument.resize(60, 0);
+        argument.extend(self.key_step.to_le_bytes());
         MethodCall { argument: argument.into(), ..build_call(service, method, ()) }
     }
 }
@@ -105,11 +111,12 @@ impl Cluster {
                     let payload = std::mem::take(&mut self.groups[index].payload);
                     self.run_block(index, Some(payload));
                 }
-                let executor = &self.groups[index].replica.executor;
-                let file_bytes = executor.get_tree().get_file_bytes();
+                let Replica { executor, file_system, .. } = &self.groups[index].replica;
+                let (file_bytes, used_bytes) = (executor.get_tree().get_file_bytes(), file_system.get_used_bytes());
                 assert!(
-                    file_bytes <= MAX_FILE_BYTES || executor.compute_disk_capacity_bytes() > CAPACITY_BYTES,
-                    "the files of group {index} have {file_bytes} bytes: {:?}",
+                    (file_bytes <= MAX_FILE_BYTES && used_bytes + LOG_BYTES <= CAPACITY_BYTES)
+                        || executor.compute_disk_capacity_bytes() > CAPACITY_BYTES,
+                    "group {index} has a state of {file_bytes} bytes in a directory of {used_bytes}: {:?}",
                     executor.list_queues()
                 );
             }

@@ -41,8 +41,8 @@ impl Workload {
             caller_delay_ms: random.random_range(0..3000),
             padding_bytes: *[0, max_bytes].choose(random).unwrap(),
             is_one_way,
-            key: 0,
             callee: &self.services[callee_index],
+            ..Default::default()
         };
         let id = self.cluster.submit_guest_update(caller, "send_calls", parameters);
         self.fan_outs.push(FanOut { id, callee_index, is_one_way, has_callee_await });

@@ -244,3 +244,19 @@ fn handoff_waits_for_space_in_the_destination_and_needs_space_in_the_source() {
     cluster.expect_all_replies(id, 75);
     cluster.finish_test();
 }
+
+#[test]
+fn tombstones_of_long_keys_wait_for_the_merges() {
+    // The keys ascend, descend or are scattered.
+    for (key_step, call_count) in [(1, 2400), (u32::MAX, 2400), (0x9e37_79b9, 2400), (0x9e37_79b9, 500)] {
+        let (mut cluster, [service]) = start_cluster([0], &[0]);
+        let rows = Parameters { key_step, call_count, padding_bytes: 400, ..Default::default() };
+        let mut run_batch = |method: &str, index: u32| {
+            is_replied(&cluster.run_guest_update(&service, method, Parameters { key: index * call_count, ..rows }))
+        };
+        let batch_count = (0..).take_while(|index| run_batch("write_rows", *index)).count() as u32;
+        assert!(batch_count * call_count * 400 > 14 << 20);
+        assert!((0..batch_count).all(|index| run_batch("delete_rows", index)));
+        cluster.finish_test();
+    }
+}
