@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use ssc_bench::beryl::get_module;
 use ssc_bench::population::ServiceType;
@@ -171,29 +171,29 @@ impl Demo {
         }
         let demo = Self { client, printer, alice, bob, room, payments };
         for (user, amount) in [(&demo.alice, INITIAL_BALANCE), (&demo.bob, 0)] {
-            demo.run_update::<()>(&developer_key, &user.profile, "mint", &(vec![user.get_public_key()], amount))
+            demo.run_update::<(), _>(&developer_key, &user.profile, "mint", &(vec![user.get_public_key()], amount))
                 .await?;
         }
         Ok(demo)
     }
 
-    async fn run_update<T: DeserializeOwned>(
+    async fn run_update<T: DeserializeOwned, Shape>(
         &self,
         key: &SigningKey,
         service: &Service,
         method: &str,
-        arguments: &impl Serialize,
+        arguments: &impl ssc_client::Arguments<Shape>,
     ) -> Result<T> {
         let outcome = self.client.update(key, build_call(service.name.as_str(), method, arguments)?).await?;
         let reply = decode_reply::<Result<T, String>>(&outcome).and_then(|reply| reply.map_err(anyhow::Error::msg));
         reply.with_context(|| format!("{method} of {} did not succeed", service.name))
     }
 
-    async fn run_query<T: DeserializeOwned>(
+    async fn run_query<T: DeserializeOwned, Shape>(
         &self,
         service: &Service,
         method: &str,
-        arguments: &impl Serialize,
+        arguments: &impl ssc_client::Arguments<Shape>,
     ) -> Result<T> {
         decode_reply(&self.client.query(None, build_call(service.name.as_str(), method, arguments)?).await?)
     }

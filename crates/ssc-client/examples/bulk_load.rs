@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 const MODULE: &[u8] = include_bytes!("../../../examples/modules/test-service.wasm");
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-#[derive(serde::Serialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Record<'a> {
     count: u32,
     note: &'a str,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, MethodCall};
+pub use ssc_value::cbor::Arguments;
 
 use crate::ClientError;
 
@@ -27,28 +28,22 @@ pub fn decode_cbor<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CborErr
 }
 
 /// Returns the call of `method` on `service`. `arguments` is a tuple of the parameters, or a struct with their names.
-pub fn build_call<T: Serialize + ?Sized>(
+///
+/// It fails unless `arguments` decodes to itself, which a variant of an untagged enum may not.
+pub fn build_call<Shape>(
     service: &str,
     method: &str,
-    arguments: &T,
+    arguments: &impl Arguments<Shape>,
 ) -> Result<MethodCall, ClientError> {
     let convert_error = |error: &dyn std::fmt::Display| ClientError::Invalid(error.to_string());
     Ok(MethodCall {
         service: service.parse().map_err(|error| convert_error(&error))?,
         method: method.parse().map_err(|error| convert_error(&error))?,
-        argument: encode_cbor(arguments).map_err(|error| convert_error(&error))?,
+        argument: arguments
+            .encode_arguments()
+            .map_err(|error| ClientError::Invalid(format!("cannot encode the arguments of `{method}`: {error}")))?
+            .into(),
     })
-}
-
-/// Like [`build_call`], but fails unless `arguments` decodes to itself, which a variant of an untagged enum may not.
-pub fn build_checked_call<T: Serialize + Deserialize<'static>>(
-    service: &str,
-    method: &str,
-    arguments: &T,
-) -> Result<MethodCall, ClientError> {
-    ssc_value::cbor::encode_checked(arguments, ssc_value::cbor::MAX_DEPTH)
-        .map_err(|error| ClientError::Invalid(format!("cannot encode the arguments of `{method}`: {error}")))?;
-    build_call(service, method, arguments)
 }
 
 #[cfg(test)]
@@ -63,9 +58,10 @@ mod tests {
             Small(u8),
             Large(u64),
         }
-        let error = build_checked_call("dev/a", "add", &(Number::Large(5), "x")).unwrap_err();
+        let error = build_call("dev/a", "add", &(Number::Large(5), "x")).unwrap_err();
         assert!(error.to_string().contains("would decode as a different value"), "{error}");
-        let call = build_checked_call("dev/a", "add", &(Number::Small(5), "x")).unwrap();
+        assert!(build_call("dev/a", "add", &(1, &Number::Small(5), &Number::Large(5))).is_err());
+        let call = build_call("dev/a", "add", &(&Number::Small(5), "x")).unwrap();
         assert_eq!(call.argument, &b"\x82\x05\x61x"[..]);
     }
 

@@ -1,6 +1,6 @@
-//! Adds the round-trip check to the calls of the SDK functions that take an untyped value, such as `emit_event`.
+//! Lets the SDK functions that take an untyped value, such as `send`, check a tuple with references.
 //!
-//! Those functions accept any `Serialize` type, and only the call site knows whether the type can also be decoded.
+//! Those functions decode the value, and only the call site knows which elements are references, which cannot be decoded.
 
 use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
@@ -49,20 +49,18 @@ fn find_function(tokens: &[TokenTree]) -> Option<(usize, usize)> {
     FUNCTIONS.iter().find(|function| name == function.0 && is_sdk_path).map(|&(_, count, index)| (count, index))
 }
 
-/// The elements of a tuple are checked one by one, because a tuple with a borrowed element cannot be decoded.
-fn wrap_value(value: &mut Expr, subject: &str) {
+/// Wraps each element of a tuple expression.
+fn wrap_value(value: &mut Expr, is_element: bool) {
     match value {
-        Expr::Tuple(tuple) => tuple.elems.iter_mut().for_each(|element| wrap_value(element, subject)),
-        Expr::Reference(reference) if matches!(*reference.expr, Expr::Tuple(_)) => {
-            wrap_value(&mut reference.expr, subject);
-        }
+        Expr::Tuple(tuple) => tuple.elems.iter_mut().for_each(|element| wrap_value(element, true)),
+        Expr::Reference(reference) if !is_element => wrap_value(&mut reference.expr, false),
         Expr::Lit(_) | Expr::Closure(_) => {}
-        _ => *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#subject, #value))),
+        _ if is_element => *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#value))),
+        _ => {}
     }
 }
 
-/// Wraps the untyped argument of each call. It keeps its type, so a function of the service with such a name still
-/// compiles.
+/// Wraps the elements of the untyped argument of each call. Only a reference changes its type.
 pub fn insert_value_checks(tokens: TokenStream) -> TokenStream {
     let mut output = Vec::new();
     for mut token in tokens {
@@ -73,10 +71,7 @@ pub fn insert_value_checks(tokens: TokenStream) -> TokenStream {
                 && let Ok(mut arguments) = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(content.clone())
                 && arguments.len() == parameter_count
             {
-                wrap_value(
-                    &mut arguments[index],
-                    if parameter_count == 1 { "emit the event" } else { "send the argument" },
-                );
+                wrap_value(&mut arguments[index], false);
                 content = arguments.into_token_stream();
             }
             *group = Group::new(group.delimiter(), content);
@@ -95,11 +90,11 @@ mod tests {
     fn only_calls_of_the_function_are_checked() {
         for (source, expected) in [
             ("Ok(emit_event(&(a, b),))", true),
-            ("return ::ssc_sdk::emit_event(a)", true),
+            ("return ::ssc_sdk::emit_event(&(a,))", true),
             ("ssc_sdk::call::<Vec<u8>>(a, b, (&c, 1))", true),
-            ("set_timer(a, b, c)", true),
-            ("set_timer(a, (1,), c); other::call::<u8>(a, b, c); send(a)", false),
-            ("self.emit_event(a); Self::emit_event(a); emit_event(a, b); fn emit_event(&self) {}", false),
+            ("set_timer(a, (b,), c)", true),
+            ("set_timer(a, (1,), c); set_timer(a, b, c); other::call::<u8>(a, b, (c,)); send((a,))", false),
+            ("self.emit_event((a,)); Self::emit_event((a,)); emit_event((a,), b); fn emit_event(&self) {}", false),
         ] {
             assert_eq!(insert_value_checks(source.parse().unwrap()).to_string().contains("check_value"), expected);
         }

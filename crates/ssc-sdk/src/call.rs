@@ -6,12 +6,13 @@ use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::cbor::{Arguments, RoundTrip};
 use crate::error::decode_call_result;
 use crate::handle::Handle;
-use crate::{CallError, Refusal, Wait, cbor, host};
+use crate::value_probe::encode_arguments;
+use crate::{CallError, Refusal, Wait, host};
 
 /// The response to a call, as a future.
 ///
@@ -62,13 +63,15 @@ impl<T: DeserializeOwned> Future for Call<T> {
 }
 
 /// Calls `method` of `service` without a typed client. `arguments` is a tuple, such as `(5,)`, or `()` for none.
-pub fn call<T>(service: impl AsRef<str>, method: &str, arguments: impl Serialize) -> Call<T> {
-    Call::start(service.as_ref(), method, &cbor::encode(&arguments), 0)
+///
+/// The invocation fails unless `arguments` decodes to itself.
+pub fn call<T>(service: impl AsRef<str>, method: &str, arguments: impl RoundTrip) -> Call<T> {
+    Call::start(service.as_ref(), method, &encode_arguments(&arguments), 0)
 }
 
 /// Like [`call`], but one-way: an accepted call is delivered in order as any other, and its response is discarded.
-pub fn send(service: impl AsRef<str>, method: &str, arguments: impl Serialize) -> Result<(), Refusal> {
-    Refusal::check_status(host::call(service.as_ref(), method, &cbor::encode(&arguments), true, 0)).map(drop)
+pub fn send<Shape>(service: impl AsRef<str>, method: &str, arguments: impl Arguments<Shape>) -> Result<(), Refusal> {
+    Refusal::check_status(host::call(service.as_ref(), method, &encode_arguments(&arguments), true, 0)).map(drop)
 }
 
 /// Returns how many one-way or dropped calls of this service were rejected or have failed since its first deployment.

@@ -3,25 +3,41 @@
 //! A service decides who may subscribe with a query method `authorize_subscription`, which returns `true` to admit
 //! its caller. Without that method, nobody may.
 
-use serde::Serialize;
+use crate::cbor::{self, Error, RoundTrip};
+use crate::host;
+use crate::value_probe::{BorrowedValue, refuse_value};
 
-use crate::storage::Value;
-use crate::value_probe::encode_or_abort;
-use crate::{cbor, host};
+/// The type of an event: `str`, a type with `Serialize` and `Deserialize`, or a slice of such a type.
+pub trait EventValue {
+    /// Returns the encoding of the event if that decodes to an equal value.
+    fn encode_event(&self) -> Result<Vec<u8>, Error>;
+}
+
+impl<T: RoundTrip> EventValue for T {
+    fn encode_event(&self) -> Result<Vec<u8>, Error> {
+        cbor::encode_for_client(self)
+    }
+}
+
+impl<T: RoundTrip> EventValue for [T] {
+    fn encode_event(&self) -> Result<Vec<u8>, Error> {
+        cbor::encode_for_client(&BorrowedValue::<_, Vec<T>>::Original(self))
+    }
+}
+
+impl EventValue for str {
+    fn encode_event(&self) -> Result<Vec<u8>, Error> {
+        cbor::try_encode(self)
+    }
+}
 
 /// Emits `event` if the transaction commits, and returns its index. Its CBOR encoding has at most 16 KiB.
 ///
 /// Every subscriber of the service gets every event, in the order of the indices.
 ///
-/// Within a `#[service]` block, an event whose type implements `Deserialize` must decode to itself, or the invocation
-/// fails. Elsewhere, use [`emit_checked_event`] for that.
-pub fn emit_event<T: Serialize + ?Sized>(event: &T) -> u64 {
-    host::emit_event(&cbor::encode(event))
-}
-
-/// Like [`emit_event`], but always fails the invocation unless `event` decodes to itself.
-pub fn emit_checked_event<T: Value>(event: &T) -> u64 {
-    host::emit_event(&encode_or_abort("emit the event", event))
+/// The invocation fails unless `event` decodes to itself.
+pub fn emit_event<T: EventValue + ?Sized>(event: &T) -> u64 {
+    host::emit_event(&event.encode_event().unwrap_or_else(|error| refuse_value("emit the event", error)))
 }
 
 /// Returns whether the service has ever admitted a subscriber.

@@ -65,7 +65,7 @@ pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
 pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
-pub use event::{emit_checked_event, emit_event, has_been_subscribed, revoke_subscriptions};
+pub use event::{EventValue, emit_event, emit_event as emit_checked_event, has_been_subscribed, revoke_subscriptions};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
@@ -87,5 +87,5 @@ pub mod macro_support {
     pub use crate::storage::value_check::check_values;
     pub use crate::timer::set_timer_check;
     pub use crate::type_probe::{OneDirection, TypeProbe};
-    pub use crate::value_probe::{BorrowedValue, OtherValue, ValueProbe};
+    pub use crate::value_probe::{BorrowedValue, OtherValue, Reference, ValueProbe};
 }

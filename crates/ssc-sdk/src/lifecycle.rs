@@ -6,7 +6,9 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Call, PublicKey, cbor};
+use crate::cbor::Arguments;
+use crate::value_probe::encode_arguments;
+use crate::{Call, PublicKey};
 
 /// The digest of a module, as `ssc module pin` prints it. It is a CBOR byte string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,22 +33,30 @@ fn start_deployment(service: &str, method: &str, module: ModuleDigest, arguments
 /// Creates `service` and runs its `init` with `arguments`, a tuple. This service becomes its controller.
 ///
 /// The name must be free and start with the name of this service and a slash. Its group must store `module`.
-pub fn create_service(service: impl AsRef<str>, module: ModuleDigest, arguments: impl Serialize) -> Call<IgnoredAny> {
-    start_deployment(service.as_ref(), "__create", module, &cbor::encode(&arguments))
+pub fn create_service<Shape>(
+    service: impl AsRef<str>,
+    module: ModuleDigest,
+    arguments: impl Arguments<Shape>,
+) -> Call<IgnoredAny> {
+    start_deployment(service.as_ref(), "__create", module, &encode_arguments(&arguments))
 }
 
 /// Replaces the module of `service`, of which this service is a controller, and runs `post_upgrade` with `arguments`.
-pub fn upgrade_service(service: impl AsRef<str>, module: ModuleDigest, arguments: impl Serialize) -> Call<IgnoredAny> {
-    start_deployment(service.as_ref(), "__upgrade", module, &cbor::encode(&arguments))
+pub fn upgrade_service<Shape>(
+    service: impl AsRef<str>,
+    module: ModuleDigest,
+    arguments: impl Arguments<Shape>,
+) -> Call<IgnoredAny> {
+    start_deployment(service.as_ref(), "__upgrade", module, &encode_arguments(&arguments))
 }
 
 /// Like [`upgrade_service`], even if that abandons data, timers or `arguments`, or if `module` is another service's.
-pub fn force_upgrade_service(
+pub fn force_upgrade_service<Shape>(
     service: impl AsRef<str>,
     module: ModuleDigest,
-    arguments: impl Serialize,
+    arguments: impl Arguments<Shape>,
 ) -> Call<IgnoredAny> {
-    start_deployment(service.as_ref(), "__force_upgrade", module, &cbor::encode(&arguments))
+    start_deployment(service.as_ref(), "__force_upgrade", module, &encode_arguments(&arguments))
 }
 
 /// Deletes `service`, of which this service is a controller, unless it has queued calls, timers or suspended invocations.

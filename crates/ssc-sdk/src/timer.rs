@@ -5,8 +5,7 @@ use std::iter;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use serde::Serialize;
-
+use crate::cbor::Arguments;
 use crate::handle::Handle;
 use crate::{Refusal, cbor, host};
 
@@ -53,10 +52,11 @@ pub fn set_timer_check(check: TimerCheck) {
     TIMER_CHECK.set(Some(check));
 }
 
-fn encode_argument(method: &str, arguments: &impl Serialize) -> Vec<u8> {
+fn encode_argument<Shape>(method: &str, arguments: &impl Arguments<Shape>) -> Vec<u8> {
     let check =
         |argument: Vec<u8>| TIMER_CHECK.get().map_or(Ok(()), |check| check(method, &argument)).map(|()| argument);
-    cbor::try_encode(arguments)
+    arguments
+        .encode_arguments()
         .and_then(check)
         .unwrap_or_else(|error| host::abort(&format!("cannot send the argument of the timer `{method}`: {error}")))
 }
@@ -66,17 +66,17 @@ fn encode_argument(method: &str, arguments: &impl Serialize) -> Vec<u8> {
 /// The timer commits with the current transaction, and survives restarts and upgrades. The method is an ordinary
 /// update that anyone can call, so it should check that [`get_caller`](crate::get_caller) is the service itself.
 /// The invocation fails if the method would not accept `arguments`.
-pub fn set_timer(method: &str, arguments: impl Serialize, delay_ms: u64) -> Result<(), Refusal> {
+pub fn set_timer<Shape>(method: &str, arguments: impl Arguments<Shape>, delay_ms: u64) -> Result<(), Refusal> {
     Refusal::check_status(host::set_timer(method, &encode_argument(method, &arguments), delay_ms)).map(drop)
 }
 
 /// Like [`set_timer`], for a timer that [`cancel_timer`] can cancel. It replaces a pending timer of the same `name`.
 ///
 /// The name has 1 to 256 bytes, such as `expire/17`. It is free again once the timer has started.
-pub fn set_named_timer(
+pub fn set_named_timer<Shape>(
     name: impl AsRef<str>,
     method: &str,
-    arguments: impl Serialize,
+    arguments: impl Arguments<Shape>,
     delay_ms: u64,
 ) -> Result<(), Refusal> {
     Refusal::check_status(host::set_named_timer(name.as_ref(), method, &encode_argument(method, &arguments), delay_ms))

@@ -35,7 +35,7 @@ impl<T: RoundTrip> TypeProbe<T> {
     /// Encodes a reply if it round-trips.
     #[inline]
     pub fn encode_reply(&self, value: &T) -> Result<Vec<u8>, Error> {
-        cbor::encode_checked(value, cbor::MAX_DEPTH).map(cbor::Writer::into_bytes)
+        cbor::encode_for_client(value)
     }
 }
 
@@ -56,7 +56,9 @@ pub trait OneDirection<T> {
     where
         T: Serialize,
     {
-        cbor::try_encode(value)
+        let mut writer = cbor::Writer::for_client();
+        writer.write_value(value)?;
+        Ok(writer.into_bytes())
     }
 }
 

@@ -1,83 +1,110 @@
-//! The round-trip check that `#[service]` inserts for an untyped argument or an event.
+//! The round-trip check of an untyped argument or an event.
 //!
-//! Method resolution selects it by the traits of the type. It tries the inherent method of [`ValueProbe`], then
-//! [`BorrowedValue`], and then [`OtherValue`], which needs one more reference.
+//! A reference cannot be decoded, so `#[service]` wraps each one in a tuple expression in a [`BorrowedValue`]. Method resolution
+//! selects the wrapper: it tries the inherent method of [`ValueProbe`], then [`Reference`], and then [`OtherValue`].
 
-use std::any::type_name;
+use std::borrow::Borrow;
 
-use crate::cbor::RoundTrip;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::cbor::{Arguments, RoundTrip};
 use crate::{cbor, host};
 
-/// Returns the encoding of `value`. Unless that decodes to `value`, the invocation fails with "cannot `action`".
-pub(crate) fn encode_or_abort<T: RoundTrip>(action: &str, value: &T) -> Vec<u8> {
-    match cbor::encode_checked(value, cbor::MAX_DEPTH) {
-        Ok(writer) => writer.into_bytes(),
-        Err(error) => host::abort(&format!("cannot {action}: {error}")),
+/// Returns the encoding of `arguments`, and fails the invocation unless that decodes to them.
+pub(crate) fn encode_arguments<Shape>(arguments: &impl Arguments<Shape>) -> Vec<u8> {
+    arguments.encode_arguments().unwrap_or_else(|error| refuse_value("send the argument", error))
+}
+
+#[cold]
+pub(crate) fn refuse_value(action: &str, error: cbor::Error) -> ! {
+    host::abort(&format!("cannot {action}: {error}"))
+}
+
+/// Like `Cow`, for a `T` without `Clone`.
+pub enum BorrowedValue<'a, T: ?Sized, Owned> {
+    /// The value to send.
+    Original(&'a T),
+    /// The value that the check has decoded.
+    Decoded(Owned),
+}
+
+impl<T: Serialize + ?Sized, Owned: Borrow<T>> Serialize for BorrowedValue<'_, T, Owned> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let content: &T = match self {
+            Self::Original(content) => content,
+            Self::Decoded(content) => content.borrow(),
+        };
+        // A newtype has the encoding of its content, and shows the check the type of that.
+        serializer.serialize_newtype_struct("BorrowedValue", content)
     }
 }
 
-fn check_value<T: RoundTrip>(action: &str, value: &T) {
-    // Serde encodes a `&[u8]` for a receiver with a `Vec<u8>`, and cannot decode it.
-    if !cbor::always_round_trips::<T>() && !type_name::<T>().as_bytes().windows(5).any(|part| part == b"&[u8]") {
-        encode_or_abort(action, value);
+impl<'de, T: ?Sized, Owned: Deserialize<'de>> Deserialize<'de> for BorrowedValue<'_, T, Owned> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        cbor::deserialize_content(deserializer).map(Self::Decoded)
     }
 }
 
-/// A value of any type.
-pub struct ValueProbe<'a, T>(pub &'a T);
+/// A value of any type, until a method takes it.
+pub struct ValueProbe<T>(pub Option<T>);
 
-impl<T: RoundTrip> ValueProbe<'_, T> {
-    /// Fails the invocation unless the value decodes to itself.
-    pub fn check_value(&self, action: &str) {
-        check_value(action, self.0);
+impl<T: RoundTrip> ValueProbe<T> {
+    /// Returns the value. This method also applies to a type that is not inferred yet.
+    pub fn make_decodable(mut self) -> T {
+        OtherValue::make_decodable(&mut self)
     }
 }
 
-/// The check of a reference or a slice.
-pub trait BorrowedValue {
-    /// Fails the invocation unless the borrowed value decodes to itself.
-    fn check_value(&self, action: &str);
+/// A reference to a decodable value, or a slice of such values.
+pub trait Reference {
+    /// A [`BorrowedValue`].
+    type Decodable;
+
+    /// Returns a value with the same encoding that can be decoded.
+    fn make_decodable(self) -> Self::Decodable;
 }
 
-impl<T: RoundTrip> BorrowedValue for ValueProbe<'_, &T> {
-    fn check_value(&self, action: &str) {
-        check_value(action, *self.0);
+impl<'a, T: RoundTrip> Reference for ValueProbe<&'a T> {
+    type Decodable = BorrowedValue<'a, T, T>;
+
+    fn make_decodable(mut self) -> Self::Decodable {
+        BorrowedValue::Original(OtherValue::make_decodable(&mut self))
     }
 }
 
-impl<T: RoundTrip> BorrowedValue for ValueProbe<'_, &[T]> {
-    fn check_value(&self, action: &str) {
-        self.0.iter().for_each(|element| check_value(action, element));
+impl<'a, T: RoundTrip> Reference for ValueProbe<&'a [T]> {
+    type Decodable = BorrowedValue<'a, [T], Vec<T>>;
+
+    fn make_decodable(mut self) -> Self::Decodable {
+        BorrowedValue::Original(OtherValue::make_decodable(&mut self))
     }
 }
 
-/// The fallback for a type that cannot be decoded.
-pub trait OtherValue {
-    /// Accepts any value.
-    fn check_value(&self, _: &str) {}
+/// The fallback for any other value, so that a function of the service with a name such as `send` still compiles.
+pub trait OtherValue<T> {
+    /// Returns the value.
+    fn make_decodable(&mut self) -> T;
 }
 
-impl<T> OtherValue for &ValueProbe<'_, T> {}
+impl<T> OtherValue<T> for ValueProbe<T> {
+    fn make_decodable(&mut self) -> T {
+        self.0.take().expect("a probe is used once")
+    }
+}
 
-/// Returns `value` after [`ValueProbe`] has checked it.
+/// Returns `value` in a form whose round trip can be checked.
 #[doc(hidden)]
 #[macro_export]
 macro_rules! check_value {
-    ($action:literal, $value:ident) => {{
-        // The variable is not moved, so a `&mut` can be reborrowed.
-        $crate::check_value!(@probe $action, $value);
-        $value
-    }};
-    ($action:literal, $value:expr) => {
+    ($value:expr) => {
         // Unlike a block, a match keeps the temporary values of the expression alive.
-        match $value {
-            value => $crate::check_value!($action, value),
+        match $crate::macro_support::ValueProbe(::core::option::Option::Some($value)) {
+            #[allow(unused_mut)]
+            mut probe => {
+                #[allow(unused_imports)]
+                use $crate::macro_support::{OtherValue as _, Reference as _};
+                probe.make_decodable()
+            }
         }
     };
-    (@probe $action:literal, $value:ident) => {{
-        #[allow(unused_imports)]
-        use $crate::macro_support::{BorrowedValue as _, OtherValue as _};
-        let probe = &$crate::macro_support::ValueProbe(&$value);
-        probe.check_value($action);
-    }};
 }

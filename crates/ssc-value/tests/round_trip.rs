@@ -177,6 +177,54 @@ fn tuple_that_omits_an_element_is_refused() {
     );
     assert_round_trip(PriceRange(Some(1), Some(500)));
     assert_refusal([PriceRange(None, Some(500))], "a tuple omits an element");
+    assert_round_trip(Tagged::Only { content: (PriceRange(Some(1), Some(500)), [1, 2], Some((3, 4))) });
+    assert_round_trip((Tagged::Only { content: 1 }, PriceRange(Some(1), Some(500))));
+    assert_round_trip([Untagged::<u8, _>::Second(PriceRange(Some(1), Some(500)))]);
+    assert_refusal(Tagged::Only { content: PriceRange(None, Some(500)) }, "a tuple omits an element");
+    assert_refusal([Untagged::<u8, _>::Second(PriceRange(None, Some(500)))], "a tuple omits an element");
+}
+
+#[test]
+#[expect(unreachable_patterns, reason = "the derived decoder matches a name twice")]
+fn nested_variant_with_the_serializer_calls_of_an_earlier_one_is_refused() {
+    fn parse_text<'de, D: Deserializer<'de>, const PART: char>(input: D) -> Result<String, D::Error> {
+        String::deserialize(input).ok().filter(|text| text.contains(PART)).ok_or_else(|| serde::de::Error::custom(PART))
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Contact {
+        Email(#[serde(deserialize_with = "parse_text::<_, '@'>")] String),
+        Url(#[serde(deserialize_with = "parse_text::<_, '/'>")] String),
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Status {
+        Paid,
+        #[serde(rename = "Paid")]
+        Refunded,
+        #[serde(other)]
+        Unknown,
+    }
+    fn check_variants<T: Clone + Debug + PartialEq + Serialize + DeserializeOwned>(preserved: T, changed: T) {
+        assert_round_trip((vec![preserved.clone()], BTreeMap::from([(1, preserved.clone())])));
+        assert_refusal(vec![preserved, changed.clone()], "different value");
+        assert_refusal(BTreeMap::from([(1, changed.clone())]), "different value");
+        assert_refusal(Some((1, Ok::<_, ()>(changed))), "different value");
+    }
+    check_variants(Contact::Url("a/b".into()), Contact::Url("a/@b".into()));
+    check_variants(Status::Paid, Status::Refunded);
+}
+
+#[test]
+fn value_beside_a_byte_slice_is_checked() {
+    let check = |number| encode_checked(&(&[1u8, 2][..], Untagged::<u8, u64>::Second(number)), MAX_DEPTH).is_ok();
+    assert!(check(256) && !check(5));
+}
+
+#[test]
+fn char_is_text_for_a_client_and_a_code_point_in_storage() {
+    assert_eq!(ssc_value::cbor::encode_for_client(&['a']), Ok(encode(&["a"])));
+    assert_eq!(encode_checked(&['a'], MAX_DEPTH).unwrap().into_bytes(), encode(&[97]));
 }
 
 #[test]

@@ -121,6 +121,7 @@ fn field_that_only_a_rejected_variant_reads_is_an_error() {
     #[track_caller]
     fn assert_rejected_field<T: Serialize + DeserializeOwned>(input: Value, name: &str) {
         let expected = format!("no valid variant or flattened option has the field `{name}`");
+        assert_eq!(find_error::<T>(&encode(&input), |_| None).as_ref(), Some(&expected));
         assert_eq!(find_error::<T>(&encode(&input), |value| Some(value)), Some(expected));
     }
     assert_rejected_field::<Untagged>(json!({"count": 300}), "count");
@@ -160,4 +161,52 @@ fn duplicate_keys_and_overflowing_floats_are_errors() {
     assert_eq!(error.unwrap(), "duplicate key 1");
     let input = encode(&json!({"kind": "Deposit", "details": {"ratio": 1e39}}));
     assert_eq!(find_error::<Operation>(&input, |value| Some(value)).unwrap(), "a number is out of range for f32");
+}
+
+#[test]
+fn two_encodings_of_one_key_are_duplicates() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Currency {
+        #[serde(alias = "EUR")]
+        Euro,
+        Usd,
+    }
+    type Prices = BTreeMap<Currency, u8>;
+    let check_prices =
+        |prices| find_error::<(Details, Prices)>(&encode(&json!([{"memo": "x"}, prices])), |value| Some(value));
+    assert_eq!(check_prices(json!({"Euro": 1, "EUR": 2})).unwrap(), "duplicate key `EUR`");
+    assert_eq!(check_prices(json!({"Usd": 1, "EUR": 2})), None);
+    let flattened = encode(&json!({"id": 1, "Euro": 1, "EUR": 2}));
+    assert_eq!(find_error::<Flattened<Prices>>(&flattened, |value| Some(value)).unwrap(), "duplicate key `EUR`");
+    let error = find_error::<BTreeMap<char, u8>>(b"\xa2\x61a\x01\x18\x61\x02", |value| Some(value));
+    assert_eq!(error.unwrap(), "duplicate key `a`");
+    assert_eq!(find_error::<BTreeMap<u8, u8>>(b"\xa2\x01\x01\x18\x01\x02", |_| None).unwrap(), "duplicate key 1");
+}
+
+#[test]
+fn skipped_collection_of_a_tagged_enum_is_an_unknown_field() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Change {
+        Create {
+            #[serde(skip_deserializing)]
+            tags: Vec<u8>,
+        },
+    }
+    assert_unknown_field::<Change>(json!({"type": "Create", "tags": [1]}), Some("tags"));
+}
+
+#[test]
+fn tag_of_a_struct_is_not_an_unknown_field() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    struct Order {
+        #[serde(alias = "quantity")]
+        count: u8,
+    }
+    let check_order = |input: Value| find_error::<Order>(&encode(&input), |value| Some(value));
+    assert_eq!(check_order(json!({"type": "Order", "count": 1})), None);
+    assert_eq!(check_order(json!({"type": "Order", "quantity": 1})), None);
+    assert_eq!(check_order(json!({"type": "Refund", "count": 1})).unwrap(), "unknown field `type`");
+    assert_eq!(check_order(json!({"a": 1, "count": 1, "type": "Order"})).unwrap(), "unknown field `a`");
 }

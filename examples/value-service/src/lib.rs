@@ -34,6 +34,7 @@ pub enum Destination {
     UntypedCall,
     UntypedSend,
     UntypedTimer,
+    HelperSend,
     Reply,
 }
 
@@ -58,9 +59,13 @@ impl Source {
     }
 }
 
-/// Outside the `#[service]` block, only the callee can check the argument.
+/// A call site outside the `#[service]` block.
 fn call_with_phone() -> ssc_sdk::Call<bool> {
     ssc_sdk::call(get_service_name(), "is_phone", (Contact::Phone("1".into()),))
+}
+
+fn send_from_helper(value: &Value) {
+    ssc_sdk::send(get_service_name(), "set_value", (value,)).unwrap();
 }
 
 #[ssc_sdk::service]
@@ -105,6 +110,7 @@ impl ValueService {
             Destination::UntypedCall => drop(ssc_sdk::call::<()>(get_service_name(), "set_value", (&value,))),
             Destination::UntypedSend => ssc_sdk::send(get_service_name(), "set_values", (&[value][..],)).unwrap(),
             Destination::UntypedTimer => ssc_sdk::set_named_timer("set", "set_value", (value,), 0).unwrap(),
+            Destination::HelperSend => send_from_helper(&value),
             Destination::Reply => return Some(value),
         }
         None
@@ -135,7 +141,7 @@ impl ValueService {
     /// Sets a timer whose argument has another type than the parameter of its method.
     #[update]
     fn set_mismatched_timer(&self) {
-        #[derive(Serialize)]
+        #[derive(Serialize, Deserialize)]
         struct BorrowedComment<'a> {
             replies: &'a str,
         }

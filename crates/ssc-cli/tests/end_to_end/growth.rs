@@ -42,7 +42,7 @@ async fn run_round(client: &Client, key: &SigningKey) -> BTreeSet<GroupId> {
 
 async fn assert_rounds(client: &Client, key: &SigningKey, round_count: usize) {
     for (caller, callee) in (0..SERVICE_COUNT).map(|index| (build_name(index), build_name(index + 1))) {
-        client.update(key, build_call(&caller, "count_hops", &(vec![&callee],)).unwrap()).await.unwrap();
+        client.update(key, build_call(&caller, "count_hops", &(vec![callee.as_str()],)).unwrap()).await.unwrap();
         let outcome = client.query(None, build_call(&callee, "list_lines", &[(); 0]).unwrap()).await.unwrap();
         assert_eq!(outcome.decode_reply::<Vec<String>>().unwrap()[1..], ["0", "1", "2"].repeat(round_count));
     }

@@ -136,7 +136,7 @@ fn export_is_consistent_under_writes_and_its_import_resumes_in_another_cluster()
     let service = source.deploy("source", 0, TEST_MODULE);
     let (client, key) = (source.create_client(), source.load_key());
     let set_numbers = |keys: &[u32]| {
-        let call = build_call(&service.name, "set_numbers", &(keys, 0)).unwrap();
+        let call = build_call(&service.name, "set_numbers", &(keys.to_vec(), 0)).unwrap();
         runtime.block_on(client.update(&key, call)).unwrap().get_reply().unwrap();
     };
     Vec::from_iter(INITIAL_KEYS).chunks(5000).for_each(set_numbers);

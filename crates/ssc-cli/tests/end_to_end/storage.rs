@@ -60,7 +60,8 @@ async fn range_scans_match_a_model_in_both_directions() {
             let expected =
                 directions.iter().cycle().map_while(|is_back| if *is_back { model.next_back() } else { model.next() });
             let expected = Vec::from_iter(expected.take(limit.unwrap_or(usize::MAX)));
-            let call = build_call(&service.name, "scan_numbers", &(range.0, range.1, directions, limit)).unwrap();
+            let call =
+                build_call(&service.name, "scan_numbers", &(range.0, range.1, directions.to_vec(), limit)).unwrap();
             let actual: Vec<u32> = client.query(None, call).await.unwrap().decode_reply().unwrap();
             assert_eq!(actual, expected, "{range:?} {directions:?} {limit:?}");
         }

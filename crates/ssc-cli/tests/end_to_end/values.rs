@@ -92,8 +92,9 @@ impl User {
         let convert = |cbor: &[u8]| {
             Bytes::from(if uses_json { convert_to_cbor(convert_to_json(cbor).get()).unwrap() } else { cbor.to_vec() })
         };
-        let mut call = build_call(service, method, &arguments).unwrap();
-        call.argument = convert(&call.argument);
+        let mut call = build_call(service, method, &()).unwrap();
+        // The service must refuse what `build_call` would.
+        call.argument = convert(&ssc_client::encode_cbor(&arguments).unwrap());
         let outcome = self.runtime.block_on(self.client.update(&self.key, call)).unwrap();
         outcome.get_reply().map(|reply| convert(reply)).map_err(|error| error.to_string())
     }
@@ -153,6 +154,7 @@ fn unreadable_value_fails_its_write_with_the_cause() {
         ("UntypedCall", "the argument"),
         ("UntypedSend", "the argument"),
         ("UntypedTimer", "the argument"),
+        ("HelperSend", "the argument"),
     ] {
         assert_failure(&json!({"Flattened": {"Wide": [1, 1]}}), destination, [subject, "u128 is not supported"]);
         assert_failure(&json!({"Large": 5}), destination, [subject, "would decode as a different value"]);

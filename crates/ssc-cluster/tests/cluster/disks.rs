@@ -95,7 +95,7 @@ impl LineGroup {
     }
 }
 
-#[derive(serde::Serialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Record {
     count: u32,
     note: String,

@@ -20,7 +20,7 @@ use self::loss::{Loss, Parts, find_loss};
 use self::probe::Prober;
 use self::tree::{Index, Node};
 use super::{Value, try_decode_value};
-use crate::cbor::{self, Error, Fingerprint, Head, ItemKind, Reader, hash_integer};
+use crate::cbor::{self, Error, Fingerprint, ItemKind, hash_integer};
 
 const ARRAY_START: u8 = 0x9f;
 const MAP_START: u8 = 0xbf;
@@ -43,39 +43,10 @@ pub fn keep_unknown_fields(
     if cbor::are_bytes_equal(stored, known) { Ok(None) } else { merge_checked(stored, known, new, reencode) }
 }
 
-/// Reads one item from each reader, and returns whether `known` equals `stored` apart from additional map entries.
-fn is_contained(stored: &mut Reader, known: &mut Reader) -> Result<bool, Error> {
-    let (is_map, mut stored_count, mut known_count) = match (stored.read_head()?, known.read_head()?) {
-        (Head::Map(stored_count), Head::Map(known_count)) => (true, stored_count, known_count),
-        (Head::Array(stored_count), Head::Array(known_count)) => (false, stored_count, known_count),
-        (Head::Tag(stored_tag), Head::Tag(known_tag)) if stored_tag == known_tag => (false, Some(1), Some(1)),
-        (Head::Float(stored), Head::Float(known)) => return Ok(stored.to_bits() == known.to_bits()),
-        (Head::Text(stored), Head::Text(known)) | (Head::Bytes(stored), Head::Bytes(known)) => {
-            return Ok(cbor::are_bytes_equal(stored, known));
-        }
-        (stored, known) => return Ok(stored == known),
-    };
-    let mut has_stored_child = stored.has_next(&mut stored_count);
-    let mut stored_key = None;
-    while known.has_next(&mut known_count) {
-        if is_map && has_stored_child && stored_key.is_none() {
-            stored_key = Some(stored.read_item()?);
-        }
-        if is_map && !cbor::are_bytes_equal(known.read_item()?, stored_key.unwrap_or_default()) {
-            known.read_item()?;
-        } else if has_stored_child && stored.read_nested(|stored| is_contained(stored, known))? {
-            (has_stored_child, stored_key) = (stored.has_next(&mut stored_count), None);
-        } else {
-            return Ok(false);
-        }
-    }
-    Ok(!has_stored_child)
-}
-
 #[cold]
 #[inline(never)]
 fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
-    if is_contained(&mut Reader::new(stored), &mut Reader::new(known))? {
+    if cbor::is_contained(stored, known) {
         return Ok(None);
     }
     let known = reencode(stored, true)?;

@@ -9,7 +9,11 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
-use super::{Error, Head, NULL, Reader, SOME_HEAD, TEXT};
+use super::round_trip::describe_short_tuple;
+use super::{ARRAY, BREAK, Error, Head, INVALID_ITEM, NULL, Reader, SOME_HEAD, TEXT};
+
+/// The name of a tuple that is neither a struct nor a tagged variant.
+pub const UNNAMED_TUPLE: &str = "(,)";
 
 /// Serde ends the errors of the variants with this message and the name of the enum.
 const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum ";
@@ -88,6 +92,8 @@ pub struct Samples {
     open_tags: Vec<(usize, Tag)>,
     /// One tag for each Rust type and struct name.
     tags: Vec<(&'static str, Tag)>,
+    /// The Rust type, name and length of each kind of tuple that may omit elements, with the start of one.
+    tuples: Vec<((&'static str, &'static str, usize), usize)>,
     /// Whether no item is within another untagged enum. Its type may then be a wrapper, such as an `Option`.
     is_from_decoder: bool,
 }
@@ -100,7 +106,15 @@ struct Tag {
 
 impl Samples {
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty() && self.tags.is_empty()
+        self.items.is_empty() && self.tags.is_empty() && self.tuples.is_empty()
+    }
+
+    #[inline(never)]
+    pub fn add_tuple(&mut self, type_name: &'static str, name: &'static str, count: usize, start: usize) {
+        let is_primitive = type_name.bytes().find(|byte| *byte != b'&') == Some(b'(');
+        if !is_primitive && self.tuples.iter().all(|(kind, _)| *kind != (type_name, name, count)) {
+            self.tuples.push(((type_name, name, count), start));
+        }
     }
 
     /// Adds the item from `start` to the end of `output`, unless a similar one is present.
@@ -189,6 +203,7 @@ impl<'a> Probe<'a> {
     /// Fails if one of `samples` is an enum with two variants that expect the same.
     pub fn check_samples(&self, samples: &Samples) -> Result<(), Error> {
         samples.tags.iter().try_for_each(|(type_name, tag)| self.check_tag(type_name, tag))?;
+        samples.tuples.iter().try_for_each(|((_, name, count), start)| self.check_tuple(name, *count, *start))?;
         for (type_name, range) in &samples.items {
             let identifier = extract_identifier(type_name);
             if identifier.is_none() && !samples.is_from_decoder {
@@ -210,6 +225,20 @@ impl<'a> Probe<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the type of the tuple at `start` reads more than its `count` elements. Serde's buffer hides the declared length.
+    fn check_tuple(&self, name: &str, count: usize, start: usize) -> Result<(), Error> {
+        let mut tuple = Reader::new(Reader::new(&self.encoded[start..]).read_item()?);
+        let range = start..start + tuple.input.len();
+        tuple.read_head()?;
+        let messages = self.replace_item(&range, &[&[ARRAY | 31], tuple.input, INVALID_ITEM, &[BREAK]].concat()).1;
+        let has_message = |part: &str| messages.iter().any(|message| contains_text(message, part));
+        // Of the unnamed tuples, only a variant of an untagged enum is derived.
+        let is_complete = has_message("more elements than expected")
+            || has_message(&format!("expected {count} element"))
+            || (name == UNNAMED_TUPLE && !has_message(NO_VARIANT_PREFIX));
+        if is_complete { Ok(()) } else { Err(describe_short_tuple()) }
     }
 
     /// Fails if the error for an unknown value of `tag` lists a variant name twice.

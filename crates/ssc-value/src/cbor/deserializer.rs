@@ -1,6 +1,8 @@
 //! The serde interface of [`Reader`].
 
 use std::any::type_name;
+use std::fmt;
+use std::marker::PhantomData;
 
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor};
@@ -8,7 +10,7 @@ use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor
 use super::ambiguity::{record_item_type, record_untyped_item};
 use super::{
     ARRAY, BYTES, Error, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, Reader, SOME_HEAD, SOME_TAG, TEXT,
-    UNSIGNED, describe_f32_overflow, overflows_f32,
+    UNSIGNED, always_round_trips, describe_f32_overflow, overflows_f32,
 };
 
 #[cold]
@@ -35,6 +37,25 @@ fn validate_text(bytes: &[u8]) -> Result<&str, Error> {
     str::from_utf8(bytes).map_err(|_| Error::new(format_args!("a CBOR text string is not UTF-8")))
 }
 
+/// Deserializes the content of a wrapper so that a round-trip check sees its type `T`, and compares its variant.
+pub fn deserialize_content<'de, T: de::Deserialize<'de>, D: de::Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+    struct ContentVisitor<T>(PhantomData<T>);
+
+    impl<'de, T: de::Deserialize<'de>> Visitor<'de> for ContentVisitor<T> {
+        type Value = T;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a newtype")
+        }
+
+        fn visit_newtype_struct<D: de::Deserializer<'de>>(self, input: D) -> Result<T, D::Error> {
+            T::deserialize(input)
+        }
+    }
+
+    input.deserialize_newtype_struct("", ContentVisitor(PhantomData))
+}
+
 /// The elements of an array or the entries of a map.
 struct Container<'a, 'de> {
     reader: &'a mut Reader<'de>,
@@ -47,7 +68,31 @@ impl<'de> Reader<'de> {
     #[inline]
     fn read_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value, Error> {
         record_item_type(if is_limited_to_64_bits::<T::Value>() { None } else { Some(type_name::<T::Value>()) });
-        seed.deserialize(self)
+        self.read_registered(|reader| seed.deserialize(reader))
+    }
+
+    /// Runs `read`. In a round-trip check, it registers `T` if that takes an untyped item.
+    #[inline]
+    fn read_registered<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
+        let start_count = self.check_state.as_ref().map_or(0, |state| state.untyped_item_count);
+        let result = read(self);
+        if !always_round_trips::<T>()
+            && let Some(state) = &mut self.check_state
+            && state.untyped_item_count != start_count
+        {
+            state.discriminant_types.register_type::<T>();
+        }
+        result
+    }
+
+    /// Reads the array as which serde encodes a `&[u8]`, for a receiver with a `Vec<u8>`.
+    #[cold]
+    fn read_byte_array(&mut self) -> Result<&'de [u8], Error> {
+        let bytes: Vec<u8> = de::Deserialize::deserialize(&mut *self)?;
+        let buffers = &mut self.check_state.as_mut().expect("the caller has tested check_state").byte_buffers;
+        buffers.push(bytes);
+        // SAFETY: With `check_state`, the decoded value is dropped before the reader, which owns the buffer.
+        Ok(unsafe { super::round_trip::erase_lifetime(&buffers[buffers.len() - 1]) })
     }
 
     /// Runs `visit` on the container whose head was just read, and checks that it consumes all of it.
@@ -180,6 +225,9 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.observations.has_untyped_item = true;
         record_untyped_item(self.input.len());
+        if let Some(state) = &mut self.check_state {
+            state.untyped_item_count += 1;
+        }
         match self.read_head()? {
             Head::Negative(value) if value <= i64::MAX as u64 => visitor.visit_i64(!(value as i64)),
             Head::Tag(SOME_TAG) => self.read_nested(|reader| visitor.visit_some(reader)),
@@ -252,7 +300,10 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let bytes = self.read_string(BYTES, &visitor)?;
+        let is_array = type_name::<V::Value>() == "&[u8]"
+            && self.check_state.is_some()
+            && self.input.first().is_some_and(|byte| byte & 0xe0 == ARRAY);
+        let bytes = if is_array { self.read_byte_array()? } else { self.read_string(BYTES, &visitor)? };
         visitor.visit_borrowed_bytes(bytes)
     }
 
@@ -278,7 +329,7 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &'static str, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_newtype_struct(self)
+        self.read_registered(|reader| visitor.visit_newtype_struct(reader))
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -365,6 +416,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
             return Ok(None);
         }
         if !self.is_struct {
+            self.reader.observations.has_converted_key |= !always_round_trips::<K::Value>();
             return self.reader.read_seed(seed).map(Some);
         }
         match self.reader.read_head()? {

@@ -6,8 +6,11 @@
 
 mod ambiguity;
 mod annotation;
+mod arguments;
+mod containment;
 mod deserializer;
 mod digest;
+mod discriminants;
 mod exact;
 mod reader;
 mod round_trip;
@@ -20,6 +23,9 @@ use std::cell::Cell;
 use std::fmt;
 
 pub use annotation::{Annotation, ItemKind};
+pub use arguments::Arguments;
+pub use containment::is_contained;
+pub use deserializer::deserialize_content;
 use digest::compute_digest;
 pub use digest::{hash_bytes, hash_integer, sort_hashes};
 pub use exact::{always_round_trips, decode_exactly};
@@ -27,6 +33,7 @@ use reader::Observations;
 pub use reader::{Head, Reader};
 pub use round_trip::{
     Encoding, Fingerprint, RoundTrip, are_bytes_equal, check_decoding, decode_unambiguously, encode_checked,
+    encode_for_client,
 };
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};

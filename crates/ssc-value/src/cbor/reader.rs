@@ -3,6 +3,7 @@
 use serde::Deserialize;
 
 use super::ambiguity::has_read_rejected_item;
+use super::discriminants::DiscriminantTypes;
 use super::{BREAK, Error, MAX_DEPTH, describe_excess_depth};
 
 /// The start of an item. A count of `None` means that a break ends the container.
@@ -39,6 +40,16 @@ pub struct Reader<'a> {
     /// The option types whose content has refused the null within a `SOME_TAG`. They read such an item as `None`, which
     /// is what a `deserialize_with` function expects that wraps its result in `Some`.
     pub(super) flat_option_types: Vec<&'static str>,
+    /// Present only in a round-trip check, whose decoded value does not outlive the reader.
+    pub(super) check_state: Option<Box<CheckState>>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct CheckState {
+    pub discriminant_types: DiscriminantTypes,
+    pub untyped_item_count: usize,
+    /// The content of each decoded `&[u8]`.
+    pub byte_buffers: Vec<Vec<u8>>,
 }
 
 /// The requests of a type after which the decoded value may differ from the input.
@@ -50,6 +61,8 @@ pub(super) struct Observations {
     pub has_untyped_item: bool,
     /// The type took a map other than a struct, of whose duplicate keys it may keep one.
     pub has_map: bool,
+    /// A map has a key type that may decode two different items to one key.
+    pub has_converted_key: bool,
     /// A tuple had fewer elements than its type declares.
     pub has_short_tuple: bool,
 }
@@ -120,7 +133,13 @@ impl<'a> Reader<'a> {
     /// Starts at the first byte of `input`.
     #[inline]
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, depth: 0, observations: Observations::default(), flat_option_types: Vec::new() }
+        Self {
+            input,
+            depth: 0,
+            observations: Observations::default(),
+            flat_option_types: Vec::new(),
+            check_state: None,
+        }
     }
 
     /// Returns whether all input is consumed.

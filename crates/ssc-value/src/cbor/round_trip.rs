@@ -9,12 +9,16 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use super::ambiguity::{Probe, Samples, check_untyped_items};
+use super::discriminants::{DiscriminantTypes, is_borrowing_wrapper};
 use super::{Annotation, Error, MAX_DEPTH, Reader, Writer, always_round_trips, decode_exactly, decode_inexactly};
 
 /// A type whose round trip can be checked.
 ///
 /// It may borrow from its input. Callers select the check by method resolution, which ignores lifetimes and so cannot
 /// tell `&str` from a `DeserializeOwned` type. Its `Deserialize` must keep no borrow outside the returned value.
+#[diagnostic::on_unimplemented(
+    note = "the value is decoded to check it: derive `Deserialize`, and pass owned values instead of references"
+)]
 pub trait RoundTrip: Serialize + Deserialize<'static> {}
 
 impl<T: Serialize + Deserialize<'static>> RoundTrip for T {}
@@ -23,7 +27,7 @@ impl<T: Serialize + Deserialize<'static>> RoundTrip for T {}
 ///
 /// Every value that is decoded from the result must be dropped before `input`.
 #[inline(always)]
-unsafe fn erase_lifetime(input: &[u8]) -> &'static [u8] {
+pub(super) unsafe fn erase_lifetime(input: &[u8]) -> &'static [u8] {
     // SAFETY: The caller ends all uses within the original lifetime.
     unsafe { &*std::ptr::from_ref(input) }
 }
@@ -53,36 +57,59 @@ pub struct Fingerprint {
     /// Empty, unless the fingerprint is from [`Self::with_annotations`].
     pub annotations: Vec<Annotation>,
     samples: Option<Box<Samples>>,
+    discriminant_types: DiscriminantTypes,
+}
+
+/// What a fingerprint has besides its digest.
+#[derive(Clone, Copy, PartialEq)]
+enum Detail {
+    None,
+    Samples,
+    Annotations,
 }
 
 impl Fingerprint {
-    pub(super) fn new<T: Serialize + ?Sized>(value: &T, is_sampled: bool) -> Result<Self, Error> {
-        Self::record_value(value, is_sampled, false)
+    pub(super) fn with_samples<T: Serialize>(value: &T) -> Result<Self, Error> {
+        Self::record_value(value, Detail::Samples, DiscriminantTypes::default())
     }
 
     /// Returns the fingerprint of `value`, with annotations if `is_annotated`.
     pub fn with_annotations<T: Serialize>(value: &T, is_annotated: bool) -> Result<Self, Error> {
-        Self::record_value(value, false, is_annotated)
+        Self::record_value(
+            value,
+            if is_annotated { Detail::Annotations } else { Detail::None },
+            DiscriminantTypes::default(),
+        )
     }
 
     #[cold]
     #[inline(never)]
-    fn record_value<T: Serialize + ?Sized>(value: &T, is_sampled: bool, is_annotated: bool) -> Result<Self, Error> {
-        Self::record_output(is_sampled, is_annotated, &|writer| writer.write_item(value))
+    fn record_value<T: Serialize + ?Sized>(value: &T, detail: Detail, types: DiscriminantTypes) -> Result<Self, Error> {
+        Self::record_output(detail, types, &|writer| writer.write_item(value))
     }
 
     #[inline(never)]
     fn record_output(
-        is_sampled: bool,
-        is_annotated: bool,
+        detail: Detail,
+        types: DiscriminantTypes,
         write: &dyn Fn(&mut Writer<true>) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let mut writer = Writer::new(MAX_DEPTH);
-        *writer.samples = is_sampled.then(Box::default);
-        *writer.annotations = is_annotated.then(Vec::new);
+        *writer.samples = (detail == Detail::Samples).then(Box::default);
+        *writer.annotations = (detail == Detail::Annotations).then(Vec::new);
+        *writer.discriminant_types = types;
+        // The probes need an encoding that decodes, and serde's buffer reads a `char` only from text.
+        writer.writes_char_as_text = detail == Detail::Samples;
         let result = write(&mut writer);
         let (samples, annotations) = (writer.samples.take(), writer.annotations.take().unwrap_or_default());
-        result.map(|()| Self { digest: writer.digest, encoded: writer.output, annotations, samples })
+        let discriminant_types = std::mem::take(&mut *writer.discriminant_types);
+        result.map(|()| Self {
+            digest: writer.digest,
+            encoded: writer.output,
+            annotations,
+            samples,
+            discriminant_types,
+        })
     }
 
     /// Fails if a sample is ambiguous. `decode` returns whether its input decodes as the type of the value.
@@ -97,7 +124,8 @@ impl Fingerprint {
 
     /// Fails unless `value` has this fingerprint.
     pub fn check_value<T: Serialize + ?Sized>(&self, value: &T) -> Result<(), Error> {
-        if self.digest == Self::new(value, false)?.digest { Ok(()) } else { Err(describe_change()) }
+        let other = Self::record_value(value, Detail::None, self.discriminant_types.clone())?;
+        if self.digest == other.digest { Ok(()) } else { Err(describe_change()) }
     }
 }
 
@@ -147,17 +175,23 @@ fn describe_undecodable(cause: Error, is_buffered: bool) -> Error {
     Error::new(format_args!("it would not decode: {cause}{hint}"))
 }
 
-/// Returns the value, and whether its type has taken an item of any kind. The value may borrow from `encoded`.
+/// Receives a decoded value, the types with hidden variants in it, and whether it has taken an item of any kind.
+type Inspect<'a, T> = &'a mut dyn FnMut(&T, DiscriminantTypes, bool) -> Result<(), Error>;
+
 #[cold]
 #[inline(never)]
-fn decode_again<T: RoundTrip>(encoded: &[u8]) -> Result<(T, bool), Error> {
-    // SAFETY: Both callers drop the value before they return.
-    let encoded = unsafe { erase_lifetime(encoded) };
-    let mut reader = Reader::new(encoded);
+fn decode_again<T: RoundTrip>(encoded: &[u8], inspect: Inspect<T>) -> Result<(), Error> {
+    // SAFETY: The value is dropped before this function returns, and before `reader`.
+    let mut reader = Reader::new(unsafe { erase_lifetime(encoded) });
+    reader.check_state = Some(Box::default());
     let result = reader.read_value().and_then(|value| reader.check_end().map(|()| value));
     let is_buffered = reader.observations.has_untyped_item;
     let value = result.map_err(|error| describe_undecodable(error, is_buffered))?;
-    if reader.observations.has_short_tuple { Err(describe_short_tuple()) } else { Ok((value, is_buffered)) }
+    if reader.observations.has_short_tuple {
+        return Err(describe_short_tuple());
+    }
+    let types = reader.check_state.as_mut().map(|state| std::mem::take(&mut state.discriminant_types));
+    inspect(&value, types.unwrap_or_default(), is_buffered)
 }
 
 /// Fails unless `encoding` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
@@ -186,20 +220,21 @@ fn encode_value<'a, T: Serialize>(value: &T, writer: &'a mut Writer) -> Result<E
 
 #[inline]
 fn is_other_variant<T>(original: Option<&T>, decoded: &T) -> bool {
-    // A borrowed `Cow` decodes as an equal owned one.
-    original.is_some_and(|original| discriminant(original) != discriminant(decoded))
-        && !type_name::<T>().starts_with("alloc::borrow::Cow<")
+    original.is_some_and(|original| discriminant(original) != discriminant(decoded)) && !is_borrowing_wrapper::<T>()
 }
 
 /// Decodes `encoded`, and fails if the result is ambiguous or another variant than `original`.
 #[cold]
 #[inline(never)]
 fn decode_fingerprint<T: RoundTrip>(encoded: &[u8], original: Option<&T>) -> Result<Fingerprint, Error> {
-    let (decoded, is_buffered) = decode_again::<T>(encoded)?;
-    if is_other_variant(original, &decoded) {
-        return Err(describe_change());
-    }
-    Fingerprint::new(&decoded, is_buffered)?.check_samples(|input| decode_again::<T>(input).is_ok())
+    let mut fingerprint = None;
+    decode_again::<T>(encoded, &mut |decoded, types, is_buffered| {
+        let detail = if is_buffered { Detail::Samples } else { Detail::None };
+        fingerprint = Some(Fingerprint::record_value(decoded, detail, types)?);
+        if is_other_variant(original, decoded) { Err(describe_change()) } else { Ok(()) }
+    })?;
+    let fingerprint = fingerprint.expect("decode_again has inspected the value");
+    fingerprint.check_samples(|input| decode_again::<T>(input, &mut |_, _, _| Ok(())).is_ok())
 }
 
 /// Fails if a `T` that was decoded from `encoded` may be another variant than the sender's. `sampled` is its fingerprint.
@@ -238,7 +273,17 @@ fn decode_and_probe<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T, Erro
 /// Returns the encoding of `value` if it has at most `max_depth` levels and decodes to an equal value.
 #[inline]
 pub fn encode_checked<T: RoundTrip>(value: &T, max_depth: u32) -> Result<Writer, Error> {
-    let mut writer = Writer::new(max_depth);
+    encode_and_compare(value, Writer::new(max_depth))
+}
+
+/// Like [`encode_checked`], with [`Writer::for_client`].
+#[inline]
+pub fn encode_for_client<T: RoundTrip>(value: &T) -> Result<Vec<u8>, Error> {
+    encode_and_compare(value, Writer::for_client()).map(Writer::into_bytes)
+}
+
+#[inline]
+fn encode_and_compare<T: RoundTrip>(value: &T, mut writer: Writer) -> Result<Writer, Error> {
     let encoding = encode_value(value, &mut writer)?;
     if !always_round_trips::<T>() && !is_reproduced(encoding, Some(value)) {
         compare_decoded(value, encoding.bytes)?;

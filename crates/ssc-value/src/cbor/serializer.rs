@@ -4,6 +4,7 @@ use std::any::type_name;
 
 use serde::ser::{self, Serialize, SerializeSeq};
 
+use super::ambiguity::UNNAMED_TUPLE;
 use super::annotation::{ItemKind, classify_sequence, classify_tuple};
 use super::{
     ARRAY, BREAK, BYTES, Error, FALSE, FLOAT32, FLOAT64, MAP, NEGATIVE, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG,
@@ -45,9 +46,19 @@ impl<const R: bool> Container<'_, R> {
 
 impl<const R: bool> Writer<R> {
     #[inline]
-    fn start_container(&mut self, kind: ItemKind, name: &str, count: Option<usize>) -> Result<Container<'_, R>, Error> {
+    fn start_container(
+        &mut self,
+        kind: ItemKind,
+        name: &'static str,
+        count: Option<usize>,
+    ) -> Result<Container<'_, R>, Error> {
         self.enter_container()?;
         let major_type = if matches!(kind, ItemKind::Struct | ItemKind::Map) { MAP } else { ARRAY };
+        if R && kind == ItemKind::Tuple
+            && let Some(samples) = &mut *self.samples
+        {
+            samples.add_tuple(self.item_type, name, count.unwrap_or(0), self.output.len());
+        }
         // A struct with a flattened field is a map of unknown length.
         let is_flattened = kind == ItemKind::Map && count.is_none();
         let annotation_index = self.annotate_item(if is_flattened { ItemKind::Struct } else { kind }, name);
@@ -156,7 +167,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
         serialize_i128(i128) => write_wide_signed,
         serialize_f32(f32) => write_f32,
         serialize_f64(f64) => write_f64,
-        serialize_char(char) => write_unsigned,
+        serialize_char(char) => write_char,
     }
 
     #[inline]
@@ -239,7 +250,7 @@ impl<'a, const R: bool> ser::Serializer for &'a mut Writer<R> {
 
     #[inline]
     fn serialize_tuple(self, count: usize) -> Result<Container<'a, R>, Error> {
-        self.serialize_tuple_struct("(,)", count)
+        self.serialize_tuple_struct(UNNAMED_TUPLE, count)
     }
 
     #[inline]

@@ -10,7 +10,10 @@ use serde::de::DeserializeOwned;
 use super::digest::{hash_bytes, hash_integer, sort_hashes};
 use super::round_trip::{Fingerprint, check_ambiguity};
 use super::unread_fields::{Decode, find_unread_field};
-use super::{Error, Head, Observations, Reader, always_round_trips, describe_f32_overflow, overflows_f32, try_encode};
+use super::{
+    BREAK, Error, Head, Observations, Reader, always_round_trips, are_bytes_equal, compute_digest,
+    describe_f32_overflow, is_contained, overflows_f32, try_encode,
+};
 
 /// Returns its argument, or `None` if `T` does not implement `Serialize`.
 pub type Reencode<T> = fn(&T) -> Option<&dyn Encodable>;
@@ -30,7 +33,7 @@ impl<T: Serialize> Encodable for T {
     }
 
     fn sample_value(&self) -> Option<Fingerprint> {
-        Fingerprint::new(self, true).ok()
+        Fingerprint::with_samples(self).ok()
     }
 }
 
@@ -49,9 +52,15 @@ impl<'a> Reader<'a> {
         if !always_round_trips::<T>() && observations.may_discard_input() && is_strict() {
             let decode = |input: &[u8], is_encoded: bool| {
                 let value = Reader::new(input).read_value::<T>().ok()?;
-                Some(if is_encoded { reencode(&value)?.encode_value()? } else { Vec::new() })
+                reencode(&value).filter(|_| is_encoded).map_or(Some(Vec::new()), Encodable::encode_value)
             };
-            check_input(input, observations, &|| reencode(&value)?.encode_value(), &decode)?;
+            check_input(
+                &input[..input.len() - self.input.len()],
+                self.input.len(),
+                observations,
+                &|| reencode(&value)?.encode_value(),
+                &decode,
+            )?;
         }
         if !always_round_trips::<T>() && observations.has_untyped_item {
             let sampled = reencode(&value).and_then(Encodable::sample_value);
@@ -71,18 +80,45 @@ struct Field<'a> {
 }
 
 impl Field<'_> {
-    /// Returns a hash of a scalar value, or 0. A number may have been converted to either type of float.
-    #[inline(never)]
     fn hash_value(&self) -> u64 {
-        let number = match Reader::new(self.remainder).read_head() {
-            Ok(Head::Unsigned(value)) => value as f32,
-            Ok(Head::Negative(value)) => -1.0 - value as f32,
-            Ok(Head::Float(value)) => value as f32,
-            Ok(Head::Text(content) | Head::Bytes(content)) => return hash_bytes(0, content),
-            Ok(Head::Bool(_) | Head::Null) => return self.remainder[0].into(),
-            _ => return 0,
-        };
-        hash_integer(0, number.to_bits().into())
+        hash_outside_maps(&mut Reader::new(self.remainder), false)
+    }
+}
+
+/// Returns a hash of the scalars of the next item that are not within a map. It consumes a map only if `is_element`. A number may
+/// have been converted to either type of float.
+#[inline(never)]
+fn hash_outside_maps(reader: &mut Reader, is_element: bool) -> u64 {
+    let start = reader.input;
+    let number = match reader.read_untagged_head() {
+        Ok(Head::Unsigned(value)) => value as f32,
+        Ok(Head::Negative(value)) => -1.0 - value as f32,
+        Ok(Head::Float(value)) => value as f32,
+        Ok(Head::Text(content) | Head::Bytes(content)) => return hash_bytes(0, content),
+        Ok(Head::Bool(_) | Head::Null) => return start[0].into(),
+        Ok(Head::Array(mut remaining_count)) => {
+            let mut sum = 1u64;
+            while reader.has_next(&mut remaining_count) {
+                sum = sum.wrapping_add(hash_integer(1, hash_outside_maps(reader, true)));
+            }
+            return sum;
+        }
+        _ => {
+            reader.input = start;
+            // The outline has parsed the item.
+            return u64::from(is_element && reader.read_item().is_ok());
+        }
+    };
+    hash_integer(0, number.to_bits().into())
+}
+
+/// Returns a hash of `key` that ignores the width of its head.
+fn hash_key(path: u64, key: &[u8]) -> u64 {
+    let seed = path ^ u64::from(key[0] >> 5);
+    match Reader::new(key).read_head() {
+        Ok(Head::Unsigned(value) | Head::Negative(value)) => hash_integer(hash_integer(seed, 0), value),
+        Ok(Head::Text(content) | Head::Bytes(content)) => hash_bytes(seed, content),
+        _ => hash_bytes(seed, key),
     }
 }
 
@@ -121,13 +157,13 @@ impl<'a> Outline<'a> {
             let start = reader.input;
             self.add_item(reader, hash_integer(path, !(keys.len() as u64)))?;
             let key = &start[..start.len() - reader.input.len()];
-            let path = hash_bytes(path, key);
+            let path = hash_key(path, key);
             self.fields.push(Field { key, remainder: reader.input, path });
             self.add_item(reader, path)?;
             keys.push(key);
             paths.push(path);
         }
-        match sort_hashes(paths).windows(2).find(|pair| keys[pair[0].1] == keys[pair[1].1]) {
+        match sort_hashes(paths).windows(2).find(|pair| pair[0].0 == pair[1].0) {
             Some(pair) => Err(describe_key("duplicate key", keys[pair[1].1])),
             None => Ok(()),
         }
@@ -165,29 +201,91 @@ fn describe_key(problem: &str, key: &[u8]) -> Error {
     }
 }
 
-/// Checks the first item of `input`, which has decoded with `observations`.
+/// Appends the next item, with the entries of each map that starts before `end` in reverse order. `end` is a remaining length.
+fn reverse_maps(reader: &mut Reader, end: usize, output: &mut Vec<u8>) -> Result<(), Error> {
+    let start = reader.input;
+    let (is_map, count) = match reader.read_untagged_head()? {
+        Head::Array(count) => (false, count),
+        Head::Map(count) => (true, count),
+        _ => (false, Some(0)),
+    };
+    output.extend_from_slice(&start[..start.len() - reader.input.len()]);
+    let (content_offset, mut entry_offsets, mut remaining_count) = (output.len(), Vec::new(), count);
+    while reader.has_next(&mut remaining_count) {
+        if is_map {
+            entry_offsets.push(output.len() - content_offset);
+            reverse_maps(reader, end, output)?;
+        }
+        reverse_maps(reader, end, output)?;
+    }
+    if is_map && start.len() > end {
+        let mut content = output.split_off(content_offset);
+        for offset in entry_offsets.into_iter().rev() {
+            output.extend_from_slice(&content[offset..]);
+            content.truncate(offset);
+        }
+    }
+    output.extend(count.is_none().then_some(BREAK));
+    Ok(())
+}
+
+/// Returns one of `candidates` if two keys of `input` decode to the same one. Only then does the order of entries matter.
+fn find_duplicate_key<'a>(input: &[u8], known: &[u8], candidates: &[&Field<'a>], decode: Decode) -> Option<&'a [u8]> {
+    let is_unchanged = |end: usize| {
+        let mut reversed = Vec::new();
+        let other =
+            reverse_maps(&mut Reader::new(input), end, &mut reversed).ok().and_then(|()| decode(&reversed, true));
+        other.is_none_or(|other| are_bytes_equal(&other, known) || compute_digest(&other) == compute_digest(known))
+    };
+    if known.is_empty() || is_unchanged(candidates.last()?.remainder.len()) {
+        return None;
+    }
+    candidates.get(candidates.partition_point(|field| is_unchanged(field.remainder.len()))).map(|field| field.key)
+}
+
+/// Checks the item `input`, which has decoded with `observations` while `following_bytes` came after it.
 #[cold]
 #[inline(never)]
 fn check_input(
     input: &[u8],
+    following_bytes: usize,
     observations: Observations,
     reencode: &dyn Fn() -> Option<Vec<u8>>,
     decode: Decode,
 ) -> Result<(), Error> {
-    let (mut outline, mut reader) = (Outline::default(), Reader::new(input));
-    outline.add_item(&mut reader, 0)?;
-    if let Some(field) = outline.fields.iter().find(|field| field.remainder.len() == observations.skipped_position) {
-        return Err(describe_key("unknown field", field.key));
-    }
-    if !observations.has_untyped_item {
+    let needs_comparison =
+        observations.has_untyped_item || observations.has_converted_key || observations.skipped_position != 0;
+    let reencoded = needs_comparison.then(reencode).flatten().unwrap_or_default();
+    if !reencoded.is_empty()
+        && (are_bytes_equal(input, &reencoded)
+            || is_contained(input, &reencoded)
+            || compute_digest(input) == compute_digest(&reencoded))
+    {
         return Ok(());
     }
-    let (reencoded, mut known) = (reencode().unwrap_or_default(), Outline::default());
+    let (mut outline, mut known) = (Outline::default(), Outline::default());
+    outline.add_item(&mut Reader::new(input), 0)?;
+    if !needs_comparison {
+        return Ok(());
+    }
     let is_complete = known.add_item(&mut Reader::new(&reencoded), 0).is_ok();
-    let get_offset = |field: &Field| input.len() - field.remainder.len();
     let fields = outline.fields.iter().zip(outline.match_fields(&known)).filter(|(_, is_known)| !is_known);
-    let offsets = Vec::from_iter(fields.map(|(field, _)| get_offset(field)));
-    if let Some(unread) = find_unread_field(&input[..input.len() - reader.input.len()], &offsets, decode)
+    let fields = Vec::from_iter(fields.map(|(field, _)| field));
+    // A struct with `#[serde(tag)]` skips its tag, but also writes it.
+    if let Some(field) =
+        fields.iter().find(|field| field.remainder.len() + following_bytes == observations.skipped_position)
+    {
+        return Err(describe_key("unknown field", field.key));
+    }
+    if let Some(key) = find_duplicate_key(input, &reencoded, &fields, decode) {
+        return Err(describe_key("duplicate key", key));
+    }
+    if !observations.has_untyped_item && observations.skipped_position == 0 {
+        return Ok(());
+    }
+    let get_offset = |field: &Field| input.len() - field.remainder.len();
+    let offsets = Vec::from_iter(fields.into_iter().map(get_offset));
+    if let Some(unread) = find_unread_field(input, &offsets, decode)
         && let Some(field) = outline.fields.iter().find(|field| get_offset(field) == unread.offset)
     {
         let problem =

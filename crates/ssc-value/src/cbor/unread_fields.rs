@@ -95,7 +95,8 @@ impl Part<'_> {
         let value = self.locate_item(offset)?;
         let digest = self.hash_errors(&value, INVALID_ITEM)?;
         let hash_result = |range: &Range<usize>, replacement: &[u8]| {
-            compute_digest(&(self.decode)(&self.edit_input(range, replacement), true)?).ok()
+            // Without `Serialize`, all values that decode count as equal.
+            (self.decode)(&self.edit_input(range, replacement), true).map(|encoded| compute_digest(&encoded).ok())
         };
         let is_unread = digest == base_digest
             || (count_errors(digest) <= count_errors(base_digest)

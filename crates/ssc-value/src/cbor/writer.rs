@@ -8,7 +8,10 @@ use serde::Serialize;
 use super::ambiguity::Samples;
 use super::annotation::strip_pointers;
 use super::digest::{hash_bytes, hash_integer};
-use super::{ARRAY, Annotation, Encoding, Error, ItemKind, MAX_DEPTH, NULL, SOME_HEAD, describe_excess_depth};
+use super::discriminants::DiscriminantTypes;
+use super::{
+    ARRAY, Annotation, Encoding, Error, ItemKind, MAX_DEPTH, NULL, SOME_HEAD, TEXT, UNSIGNED, describe_excess_depth,
+};
 
 /// CBOR output. With `RECORDS_TYPES`, it also hashes the items with their serde types, which CBOR does not distinguish.
 pub struct Writer<const RECORDS_TYPES: bool = false> {
@@ -23,6 +26,10 @@ pub struct Writer<const RECORDS_TYPES: bool = false> {
     pub(super) samples: ManuallyDrop<Option<Box<Samples>>>,
     /// In the order of their offsets. They are owned like `samples`.
     pub(super) annotations: ManuallyDrop<Option<Vec<Annotation>>>,
+    /// They are owned like `samples`.
+    pub(super) discriminant_types: ManuallyDrop<DiscriminantTypes>,
+    /// Whether a `char` is a text string instead of its code point.
+    pub(super) writes_char_as_text: bool,
 }
 
 const MAX_HEAD_BYTES: usize = 9;
@@ -116,6 +123,14 @@ fn hash_head(seed: u64, initial_byte: u8, argument: u64) -> u64 {
     hash_integer(seed.wrapping_mul(2 * u64::from(initial_byte) + 1), argument)
 }
 
+impl Writer {
+    /// Starts a reply or an event. A `char` is text in it, because a client may not know its type.
+    #[inline]
+    pub fn for_client() -> Self {
+        Self { writes_char_as_text: true, ..Self::default() }
+    }
+}
+
 impl Default for Writer {
     #[inline]
     fn default() -> Self {
@@ -132,6 +147,8 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
             max_depth,
             digest: 0,
             item_type: "",
+            discriminant_types: ManuallyDrop::default(),
+            writes_char_as_text: false,
             annotations: ManuallyDrop::new(None),
             samples: ManuallyDrop::new(None),
         }
@@ -160,6 +177,7 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
         }
         let start = self.output.len();
         self.item_type = type_name::<T>();
+        self.digest = self.discriminant_types.hash_item(self.digest, item);
         if type_name::<T>() == "str" || type_name::<T>().ends_with("::AdjacentlyTaggedEnumVariant") {
             self.annotate_item(ItemKind::Tag, "");
         }
@@ -265,6 +283,15 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
             append_string(&mut self.output, major_type, content)
         } else {
             append_item(&mut self.output, major_type, content.len() as u64, content)
+        }
+    }
+
+    pub(super) fn write_char(&mut self, value: char) {
+        self.record_integer(UNSIGNED, value.into());
+        if self.writes_char_as_text {
+            append_string(&mut self.output, TEXT, value.encode_utf8(&mut [0; 4]).as_bytes());
+        } else {
+            append_head(&mut self.output, UNSIGNED, value.into());
         }
     }
 

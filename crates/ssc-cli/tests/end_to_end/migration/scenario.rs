@@ -65,7 +65,7 @@ fn parse_name(service: &Service) -> ServiceName {
     service.name.parse().unwrap()
 }
 
-pub fn build_update(service: &Service, method: &str, argument: &impl Serialize) -> Action {
+pub fn build_update<Shape>(service: &Service, method: &str, argument: &impl ssc_client::Arguments<Shape>) -> Action {
     Action::Update(build_call(&service.name, method, argument).unwrap())
 }
 
@@ -168,7 +168,7 @@ pub fn write_scenario(release: Release, adds_group: bool) -> Hosts {
     cluster.kill_replicas(3..4);
     release.run_line(cluster, &format!("service pause {}", paused.name));
     let mut start_update = |action| connections.push(old.send_request(&old.sign_request(0, action)).unwrap());
-    start_update(build_update(caller, "append_to_all", &([&paused.name], FAN_OUT_COUNT)));
+    start_update(build_update(caller, "append_to_all", &([paused.name.as_str()], FAN_OUT_COUNT)));
     wait_until("the calls are queued", || describe(paused)["queued_call_count"] == FAN_OUT_COUNT);
     release.run_line(cluster, &format!("service pause {}", callees[0].name));
     let move_action = (release == VERSION_2).then(|| old.permit_move(&moving.name, 1, 1 << 20));
@@ -176,7 +176,7 @@ pub fn write_scenario(release: Release, adds_group: bool) -> Hosts {
     if let Some(action) = move_action {
         old.run_action(if adds_group { 2 } else { 0 }, action);
     }
-    start_update(build_update(caller, "append_to_all", &([&callees[0].name, &callees[1].name], FAN_OUT_COUNT)));
+    start_update(build_update(caller, "append_to_all", &([callees[0].name.as_str(), &callees[1].name], FAN_OUT_COUNT)));
     let move_line = format!("call {} move_to [\"{}\",30] --idempotency-key move", counters[0].name, counters[1].name);
     let _mover = Process::spawn(&mut release.build_command(cluster, &move_line));
     wait_until("the calls are sent", || {
