@@ -78,15 +78,7 @@ function hasCommitted(outcome: Answer["outcome"] | undefined): boolean {
 function listFinalAnswers(operation: Operation): Answer[] {
   const unexpired = operation.answers.filter(({ outcome }) => outcome !== "Expired");
   if (operation.kind !== "Update" || !operation.isKeyed || unexpired.length === 0) return operation.answers;
-  return unexpired.filter(({ outcome }) => outcome !== "Withheld");
-}
-
-/**
- * Returns whether docs/identity.md permits that a second device does not get the outcome. An error or a trap before the
- * first await is the same for each device. A transfer may be awaited, or be refused in only one of the two runs.
- */
-function mayWithholdOutcome({ behavior, transferCount }: Operation & { kind: "Update" }): boolean {
-  return behavior.endsWith("AfterSleep") || (behavior === "Reply" && transferCount > 0);
+  return unexpired;
 }
 
 function getDigest({ initial, log }: Service, length: number): number | undefined {
@@ -183,12 +175,6 @@ class Checker {
       case "Update":
         requireOutcome("CorrectResponse", outcome === EXPECTED_OUTCOMES[operation.behavior]);
         this.requireRule("Identity", !run || operation.callers.includes(run.entry.caller!), operation, run);
-        for (const { source } of operation.answers.filter((it) => it.outcome === "Withheld")) {
-          const signer = operation.callers[source === "Retry" ? 1 : 0];
-          const isDevice = signer?.length === 16;
-          const isSecondDevice = isDevice && !!run && run.entry.caller !== signer;
-          this.requireRule("Idempotency", isSecondDevice && mayWithholdOutcome(operation), operation, run);
-        }
         for (let index = 1; run && index <= operation.transferCount; index++) {
           this.requireRule("Atomicity", !!this.traces.get(operation.id + index)?.sent, operation, { index });
         }

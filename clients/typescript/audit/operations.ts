@@ -320,14 +320,16 @@ function convertOutcome(operation: Operation, certified: CertifiedOutcome): Obse
     case "rejected":
       return { height, outcome: "Rejected", reason: certified.reason };
     case "failed":
-      if (certified.message.includes("its outcome is withheld")) return { height, outcome: "Withheld" };
       return { height, outcome: certified.hasCommitted ? "FailedAfterCommit" : "Failed" };
     // Both prove that the request never runs.
     case "moved":
     case "expired":
       return { height, outcome: "Expired" };
-    default:
-      return { height, outcome: "Unknown", reason: certified.kind === "unknown" ? certified.reason : "Pending" };
+    case "pending":
+      return { height, outcome: "Unknown", reason: "Pending" };
+    case "unknown":
+      if (certified.reason === "OutcomeWithheld") return { height, outcome: "Withheld" };
+      return { height, outcome: certified.reason === "RetryExpired" ? "Expired" : "Unknown", reason: certified.reason };
   }
 }
 

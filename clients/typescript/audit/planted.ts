@@ -219,11 +219,10 @@ const MUTATIONS: Mutation[] = [
       })),
   ],
   [
-    "a second device does not get the outcome of an update without an await",
+    "a second device does not get the outcome",
     "Idempotency",
     (it) =>
       it.changeFields(it.findUpdate(true), ({ answers }) => ({
-        transferCount: 0,
         callers: [it.findStart(true)!.caller!, "0".repeat(16)],
         answers: [answers[0]!, { timeMs: Infinity, outcome: "Withheld" as const, source: "Retry" as const }],
       })),

@@ -12,6 +12,7 @@ import {
   ExpiredError,
   FailedError,
   MovedError,
+  OutcomeWithheldError,
   RejectedError,
   UnknownOutcomeError,
 } from "./errors.js";
@@ -96,6 +97,7 @@ function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uin
     case "pending":
       throw new UnknownOutcomeError(request, new Error("the request is accepted and has not finished"));
     case "unknown":
+      if (outcome.reason === "OutcomeWithheld") throw new OutcomeWithheldError();
       throw new UnknownOutcomeError(request, new Error(`the group answered ${outcome.reason}`));
   }
 }
@@ -299,7 +301,7 @@ export class Client {
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
   private correctClock({ request, outcome }: VerifiedResponse, isLookup = false): ClockSkewError | undefined {
     const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
-    const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
+    const isPast = (isLookup ? ["LookupExpired"] : ["expired", "RetryExpired", "RetentionPassed"]).includes(reason);
     // Another operation may have corrected the clock since this request was signed.
     const isBehind = isPast && Math.min(this.clock.readCorrectedTimeMs(request.group), Date.now()) <= request.expiryMs;
     if (!isBehind && reason !== "ExpiryTooLate") return undefined;

@@ -47,6 +47,15 @@ export class MovedError extends Error {
   }
 }
 
+/** Certified: an update with the idempotency key has run, but this device does not get its outcome. The account key does. */
+export class OutcomeWithheldError extends Error {
+  override name = "OutcomeWithheldError";
+
+  constructor() {
+    super("the update has run, but its outcome is withheld, because the service may refuse this device");
+  }
+}
+
 /** Nothing is proved: an update may have run, or may still run. Submit `request` again, or look it up. */
 export class UnknownOutcomeError extends Error {
   override name = "UnknownOutcomeError";

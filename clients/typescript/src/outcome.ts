@@ -23,6 +23,8 @@ const UNKNOWN_REASONS = [
   "Replayed",
   "Overloaded",
   "LookupExpired",
+  "OutcomeWithheld",
+  "RetryExpired",
 ] as const;
 
 export type RejectionReason = (typeof REJECTION_REASONS)[number];

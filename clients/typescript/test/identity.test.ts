@@ -65,6 +65,21 @@ test("a payment whose reply is lost runs once, whichever device retries it", asy
   await assert.rejects(laptop.update(call, { idempotencyKey: "" }), RangeError);
 });
 
+test("a device that the service treats differently gets an OutcomeWithheldError", async () => {
+  const [call, options] = [ssc.buildCall("update", "dev/bank", "get_device"), { idempotencyKey: "withheld" }];
+  await createClient().update(call, options);
+  await assert.rejects(createClient(await createDevice()).update(call, options), ssc.OutcomeWithheldError);
+});
+
+test("an expired retry is an unknown outcome, and corrects a clock that is behind", async (context) => {
+  const [call, options] = [bank.append("late"), { idempotencyKey: "late" }];
+  const expected = await createClient().update(call, options);
+  await assert.rejects(createClient({ requestLifetimeMs: -30_000 }).update(call, options), /RetryExpired/);
+  const readClock = Date.now.bind(Date);
+  context.mock.method(Date, "now", () => readClock() - 120_000);
+  assert.equal(await createClient().update(call, options), expected);
+});
+
 test("a client with a wrong clock recovers or reports the time of the group", async (context) => {
   const readClock = Date.now.bind(Date);
   let offsetMs = -120_000;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use ssc_client::json::Outcome;
 use ssc_client::{CertifiedOutcome, Client, ClientError, SigningKey};
-use ssc_types::{GroupId, Height, RequestId, RequestOutcome};
+use ssc_types::{GroupId, Height, RequestId, RequestOutcome, UnknownReason};
 
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -50,6 +50,9 @@ impl Report {
         match error {
             ClientError::Expired { group } => Ok(Self::new(Outcome::Expired, group)),
             ClientError::Moved { group, next_group } => Ok(Self::new(Outcome::Moved { next_group }, group)),
+            ClientError::OutcomeWithheld { group } => {
+                Ok(Self::new(RequestOutcome::Unknown(UnknownReason::OutcomeWithheld).into(), group))
+            }
             ClientError::Unknown { group, reference, cause } => {
                 Ok(Self::create_unknown(Reference { group, request: reference, id_prefix: None }, cause))
             }
@@ -120,6 +123,10 @@ impl Report {
                 ExitStatus::NotExecuted,
                 format!("the request never ran, because its service has moved to group {next_group}"),
             ),
+            Outcome::Withheld { message } => {
+                print_diagnostic(format_args!("error: {message}"));
+                return ExitStatus::Unknown;
+            }
             Outcome::Pending => (ExitStatus::Unknown, "the request is accepted and has not finished".into()),
             Outcome::Unknown { message } => (ExitStatus::Unknown, format!("the outcome is unknown: {message}")),
         };

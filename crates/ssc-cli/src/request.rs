@@ -131,9 +131,14 @@ pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<Ex
     let UpdateArguments { call: arguments, idempotency_key } = arguments;
     let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
     let (key, reference) = (arguments.request.load_key()?, Cell::new(None));
+    let is_keyed = idempotency_key.is_some();
     let operation =
         client.run_update(&key, call, idempotency_key, |request| reference.set(Some(identify_request(request))));
-    Ok(report_operation(&reference, operation).await?.with_options(&arguments.request).print(printer, None))
+    let status = report_operation(&reference, operation).await?.with_options(&arguments.request).print(printer, None);
+    if is_keyed && matches!(status, ExitStatus::Unknown) {
+        print_diagnostic("Keep the idempotency key for every retry: another attempt with it may have run.");
+    }
+    Ok(status)
 }
 
 pub fn run_sign(SignArguments { update, output, group }: SignArguments, printer: Printer) -> Result<ExitStatus> {

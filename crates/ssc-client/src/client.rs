@@ -276,6 +276,9 @@ impl Client {
             RequestOutcome::Expired => return Err(ClientError::Expired { group }),
             RequestOutcome::Moved(route) => return Err(ClientError::Moved { group, next_group: route.group }),
             RequestOutcome::Pending => "the request is accepted and has not finished".into(),
+            RequestOutcome::Unknown(UnknownReason::OutcomeWithheld) => {
+                return Err(ClientError::OutcomeWithheld { group });
+            }
             RequestOutcome::Unknown(reason) => reason.to_string(),
         };
         Err(ClientError::Unknown { group, reference: get_reference(), cause })

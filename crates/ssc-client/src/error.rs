@@ -36,6 +36,12 @@ pub enum ClientError {
         /// Whether this proves as much as [`Self::Expired`]. Otherwise it proves no more than [`Self::Unknown`].
         has_expired: bool,
     },
+    /// The group certified that an update with the idempotency key has run, and that this device does not get its outcome.
+    #[error("group {group}: {}", ssc_types::UnknownReason::OutcomeWithheld)]
+    OutcomeWithheld {
+        /// The group of the request.
+        group: GroupId,
+    },
     /// The request may have run, or may still run. Submit the same request again, or look it up.
     #[error("the outcome of the request to group {group} is unknown: {cause}")]
     Unknown {

@@ -39,7 +39,16 @@ fn list_outcomes() -> Vec<(RequestOutcome, Value)> {
         let expected = json!({ "kind": "failed", "reason": reason, "hasCommitted": has_committed, "message": message });
         outcomes.push((RequestOutcome::Completed(outcome), expected));
     }
-    for reason in [NotReceived, RetentionPassed, ExpiryTooLate, Replayed, Overloaded, LookupExpired] {
+    for reason in [
+        NotReceived,
+        RetentionPassed,
+        ExpiryTooLate,
+        Replayed,
+        Overloaded,
+        LookupExpired,
+        OutcomeWithheld,
+        RetryExpired,
+    ] {
         outcomes.push((RequestOutcome::Unknown(reason), json!({ "kind": "unknown", "reason": reason })));
     }
     outcomes

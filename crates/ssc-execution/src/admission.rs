@@ -9,6 +9,7 @@ use crate::Payload;
 use crate::abort::accept_abort;
 use crate::context::BlockContext;
 use crate::delegation::{build_caller, has_wrong_signer};
+use crate::idempotency::qualify_expiry;
 use crate::management::{may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moving::{find_foreign_route, run_move_action};
 use crate::requests::{build_rejection, validate_request};
@@ -84,6 +85,7 @@ impl<'a> Admission<'a> {
             Some(true) => self.reads.push((origin, request)),
             None if context.time > origin.expiry => {
                 let outcome = context.state.requests.record_absence(origin.expiry, &origin.id);
+                let outcome = qualify_expiry(context, request, outcome)?;
                 context.output.replies.push_reply(&origin, outcome);
             }
             None => accept_request(context, origin, sender, request)?,

@@ -4,6 +4,7 @@ use ssc_store::StateTree;
 use ssc_types::{CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Route, Timestamp, UnknownReason};
 
 use crate::group_state::GroupState;
+use crate::idempotency::build_request_outcome;
 use crate::modules::ModuleCache;
 use crate::requests::Replies;
 use crate::service_load::LoadSample;
@@ -66,6 +67,6 @@ impl BlockContext<'_> {
     /// Records the outcome of an accepted request and adds its leaf.
     pub fn complete_request(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
         self.state.requests.record_outcome(self.tree, origin, &outcome);
-        self.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
+        self.output.replies.push_reply(origin, build_request_outcome(outcome));
     }
 }

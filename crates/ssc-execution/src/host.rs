@@ -23,6 +23,7 @@ use ssc_types::{
 
 use crate::error_reports::Refusals;
 use crate::events::EventEffects;
+use crate::idempotency::DeviceReads;
 use crate::invocation::{HandleSlot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
@@ -52,7 +53,7 @@ pub struct Effects {
     pub storage: StorageEffects,
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
-    pub has_read_device: Cell<bool>,
+    pub device_reads: Cell<DeviceReads>,
     /// Whether an answer has depended on the counters in the record of the service.
     pub has_read_record: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
@@ -97,7 +98,7 @@ impl Effects {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
         let has_refusals = self.refused_call_count + self.refusals.count + self.refusals.discarded_count > 0;
         let has_waits = self.sequence_count > 0 || !self.timers.is_empty();
-        !(has_events || has_refusals || has_waits || self.has_read_device.get())
+        !(has_events || has_refusals || has_waits || self.device_reads.get().call_count > 0)
             && self.calls.is_empty()
             && self.log.is_empty()
     }
@@ -406,7 +407,7 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn observe_device_read(&self) {
-        self.transaction.effects.has_read_device.set(true);
+        self.transaction.effects.device_reads.update(|reads| DeviceReads { call_count: reads.call_count + 1, ..reads });
     }
 
     fn get_service_name(&self) -> &ServiceName {
@@ -425,6 +426,8 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
         let result = self.storage.get_value(key).map_err(HostError::State);
+        let reads = self.transaction.effects.device_reads.get_mut();
+        reads.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
 
@@ -443,6 +446,7 @@ impl Host for TransactionHost<'_, '_> {
         direction: Direction,
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
+        self.transaction.effects.device_reads.get_mut().observe_storage_read(self.transaction.caller, start, false);
         let range = KeyRange { start, end, direction };
         convert_read_error(
             self.storage.scan_values(range, visit),

@@ -12,24 +12,30 @@ mod moving;
 mod pace;
 mod quota;
 mod transfer;
+mod trial;
 mod unassigned;
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{
     Bytes, CallOutcome, Caller, DeviceUse, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding, Limits,
-    MethodCall, PublicKey, Registry, RejectionReason, ServiceName, StateError, StateWrite, Timestamp, codec,
+    MethodCall, Provenance, PublicKey, Registry, RejectionReason, Request, RequestOutcome, ServiceName, StateError,
+    StateWrite, Timestamp, UnknownReason, codec,
 };
 
-pub use self::device::classify_device_use;
-use self::device::{build_withheld_outcome, free_key_of_refused_device, may_receive_outcome};
+use self::device::{WITHHELD_OUTCOME, free_key_of_refused_device, has_missed_check, may_receive_outcome};
+pub use self::device::{build_request_outcome, classify_device_use};
 pub use self::moving::{MovedKeyTotals, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
+pub use self::trial::DeviceReads;
+use self::trial::TrialUpdate;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
+use crate::disk_space::DiskLevel;
 use crate::keys::{Key, Table, decode_record, read_record, read_required};
+use crate::moving::find_foreign_route;
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{Origin, RequestOrigin};
 use crate::transaction::reject_missing_service;
@@ -146,6 +152,26 @@ pub struct KeyStore<'a> {
 }
 
 impl KeyStore<'_> {
+    fn find_key_record(
+        &self,
+        service_id: u64,
+        provenance: &Provenance,
+        key_digest: &Digest,
+    ) -> Result<Option<KeyRecord>, StateError> {
+        let record = read_record(self.tree, &Section::Keys.build_key(service_id, &key_digest.0))?;
+        if let (None, Some(max_time)) = (&record, provenance.unassigned_key_time)
+            && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
+                self.tree,
+                &Section::UnassignedKeys.build_key(GROUP_ID, &key_digest.0),
+            )?
+            && completion_time <= max_time
+        {
+            let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Unknown };
+            return Ok(Some(KeyRecord::from_outcome(binding, outcome)));
+        }
+        Ok(record)
+    }
+
     fn read_running_key(&self, origin: &RequestOrigin) -> Result<(KeyReference, KeyRecord), StateError> {
         let reference_key = build_reference_key(origin);
         let reference: KeyReference = decode_record(&reference_key, &read_required(self.tree, &reference_key)?)?;
@@ -166,7 +192,8 @@ impl KeyStore<'_> {
         }
         let (reference, mut record) = self.read_running_key(origin)?;
         record.has_effects = has_effects;
-        if !record.binding.device_use.is_read() {
+        let first_use = record.binding.device_use;
+        if first_use != DeviceUse::Unknown && (!first_use.is_read() || device_use.is_read()) {
             record.binding.device_use = device_use;
         }
         self.tree.put(&reference.build_record_key(), codec::encode(&record));
@@ -197,11 +224,14 @@ pub fn run_keyed_update(
     };
     context.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
     let provenance = open_key_store(context).read_provenance(name, service.id)?;
-    let key_digest = Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key));
-    let call_digest = Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument));
+    let key_digest = compute_key_digest(&provenance, &account, key);
+    let call_digest = compute_call_digest(&provenance, call);
+    let update = TrialUpdate { service, call, account };
     let reference = KeyReference { key_digest, name: name.clone(), account, service_id: service.id };
     let record_key = reference.build_record_key();
-    let outcome = match find_key_record(context, &reference, provenance.unassigned_key_time)? {
+    let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
+    context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
+    let outcome = match record {
         None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,
         None => {
             let record = KeyRecord {
@@ -214,22 +244,16 @@ pub fn run_keyed_update(
             context.tree.put_new(&build_reference_key(&origin), codec::encode(&reference));
             let origin = Origin::Request(RequestOrigin { holds_idempotency_key: true, ..origin });
             context.start_update(name, origin, caller, &call.method, &call.argument)?;
-            return if device.is_some() {
-                free_key_of_refused_device(context, &reference, service, call)
-            } else {
-                Ok(())
-            };
+            return if device.is_some() { free_key_of_refused_device(context, &reference, update) } else { Ok(()) };
         }
         Some(record) if record.binding.call_digest != call_digest => {
             let message = format!("the idempotency key {:?} was used with another method or argument", key.to_string());
             build_rejection(RejectionReason::IdempotencyKeyReused, message)
         }
-        Some(record) if !may_receive_outcome(context, service, call, account, device, &record)? => {
-            build_withheld_outcome()
-        }
+        Some(record) if !may_receive_outcome(context, update, device, &record)? => WITHHELD_OUTCOME,
         Some(mut record) => match record.state {
             KeyState::Completed { outcome, .. }
-                if context.state.requests.usage.has_retry_capacity(measure_outcome(&outcome)) =>
+                if reserve_retry_capacity(context, name, &origin, measure_outcome(&outcome))? =>
             {
                 return Ok(context.send_retry_outcome(origin, outcome)?);
             }
@@ -251,24 +275,51 @@ pub fn run_keyed_update(
     Ok(context.send_outcome(Origin::Request(origin), outcome)?)
 }
 
-fn find_key_record(
+fn compute_key_digest(provenance: &Provenance, account: &PublicKey, key: &IdempotencyKey) -> Digest {
+    Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key))
+}
+
+fn compute_call_digest(provenance: &Provenance, call: &MethodCall) -> Digest {
+    Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument))
+}
+
+/// Returns whether the retry `origin` may keep a copy of `outcome_bytes`. It may whenever a new update of `name` could.
+fn reserve_retry_capacity(
     context: &mut BlockContext,
-    reference: &KeyReference,
-    unassigned_key_time: Option<Timestamp>,
-) -> Result<Option<KeyRecord>, StateError> {
-    let mut record: Option<KeyRecord> = read_record(context.tree, &reference.build_record_key())?;
-    if let (None, Some(max_time)) = (&record, unassigned_key_time)
-        && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
-            context.tree,
-            &Section::UnassignedKeys.build_key(GROUP_ID, &reference.key_digest.0),
-        )?
-        && completion_time <= max_time
-    {
-        let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Never };
-        record = Some(KeyRecord::from_outcome(binding, outcome));
+    name: &ServiceName,
+    origin: &RequestOrigin,
+    outcome_bytes: u64,
+) -> Result<bool, StateError> {
+    let has_disk_space = context.has_disk_space(DiskLevel::Reserve, outcome_bytes);
+    let retention_end = context.state.requests.compute_retention_end(origin.expiry);
+    let usage = &mut context.state.requests.usage;
+    Ok(usage.has_retry_capacity(outcome_bytes)
+        || (has_disk_space
+            && usage.reserve_large_reply(context.tree, name, outcome_bytes, retention_end, false)?.is_ok()))
+}
+
+/// Returns `outcome`, unless it is `Expired` and an accepted update may have the idempotency key of `request`.
+pub fn qualify_expiry(
+    context: &mut BlockContext,
+    request: &Request,
+    outcome: RequestOutcome,
+) -> Result<RequestOutcome, StateError> {
+    let (RequestOutcome::Expired, Some(key), Some(account), Some(name)) =
+        (&outcome, request.get_idempotency_key(), request.get_sender(), request.action.get_service())
+    else {
+        return Ok(outcome);
+    };
+    // A queued update has no key record yet.
+    let mut may_be_used = find_foreign_route(context, &request.action).is_some()
+        || context.state.scheduler.get_oldest_request_time(name).is_some_and(|time| time <= request.expiry);
+    let service = context.state.services.find_service(context.tree, name)?;
+    let keys = open_key_store(context);
+    if let Some(service) = service {
+        let provenance = keys.read_provenance(name, service.id)?;
+        may_be_used |=
+            keys.find_key_record(service.id, &provenance, &compute_key_digest(&provenance, account, key))?.is_some();
     }
-    context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
-    Ok(record)
+    Ok(if may_be_used { RequestOutcome::Unknown(UnknownReason::RetryExpired) } else { outcome })
 }
 
 /// Stores the `outcome` of the request `origin` under its key, and completes the retries that wait for it.
@@ -281,9 +332,7 @@ pub fn complete_idempotency_key(
     context.tree.delete(&build_reference_key(origin));
     if let KeyState::Running(retries) = record.state {
         for (retry, device) in retries {
-            let is_withheld =
-                record.binding.device_use.is_read() && device.is_some() && device != record.binding.device;
-            let outcome = if is_withheld { build_withheld_outcome() } else { outcome.clone() };
+            let outcome = if has_missed_check(&record.binding, device) { WITHHELD_OUTCOME } else { outcome.clone() };
             context.send_retry_outcome(retry, outcome)?;
         }
     }

@@ -21,6 +21,7 @@ use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::delegation::build_caller;
 use crate::host::TransactionState;
+use crate::idempotency::qualify_expiry;
 use crate::invocation::Slots;
 use crate::management::run_inspection;
 use crate::query_cache::QueryResult;
@@ -177,6 +178,7 @@ fn answer_read(
         }
         _ => {
             let outcome = context.state.requests.look_up_request(context.tree, origin.expiry, &origin.id)?;
+            let outcome = qualify_expiry(context, request, outcome)?;
             context.output.replies.push_reply(origin, outcome);
             return Ok(true);
         }

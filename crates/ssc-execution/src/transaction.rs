@@ -228,8 +228,8 @@ impl BlockContext<'_> {
                 Verdict::Discard(_) => false,
                 Verdict::Suspend { .. } => true,
             } || frame.await_count > 0;
-            let has_await = frame.await_count > 0 || matches!(verdict, Verdict::Suspend { .. });
-            let device_use = classify_device_use(self, frame.module_id, &transaction.effects, has_effects, has_await)?;
+            let is_resumed = frame.await_count > 0;
+            let device_use = classify_device_use(self, frame.module_id, &transaction.effects, has_effects, is_resumed)?;
             if let Some(refusal) = open_key_store(self).observe_keyed_transaction(origin, has_effects, device_use)? {
                 verdict = Verdict::Discard(refusal);
             }

@@ -263,18 +263,33 @@ pub struct KeyBinding {
 pub enum DeviceUse {
     /// Its module does not import that function.
     Never,
-    /// It did, and had one transaction, whose written storage fields and called methods have this digest.
+    /// In version 2, it did, and had one transaction, whose written storage fields and called methods have this digest.
     WithoutAwait(Digest),
-    /// It did, before or after an await.
+    /// In version 2, it did, before or after an await.
     WithAwait,
     /// It did not, although its module, which has this digest, imports that function.
     Unread(Digest),
+    /// Version 1 recorded neither that nor the signer, and gave the outcome to every device.
+    Unknown,
+    /// It did, only in its first transaction.
+    BeforeAwait {
+        /// How often it did.
+        call_count: u32,
+        /// The storage reads whose key contained the device.
+        lookup_count: u32,
+        /// Those of them that found an entry.
+        hit_count: u32,
+        /// Covers the written storage fields and the called methods of that transaction. `None` if a call was refused.
+        effect_digest: Option<Digest>,
+    },
+    /// It did after an await.
+    AfterAwait,
 }
 
 impl DeviceUse {
     /// Returns whether the invocation has called `get_device`.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::WithoutAwait(_) | Self::WithAwait)
+        matches!(self, Self::WithoutAwait(_) | Self::WithAwait | Self::BeforeAwait { .. } | Self::AfterAwait)
     }
 }
 

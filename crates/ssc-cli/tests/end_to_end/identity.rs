@@ -65,6 +65,34 @@ fn two_devices_retry_one_payment_and_manage_nothing() {
 }
 
 #[tokio::test]
+async fn withheld_outcome_has_its_own_status_in_the_command_line_the_client_and_the_gateway() {
+    let cluster = Cluster::start(1, 1);
+    let (service, client, account) = (cluster.deploy("a", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+    create_device(&cluster, "phone", &["--scope=dev"]);
+    // This method treats every device differently from the account key.
+    let command = ["call", &service.name, "get_device", "[]", "--idempotency-key=k", "--json"];
+    cluster.run(&command).parse_json(0);
+    let retry = cluster.run(&[&command[..], &["--key=phone.key", "--delegation=phone.json"]].concat());
+    assert_eq!(retry.parse_json(6)["outcome"], "withheld");
+
+    let device = SigningKey::from_seed([7; 32]);
+    let terms = DelegationTerms {
+        account: account.get_public_key(),
+        device: device.get_public_key(),
+        scope: service.name.parse().unwrap(),
+        expiry: client.get_time().add_ms(HOUR_MS as u64),
+        is_read_only: false,
+    };
+    let client = client.with_delegation(sign_delegation(client.get_registry().cluster, &account, terms));
+    let (call, mut body) = (build_call(&service.name, "get_device", &[0u8; 0]).unwrap(), None);
+    let result =
+        client.run_update(&device, call, "k".parse().ok(), |request| body = Some(codec::encode(request.get_request())));
+    assert_eq!(result.await, Err(ClientError::OutcomeWithheld { group: GroupId(0) }));
+    let response = Gateway::open_dev(&cluster).send_request("POST /v1/requests", "", body.unwrap());
+    assert_eq!(response.parse_json(200)["outcome"], "withheld");
+}
+
+#[tokio::test]
 async fn forged_and_expired_delegations_do_not_run() {
     let cluster = Cluster::start(1, 4);
     let service = cluster.deploy("a", 0, COUNTER_MODULE);

@@ -204,7 +204,8 @@ impl Client {
         let local_time = self.0.clock.read_local_time();
         let is_skewed = match outcome {
             RequestOutcome::Unknown(UnknownReason::ExpiryTooLate) => true,
-            RequestOutcome::Expired | RequestOutcome::Unknown(UnknownReason::RetentionPassed) => {
+            RequestOutcome::Expired
+            | RequestOutcome::Unknown(UnknownReason::RetentionPassed | UnknownReason::RetryExpired) => {
                 // Another operation may have corrected the clock since this request was signed.
                 (self.get_group_time(group).min(local_time)..group_time).contains(&reference.expiry)
             }

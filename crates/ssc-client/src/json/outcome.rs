@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde_json::value::RawValue;
-use ssc_types::{CallOutcome, FailureReason, RejectionReason, RequestOutcome};
+use ssc_types::{CallOutcome, FailureReason, RejectionReason, RequestOutcome, UnknownReason};
 
 use super::convert_to_json;
 
@@ -20,6 +20,7 @@ pub enum Outcome {
     Expired,
     Pending,
     Unknown { message: String },
+    Withheld { message: String },
     Moved { next_group: ssc_types::GroupId },
 }
 
@@ -38,6 +39,9 @@ impl From<RequestOutcome> for Outcome {
             RequestOutcome::Expired => Self::Expired,
             RequestOutcome::Moved(route) => Self::Moved { next_group: route.group },
             RequestOutcome::Pending => Self::Pending,
+            RequestOutcome::Unknown(reason @ UnknownReason::OutcomeWithheld) => {
+                Self::Withheld { message: reason.to_string() }
+            }
             RequestOutcome::Unknown(reason) => Self::Unknown { message: reason.to_string() },
         }
     }

@@ -1,84 +1,191 @@
 //! Whether a device gets the outcome that is stored under a key of its account.
 //!
-//! A service refuses a device inside its methods, and a retry does not run them. So if the service can see devices, a
-//! device that did not sign the first update gets the outcome only on evidence that the service admits it. The evidence is a
-//! *trial*: the first transaction of the method, which is then discarded. A trial that awaits, fails or changes nothing
-//! is no evidence, unless it has the stored outcome itself, or ignores the device as the first update did on the same module.
-//!
-//! The service has produced the outcome for the first signer, so that device loses it only on evidence of a refusal.
+//! A service refuses a device inside its methods, and a retry does not run them. So a device, also that of the first
+//! update, gets the outcome only on evidence from trials: its trial reaches every check of the device that the first update
+//! made, and the service treats it like the other signers. `journal/bug-known-10-admitted-device-gets-failed.md` has the limits.
 
 use std::collections::BTreeSet;
 
-use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{
-    CallOutcome, Caller, DeviceUse, Digest, Domain, FailureReason, MethodCall, PublicKey, ServiceName, StateWrite,
+    CallOutcome, DeviceUse, Digest, Domain, Failure, FailureReason, KeyBinding, PublicKey, RequestOutcome, StateWrite,
+    UnknownReason,
 };
 
+use super::trial::{DeviceReads, Trial, TrialUpdate};
 use super::{KeyRecord, KeyReference};
 use crate::ExecutionError;
 use crate::context::BlockContext;
-use crate::cost::DATA_BYTE_FUEL;
-use crate::host::{Effects, TransactionState};
-use crate::invocation::Slots;
+use crate::host::Effects;
 use crate::keys::read_record;
 use crate::management::read_module_digest;
-use crate::services::Service;
-use crate::task::CallPayload;
-use crate::transaction::build_failure;
 
-/// What a discarded transaction would have done.
-#[derive(PartialEq)]
-struct Trial {
-    device_use: DeviceUse,
-    /// `None` if it suspended.
-    outcome: Option<CallOutcome>,
-    has_effects: bool,
-    calls: Vec<(ServiceName, CallPayload)>,
-}
+/// Stands for [`UnknownReason::OutcomeWithheld`] in request records and relays. A real `OutcomeUnknown` has `has_committed`.
+pub(super) const WITHHELD_OUTCOME: CallOutcome = CallOutcome::Failed(Failure {
+    reason: FailureReason::OutcomeUnknown,
+    has_committed: false,
+    message: String::new(),
+});
 
-/// Returns the outcome of a retry whose device does not get the stored one. It is no rejection, since the update ran.
-pub fn build_withheld_outcome() -> CallOutcome {
-    let message = "an update with this idempotency key has run, but its outcome is withheld, because the service may \
-                   refuse this device; send it again with the account key";
-    build_failure(FailureReason::Aborted, true, message.into())
+/// A *probe* is a device that no service knows: a real one XOR one of these. Any two bits differ among all four.
+const PROBE_MASKS: [u8; 3] = [0x55, 0xaa, 0xff];
+
+/// Returns what the group certifies for a request that has completed with `outcome`.
+pub fn build_request_outcome(outcome: CallOutcome) -> RequestOutcome {
+    if outcome == WITHHELD_OUTCOME {
+        return RequestOutcome::Unknown(UnknownReason::OutcomeWithheld);
+    }
+    RequestOutcome::Completed(outcome)
 }
 
 /// Returns whether a retry that `device` has signed, or else the account key, gets the outcome of `record`.
 pub(super) fn may_receive_outcome(
     context: &mut BlockContext,
-    service: Service,
-    call: &MethodCall,
-    account: PublicKey,
+    update: TrialUpdate,
     device: Option<PublicKey>,
     record: &KeyRecord,
 ) -> Result<bool, ExecutionError> {
-    if device.is_none() {
+    let KeyBinding { device: first_device, device_use: first_use, .. } = record.binding;
+    let Some(device) = device.filter(|_| first_use != DeviceUse::Unknown) else { return Ok(true) };
+    let is_first_signer = Some(device) == first_device;
+    context.charge_module_load(update.service.module_id)?;
+    let (_, module) = context.modules.load_module(context.tree, update.service.module_id)?;
+    if !module.can_read_device() {
         return Ok(true);
     }
-    let (first_device, first_use) = (record.binding.device, record.binding.device_use);
-    let is_first_signer = device == first_device;
-    context.charge_module_load(service.module_id)?;
-    if !context.modules.load_module(context.tree, service.module_id)?.1.can_read_device() {
-        return Ok(is_first_signer || !first_use.is_read());
+    if module.find_method(update.call.method.as_str()).is_none() {
+        return Ok(is_first_signer && !is_use_counted(first_use));
     }
-    let trial = run_trial(context, service, call, account, device)?;
-    let ignores_device = matches!(first_use, DeviceUse::Unread(_)) && trial.device_use == first_use;
-    if ignores_device || (trial.outcome.is_some() && trial.outcome.as_ref() == record.get_outcome()) {
+    let trial = update.run_trial(context, Some(device))?;
+    if trial.outcome.is_some() && trial.outcome.as_ref() == record.get_outcome() {
         return Ok(true);
     }
-    if is_first_signer {
-        // The effects of the first update may make the method fail for every signer.
-        return Ok(!trial.device_use.is_read()
-            || trial.outcome.is_none()
-            || (trial.has_effects && trial.device_use == first_use)
-            || trial == run_trial(context, service, call, account, None)?);
+    if !trial.device_use.is_read() {
+        // An upgrade may have added a check that the trial has not reached.
+        let is_complete = trial.device_use == first_use || (trial.outcome.is_some() && repeats_update(&trial, record));
+        return Ok((is_complete && !first_use.is_read()) || (is_first_signer && !is_use_counted(first_use)));
     }
-    // A refusal may also commit, for example a record of the attempt.
-    Ok(trial.outcome.is_some()
-        && trial.has_effects
-        && (trial.device_use == first_use || !(trial.device_use.is_read() || first_use.is_read()))
-        && trial == run_trial(context, service, call, account, None)?
-        && (first_device.is_none() || trial == run_trial(context, service, call, account, first_device)?))
+    let has_first_entries = |trial: &Trial| !matches!(first_use, DeviceUse::BeforeAwait { hit_count, .. } if hit_count != trial.reads.hit_count);
+    let reaches_checks = match first_use {
+        DeviceUse::BeforeAwait { call_count, lookup_count, .. } => {
+            trial.reads.call_count >= call_count && trial.reads.lookup_count >= lookup_count
+        }
+        DeviceUse::AfterAwait => false,
+        DeviceUse::WithAwait => is_first_signer,
+        _ => true,
+    };
+    if !reaches_checks {
+        return Ok(false);
+    }
+    let account_trial = update.run_trial(context, None)?;
+    // A trial that ends early may fail for several signers for different reasons. The account key needs no lookup, so after
+    // its update only an additional read shows that the trial has reached the check.
+    let has_passed_lookup = match first_device {
+        Some(_) => has_first_entries(&trial),
+        None => trial.reads.storage_count > account_trial.reads.storage_count,
+    };
+    if !(has_passed_lookup || repeats_update(&trial, record))
+        || !is_treated_equally(&trial, &account_trial, record)
+        || has_pending_decision(context, update, device, &trial, record)?
+    {
+        return Ok(false);
+    }
+    // The service may admit only devices that it knows, and refuse the account key like all others.
+    let Some(first_device) = first_device.filter(|_| !is_first_signer) else { return Ok(true) };
+    let first_trial = update.run_trial(context, Some(first_device))?;
+    if has_first_entries(&trial) && !has_first_entries(&first_trial) {
+        // The service now knows something else about the first signer, for example that it is lost.
+        return Ok(true);
+    }
+    Ok(is_treated_equally(&trial, &first_trial, record)
+        && !(trial.has_same_result(&first_trial)
+            && has_pending_decision(context, update, first_device, &first_trial, record)?))
+}
+
+/// Returns whether a waiting retry, which [`may_receive_outcome`] has admitted, loses the outcome by a later check.
+pub(super) fn has_missed_check(binding: &KeyBinding, device: Option<PublicKey>) -> bool {
+    matches!(binding.device_use, DeviceUse::AfterAwait | DeviceUse::WithAwait)
+        && device.is_some()
+        && device != binding.device
+}
+
+/// Version 2 did not count the checks, so the first signers of its keys need no evidence of reaching them.
+fn is_use_counted(device_use: DeviceUse) -> bool {
+    matches!(device_use, DeviceUse::BeforeAwait { .. } | DeviceUse::AfterAwait)
+}
+
+/// Returns whether `trial` has the result of `other`, or repeats the first update while `other` is refused.
+fn is_treated_equally(trial: &Trial, other: &Trial, record: &KeyRecord) -> bool {
+    if repeats_update(trial, record) {
+        trial.has_same_result(other) || !ends_like_update(other, record)
+    } else {
+        trial.has_same_result(other) && !repeats_update(other, record)
+    }
+}
+
+/// Returns whether `trial` awaits, or commits like the first update with the same variant of outcome.
+fn ends_like_update(trial: &Trial, record: &KeyRecord) -> bool {
+    let Some(outcome) = &trial.outcome else { return true };
+    trial.has_effects == record.has_effects
+        && record.get_outcome().is_none_or(|stored| get_reply_variant(stored) == get_reply_variant(outcome))
+}
+
+/// Returns whether `trial` also writes the fields and calls the methods that the first update did, as far as that is known.
+fn repeats_update(trial: &Trial, record: &KeyRecord) -> bool {
+    let [first_digest, digest] = [record.binding.device_use, trial.device_use].map(|device_use| match device_use {
+        DeviceUse::WithoutAwait(digest) => Some(digest),
+        DeviceUse::BeforeAwait { effect_digest, .. } => effect_digest,
+        _ => None,
+    });
+    ends_like_update(trial, record) && first_digest.zip(digest).is_none_or(|(first, other)| first == other)
+}
+
+/// Returns the CBOR headers of the enum variants around a reply, and the major type or the simple value inside them.
+fn get_reply_variant(outcome: &CallOutcome) -> Option<(&[u8], u8)> {
+    let CallOutcome::Replied(value) = outcome else { return None };
+    let mut offset = 0;
+    // A map of one entry whose key is a text of at most 23 bytes.
+    while let [0xa1, header @ 0x60..=0x77, ..] = value.get(offset..)? {
+        offset += 2 + usize::from(header - 0x60);
+    }
+    let header = *value.get(offset)?;
+    Some((&value[..offset], if (0xf4..=0xf7).contains(&header) { header } else { header >> 5 }))
+}
+
+/// Returns whether the service knows something about `device` on which it may act after the end of `trial`.
+///
+/// That is so if the probes get as far, but `device` has other storage entries, is passed to a callee, or has left a byte in
+/// the continuation in which the probes agree among themselves. A mere copy of the key differs among the probes too.
+fn has_pending_decision(
+    context: &mut BlockContext,
+    update: TrialUpdate,
+    device: PublicKey,
+    trial: &Trial,
+    record: &KeyRecord,
+) -> Result<bool, ExecutionError> {
+    if trial.outcome.is_some() && repeats_update(trial, record) {
+        return Ok(false);
+    }
+    let mut continuations = Vec::new();
+    for mask in PROBE_MASKS {
+        // A zero byte is escaped in a storage key, which would shift the memory.
+        let probe = device.0.map(|byte| if byte == 0 || PROBE_MASKS.contains(&byte) { byte } else { byte ^ mask });
+        let probe = update.run_trial(context, Some(PublicKey(probe)))?;
+        if !probe.has_same_result(trial) {
+            return Ok(probe.outcome.is_none());
+        }
+        if probe.reads.hit_count != trial.reads.hit_count {
+            return Ok(true);
+        }
+        continuations.push(probe.continuation);
+        let is_decision = |index: usize| {
+            let byte = continuations[0].get(index);
+            byte != trial.continuation.get(index) && continuations.iter().all(|other| other.get(index) == byte)
+        };
+        if !(0..trial.continuation.len().max(continuations[0].len())).any(is_decision) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns the use of the device by the last transaction, which has `effects`.
@@ -87,84 +194,50 @@ pub fn classify_device_use(
     module_id: u64,
     effects: &Effects,
     has_effects: bool,
-    has_await: bool,
+    is_resumed: bool,
 ) -> Result<DeviceUse, ExecutionError> {
-    Ok(match (effects.has_read_device.get(), has_await) {
-        (false, _) if context.modules.load_module(context.tree, module_id)?.1.can_read_device() => {
+    let reads = effects.device_reads.get();
+    if reads.call_count == 0 {
+        let can_read = context.modules.load_module(context.tree, module_id)?.1.can_read_device();
+        return Ok(if can_read {
             DeviceUse::Unread(read_module_digest(context, module_id)?)
-        }
-        (false, _) => DeviceUse::Never,
-        (true, true) => DeviceUse::WithAwait,
+        } else {
+            DeviceUse::Never
+        });
+    }
+    if is_resumed {
+        return Ok(DeviceUse::AfterAwait);
+    }
+    let effect_digest = (effects.refused_call_count == 0).then(|| {
         // A worker does not keep the writes of a discarded transaction.
-        (true, false) if !has_effects => DeviceUse::WithoutAwait(Digest::default()),
-        (true, false) => {
-            // The SDK starts each key with the name of its field and a zero byte.
-            let keys = context.state.service_states.iter_written_keys(&effects.storage);
-            let fields = BTreeSet::from_iter(keys.filter_map(|key| key.split(|byte| *byte == 0).next()));
-            let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
-            DeviceUse::WithoutAwait(Digest::hash_value(Domain::IdempotentCall, &(fields, methods)))
+        if !has_effects {
+            return Digest::default();
         }
-    })
+        // The SDK starts each key with the name of its field and a zero byte.
+        let keys = context.state.service_states.iter_written_keys(&effects.storage);
+        let fields = BTreeSet::from_iter(keys.filter_map(|key| key.split(|byte| *byte == 0).next()));
+        let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
+        Digest::hash_value(Domain::IdempotentCall, &(fields, methods))
+    });
+    let DeviceReads { call_count, lookup_count, hit_count, .. } = reads;
+    Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest })
 }
 
 /// Frees the key of an update that has just run, if it had no effect only because of its device.
 pub(super) fn free_key_of_refused_device(
     context: &mut BlockContext,
     reference: &KeyReference,
-    service: Service,
-    call: &MethodCall,
+    update: TrialUpdate,
 ) -> Result<(), ExecutionError> {
     let record_key = reference.build_record_key();
     if let Some(record) = read_record::<KeyRecord>(context.tree, &record_key)?
         && !record.has_effects
         && record.binding.device_use.is_read()
     {
-        let trial = run_trial(context, service, call, reference.account, None)?;
+        let trial = update.run_trial(context, None)?;
         if trial.has_effects || trial.outcome.as_ref() != record.get_outcome() {
             context.tree.delete(&record_key);
         }
     }
     Ok(())
-}
-
-fn run_trial(
-    context: &mut BlockContext,
-    service: Service,
-    MethodCall { service: name, method, argument }: &MethodCall,
-    account: PublicKey,
-    device: Option<PublicKey>,
-) -> Result<Trial, ExecutionError> {
-    context.charge_module_load(service.module_id)?;
-    let (_, module) = context.modules.load_module(context.tree, service.module_id)?;
-    let Some(method) = module.find_method(method.as_str()) else {
-        return Ok(Trial { device_use: DeviceUse::Never, outcome: None, has_effects: false, calls: Vec::new() });
-    };
-    let caller = device.map_or(Caller::User(account), |device| Caller::Device { account, device: Box::new(device) });
-    let mut slots = Slots::default();
-    let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
-    let (log_line_count, refused_call_count) =
-        (context.output.logs.len(), context.output.statistics.refused_call_count);
-    let Transaction { fuel_used, end } = context.run_guest(
-        service.module_id,
-        Entry::Method(method),
-        context.limits.max_transaction_fuel,
-        &mut transaction,
-    )?;
-    context.output.logs.truncate(log_line_count);
-    context.output.statistics.refused_call_count = refused_call_count;
-    context.charge_fuel(fuel_used + argument.len() as u64 * DATA_BYTE_FUEL);
-    let effects = &transaction.effects;
-    let (outcome, has_effects) = match end {
-        End::Replied { value, is_error } => (Some(CallOutcome::Replied(value)), !is_error && !effects.is_empty()),
-        End::Failed { reason, message } => (Some(build_failure(reason, false, message)), false),
-        End::Suspended { .. } => (None, true),
-    };
-    let trial = Trial {
-        device_use: classify_device_use(context, service.module_id, effects, has_effects, outcome.is_none())?,
-        outcome,
-        has_effects,
-        calls: effects.calls.iter().map(|call| (call.service.clone(), call.payload.clone())).collect(),
-    };
-    context.discard_effects(transaction, 0);
-    Ok(trial)
 }

@@ -17,6 +17,7 @@ use super::record_table::{RecordTable, round_expiry};
 use super::usage::OutcomeUsage;
 use super::{MAX_INLINE_OUTCOME_BYTES, measure_outcome};
 use crate::clock::GroupClock;
+use crate::idempotency::build_request_outcome;
 use crate::keys::{Table, decode_record, read_required};
 use crate::task::RequestOrigin;
 
@@ -123,7 +124,7 @@ impl RequestLedger {
             Some(RequestRecord::Expired) => RequestOutcome::Expired,
             Some(RequestRecord::Pending) => RequestOutcome::Pending,
             Some(RequestRecord::Moved(route)) => RequestOutcome::Moved(route),
-            Some(RequestRecord::Completed(outcome)) => RequestOutcome::Completed(outcome),
+            Some(RequestRecord::Completed(outcome)) => build_request_outcome(outcome),
             Some(RequestRecord::CompletedLarge) => {
                 let key = Table::LargeOutcome.build_request_key(expiry, id);
                 RequestOutcome::Completed(decode_record(&key, &read_required(tree, &key)?)?)

@@ -80,7 +80,7 @@ impl OutcomeUsage {
         self.has_changed = true;
     }
 
-    /// Returns whether a retry may keep its own copy of an outcome of `outcome_bytes`. Copies use at most half the bound.
+    /// Returns whether a retry may keep its copy of an outcome of `outcome_bytes` without using the share of its service.
     pub fn has_retry_capacity(&self, outcome_bytes: u64) -> bool {
         outcome_bytes <= MAX_INLINE_OUTCOME_BYTES
             || self.large.get_total() + outcome_bytes <= self.bounds.max_large_bytes / 2

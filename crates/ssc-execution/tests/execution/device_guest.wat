@@ -46,6 +46,28 @@
     (if (i32.load (i32.const 260)) (then (return (call $reply (i32.const 260) (i32.const 1) (i32.const 0)))))
     (call $pay (i32.const 1)))
 
+  ;; These keep one entry for each lost device, and check it first.
+  (func (export "ssc_update_insert_lost_device")
+    (drop (call $get_device (i32.const 64) (i32.const 32)))
+    (call $put (i32.const 64) (i32.const 32) (i32.const 1) (i32.const 1))
+    (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+  (func $has_entry (result i32)
+    (if (i32.le_s (call $get_device (i32.const 64) (i32.const 32)) (i32.const 0)) (then (return (i32.const 0))))
+    (i32.gt_s (call $get (i32.const 64) (i32.const 32) (i32.const 128) (i32.const 1)) (i32.const 0)))
+  (func (export "ssc_update_look_up_and_withdraw")
+    (if (call $has_entry) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
+    (if (call $has_paid) (then (return (call $reply (i32.const 3) (i32.const 1) (i32.const 1)))))
+    (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
+    (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_look_up_and_await")
+    (if (call $has_entry) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
+    (i32.store (i32.const 260) (i32.const 1))
+    (call $await))
+  (func (export "ssc_update_look_up_and_record_attempt")
+    (i32.store (i32.const 260) (i32.add (call $has_entry) (i32.const 1)))
+    (call $put (i32.const 2) (i32.const 1) (i32.const 260) (i32.const 1))
+    (call $reply (i32.const 260) (i32.const 1) (i32.const 0)))
+
   ;; These admit only the device whose key starts with 3, and refuse the account key like any other device.
   (func $is_phone (result i32)
     (drop (call $get_device (i32.const 64) (i32.const 32)))

@@ -164,6 +164,45 @@ fn retries_wait_for_the_running_update() {
 }
 
 #[test]
+fn expired_retry_of_a_used_key_is_not_certified_as_expired() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let call = build_call(&service, "append_after_sleep", ("slow", 60_000));
+    let build_retry = |cluster: &mut Cluster, key: &str| {
+        let options = RequestOptions { delegation: None, idempotency_key: key.parse().ok() };
+        build_with_options(cluster, USER, Action::Update(call.clone()), options)
+    };
+    let ids = [(); 9].map(|()| submit_keyed(&mut cluster, USER, "k", &call));
+    let [withdrawn, unsent, unused] = ["k", "k", "other"].map(|key| build_retry(&mut cluster, key));
+    assert_eq!(cluster.run_request(GROUP, &withdrawn), RequestOutcome::Unknown(UnknownReason::Overloaded));
+    cluster.time = withdrawn.expiry.add_ms(1);
+    for is_completed in [false, true] {
+        for retry in [&withdrawn, &unsent] {
+            assert_eq!(cluster.run_request(GROUP, retry), RequestOutcome::Unknown(UnknownReason::RetryExpired));
+        }
+        assert_eq!(cluster.run_request(GROUP, &unused), RequestOutcome::Expired);
+        if !is_completed {
+            cluster.time = cluster.time.add_ms(60_000);
+            assert_eq!(cluster.wait_for_reply::<u64>(ids[0]), 1);
+        }
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn large_replies_of_other_services_do_not_block_a_retry() {
+    let limits = Limits { max_outcome_bytes: 4 << 20, ..build_limits() };
+    let (mut cluster, [service, other_services @ ..]) = Cluster::with_services(limits, [0; 3]);
+    let call = build_call(&service, "replace_blob", (Bytes::from(vec![7; 2000]),));
+    run_keyed(&mut cluster, "first", &call);
+    let expected = run_keyed(&mut cluster, "k", &call);
+    for other_service in other_services.iter().cycle().take(60) {
+        cluster.run_update(other_service, "replace_blob", (Bytes::from(vec![7; 30_000]),));
+    }
+    assert!(run_keyed(&mut cluster, "k", &call) == expected, "the retry did not get the stored reply");
+    cluster.finish_test();
+}
+
+#[test]
 fn rejection_frees_the_key_and_a_new_service_has_no_keys() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let outcome = run_keyed(&mut cluster, "k", &build_call(&service, "missing", ()));

@@ -1,5 +1,6 @@
 //! Idempotency keys and devices that the service refuses.
 
+use rand::prelude::*;
 use ssc_types::*;
 
 use crate::harness::*;
@@ -11,7 +12,7 @@ const PHONE: Option<PublicKey> = Some(PublicKey([3; 32]));
 const LAPTOP: Option<PublicKey> = Some(PublicKey([4; 32]));
 const TABLET: Option<PublicKey> = Some(PublicKey([5; 32]));
 const PAID: RequestOutcome = RequestOutcome::Completed(CallOutcome::Replied(Bytes::from_static(&[1])));
-const WITHHELD: (FailureReason, bool) = (FailureReason::Aborted, true);
+const WITHHELD: RequestOutcome = RequestOutcome::Unknown(UnknownReason::OutcomeWithheld);
 const EARLY_CHECKS: [&str; 3] = ["refuse_with_error", "refuse_with_value", "refuse_with_trap"];
 
 fn start_cluster() -> Cluster {
@@ -20,13 +21,20 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
-/// The idempotency key is the name of the method.
-fn submit_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> RequestId {
+/// The idempotency key is the name of the method. The report of a loss has none.
+fn build_request_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> Request {
     let terms = device.map(|device| DelegationTerms { device, ..build_terms(cluster, USER) });
     let delegation = terms.map(|terms| Delegation { terms, signature: Signature::default() });
-    let options = RequestOptions { delegation, idempotency_key: method.parse().ok() };
+    let options = RequestOptions {
+        delegation,
+        idempotency_key: method.parse().ok().filter(|_| !["insert_lost_device", "report_own_loss"].contains(&method)),
+    };
     let action = Action::Update(build_call(SERVICE, method, ()));
-    let request = build_with_options(cluster, device.unwrap_or(USER), action, options);
+    build_with_options(cluster, device.unwrap_or(USER), action, options)
+}
+
+fn submit_from(cluster: &mut Cluster, device: Option<PublicKey>, method: &str) -> RequestId {
+    let request = build_request_from(cluster, device, method);
     cluster.submit_request(GroupId(0), &request)
 }
 
@@ -45,11 +53,14 @@ fn refused_device_gets_no_stored_reply() {
             run_from(&mut cluster, TABLET, "report_own_loss");
             let [first, concurrent] = [first_signer, TABLET].map(|device| submit_from(&mut cluster, device, method));
             assert_eq!(cluster.wait_for_outcome(first), PAID);
-            assert_eq!(expect_failure(&cluster.wait_for_outcome(concurrent)), WITHHELD, "{method}");
-            assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, method)), WITHHELD, "{method}");
-            for device in [first_signer, ACCOUNT_KEY] {
-                assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
-            }
+            assert_eq!(cluster.wait_for_outcome(concurrent), WITHHELD, "{method}");
+            assert_eq!(run_from(&mut cluster, TABLET, method), WITHHELD, "{method}");
+            assert_eq!(run_from(&mut cluster, ACCOUNT_KEY, method), PAID, "{method}");
+            // No trial reaches a late check.
+            let expected = if first_signer.is_some() && method.starts_with("refuse_after") { WITHHELD } else { PAID };
+            assert_eq!(run_from(&mut cluster, first_signer, method), expected, "{method}");
+            run_from(&mut cluster, PHONE, "report_own_loss");
+            assert_eq!(run_from(&mut cluster, PHONE, method), WITHHELD, "{method}");
             cluster.finish_test();
         }
     }
@@ -60,17 +71,60 @@ fn other_device_gets_the_reply_and_the_first_one_loses_it_when_it_is_refused() {
     for method in EARLY_CHECKS {
         let mut cluster = start_cluster();
         assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
-        // An error for a lack of funds is no evidence that the device is admitted.
-        assert_eq!(expect_failure(&run_from(&mut cluster, LAPTOP, method)), WITHHELD, "{method}");
+        assert_eq!(run_from(&mut cluster, LAPTOP, method), PAID, "{method}");
         run_from(&mut cluster, ACCOUNT_KEY, "add_funds");
         for device in [PHONE, LAPTOP] {
             assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
         }
         run_from(&mut cluster, PHONE, "report_own_loss");
-        assert_eq!(expect_failure(&run_from(&mut cluster, PHONE, method)), WITHHELD, "{method}");
+        assert_eq!(run_from(&mut cluster, PHONE, method), WITHHELD, "{method}");
         assert_eq!(run_from(&mut cluster, ACCOUNT_KEY, method), PAID, "{method}");
         cluster.finish_test();
     }
+}
+
+#[test]
+fn exactly_the_admitted_devices_get_the_outcome_of_a_method_that_checks_first() {
+    let methods = ["look_up_and_withdraw", "look_up_and_await", "look_up_and_record_attempt"];
+    for seed in read_seeds(12) {
+        let (mut cluster, mut random) = (start_cluster(), StdRng::seed_from_u64(seed));
+        let (signers, mut lost_devices) = ([ACCOUNT_KEY, PHONE, LAPTOP, TABLET], Vec::new());
+        for method in methods {
+            let ids = [(); 3].map(|()| submit_from(&mut cluster, *signers.choose(&mut random).unwrap(), method));
+            assert_eq!(ids.map(|id| cluster.wait_for_outcome(id)), [PAID; 3], "seed {seed}, {method}");
+        }
+        for _ in 0..40 {
+            let (signer, method) = (*signers.choose(&mut random).unwrap(), *methods.choose(&mut random).unwrap());
+            if signer.is_some() && random.random_bool(0.08) {
+                run_from(&mut cluster, signer, "insert_lost_device");
+                lost_devices.push(signer);
+            }
+            let expected = if lost_devices.contains(&signer) { WITHHELD } else { PAID };
+            assert_eq!(run_from(&mut cluster, signer, method), expected, "seed {seed}, {method}, {signer:?}");
+        }
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn withheld_outcome_stays_withheld_for_a_duplicate_and_a_lookup() {
+    let mut cluster = start_cluster();
+    run_from(&mut cluster, PHONE, "refuse_with_error");
+    run_from(&mut cluster, PHONE, "report_own_loss");
+    let retry = build_request_from(&mut cluster, PHONE, "refuse_with_error");
+    let lookup = cluster.build_request(Some(USER), Action::Lookup(retry.compute_reference()));
+    assert_eq!([&retry, &retry, &lookup].map(|request| cluster.run_request(GroupId(0), request)), [WITHHELD; 3]);
+    cluster.finish_test();
+}
+
+/// A known issue: a refusal that commits looks like any other effect, which must not run twice.
+#[test]
+#[should_panic(expected = "the refusal has used up the key")]
+fn refused_device_cannot_occupy_a_key_by_a_recorded_refusal() {
+    let (mut cluster, method) = (start_cluster(), "look_up_and_record_attempt");
+    run_from(&mut cluster, TABLET, "insert_lost_device");
+    run_from(&mut cluster, TABLET, method);
+    assert_eq!(run_from(&mut cluster, ACCOUNT_KEY, method), PAID, "the refusal has used up the key");
 }
 
 #[test]
@@ -89,10 +143,10 @@ fn device_that_is_refused_like_every_other_signer_gets_no_stored_reply() {
     for method in ["admit_phone_once", "admit_phone_once_and_record_attempts"] {
         let mut cluster = start_cluster();
         assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
-        assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, method)), WITHHELD, "{method}");
-        for device in [PHONE, ACCOUNT_KEY] {
-            assert_eq!(run_from(&mut cluster, device, method), PAID, "{method}");
+        for device in [TABLET, PHONE] {
+            assert_eq!(run_from(&mut cluster, device, method), WITHHELD, "{method}");
         }
+        assert_eq!(run_from(&mut cluster, ACCOUNT_KEY, method), PAID, "{method}");
         cluster.finish_test();
     }
 }
@@ -107,6 +161,6 @@ fn device_check_that_an_upgrade_adds_after_an_await_covers_earlier_keys() {
     }
     cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
     run_from(&mut cluster, TABLET, "report_own_loss");
-    assert_eq!(expect_failure(&run_from(&mut cluster, TABLET, "refuse_after_await")), WITHHELD);
+    assert_eq!(run_from(&mut cluster, TABLET, "refuse_after_await"), WITHHELD);
     cluster.finish_test();
 }

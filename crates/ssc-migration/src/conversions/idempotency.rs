@@ -50,7 +50,7 @@ enum KeyState {
 
 /// Version 1 did not record the device or its use.
 fn encode_key_record(call_digest: Digest, state: KeyState) -> Bytes {
-    let (device, device_use, start_sequence, has_effects) = (None::<PublicKey>, 0u8, 0u64, true);
+    let (device, device_use, start_sequence, has_effects) = (None::<PublicKey>, 4u8, 0u64, true);
     codec::encode(&(call_digest, device, device_use, start_sequence, has_effects, state))
 }
 
