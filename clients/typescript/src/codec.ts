@@ -154,9 +154,32 @@ function checkFieldNames(value: object, fields: object): void {
   }
 }
 
-/** A struct as a map by field name. `decode` ignores unknown fields, and reads a missing one as null. */
-export function defineStruct<T extends object>(fields: CodecFields<T>): Codec<T> {
+/** Serde's `alias` and `default` by field or variant, with which `decode` reads the values of an earlier version. */
+export type DecodeOptions = Record<string, { aliases?: string[]; getDefault?: () => unknown }>;
+
+/** Stands for a default value that only the Rust code knows. */
+export function refuseDefault(): never {
+  throw new DecodeError("its default value is computed by Rust code, which bindings cannot run");
+}
+
+function decodeMissingField(name: string, getDefault: () => unknown): unknown {
+  try {
+    return getDefault();
+  } catch (error) {
+    throw error instanceof DecodeError
+      ? new DecodeError(`missing field ${JSON.stringify(name)}: ${error.message}`)
+      : error;
+  }
+}
+
+/** A struct as a map by field name. `decode` ignores unknown fields, and reads a missing one as its default or null. */
+export function defineStruct<T extends object>(fields: CodecFields<T>, options: DecodeOptions = {}): Codec<T> {
   const entries = Object.entries<Codec<unknown>>(fields);
+  const decodeField = (items: Map<CborValue, CborValue>, name: string, field: Codec<unknown>) => {
+    const { aliases = [], getDefault = () => field.decode(null) } = options[name] ?? {};
+    const key = [name, ...aliases].find((key) => items.has(key));
+    return key === undefined ? decodeMissingField(name, getDefault) : field.decode(items.get(key) ?? null);
+  };
   return {
     encode(value) {
       checkFieldNames(value, fields);
@@ -164,13 +187,13 @@ export function defineStruct<T extends object>(fields: CodecFields<T>): Codec<T>
     },
     decode(item) {
       const items = anyMap.decode(item);
-      return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)])) as T;
+      return Object.fromEntries(entries.map(([name, field]) => [name, decodeField(items, name, field)])) as T;
     },
   };
 }
 
 /** A struct as an array of its fields, as `serde_tuple` encodes it. */
-export function defineTupleStruct<T extends object>(fields: CodecFields<T>): Codec<T> {
+export function defineTupleStruct<T extends object>(fields: CodecFields<T>, options: DecodeOptions = {}): Codec<T> {
   const names = Object.keys(fields) as (keyof T)[];
   const tuple = defineTuple<unknown[]>(...Object.values<Codec<unknown>>(fields));
   return {
@@ -178,12 +201,31 @@ export function defineTupleStruct<T extends object>(fields: CodecFields<T>): Cod
       checkFieldNames(value, fields);
       return tuple.encode(names.map((name) => value[name]));
     },
-    decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value])) as T,
+    decode(item) {
+      const items = anyArray.decode(item);
+      const refuseLength = () => {
+        throw new DecodeError(`expected ${names.length} elements, found ${items.length}`);
+      };
+      if (items.length > names.length) refuseLength();
+      const entries = Object.entries<Codec<unknown>>(fields).map(([name, field], index) => [
+        name,
+        index < items.length
+          ? field.decode(items[index] ?? null)
+          : decodeMissingField(name, options[name]?.getDefault ?? refuseLength),
+      ]);
+      return Object.fromEntries(entries) as T;
+    },
   };
 }
 
 /** A variant without content, marked with null, is its name. Any other is an object with one property. */
-export function defineEnum<T extends Record<string, Codec<unknown> | null>>(variants: T): Codec<Variants<T>> {
+export function defineEnum<T extends Record<string, Codec<unknown> | null>>(
+  variants: T,
+  options: DecodeOptions = {},
+): Codec<Variants<T>> {
+  const aliasTargets = new Map<unknown, string>(
+    Object.entries(options).flatMap(([name, { aliases = [] }]) => aliases.map((alias) => [alias, name] as const)),
+  );
   const codecs = new Map<unknown, Codec<unknown> | null>(Object.entries(variants));
   const expected = `one of the variants ${Object.keys(variants).join(", ")}`;
   return {
@@ -195,11 +237,13 @@ export function defineEnum<T extends Record<string, Codec<unknown> | null>>(vari
       return new Map([[entry[0], content.encode(entry[1])]]);
     },
     decode(item) {
-      if (codecs.get(item) === null) return item as Variants<T>;
       const [entry, extraEntry] = item instanceof Map ? item : [];
-      const content = codecs.get(entry?.[0]);
+      const tag = entry ? entry[0] : item;
+      const name = codecs.has(tag) ? (tag as string) : aliasTargets.get(tag);
+      const content = codecs.get(name);
+      if (!entry && content === null) return name as Variants<T>;
       if (!entry || extraEntry || !content) throw new DecodeError(describeMismatch(expected, item));
-      return { [entry[0] as string]: content.decode(entry[1]) } as Variants<T>;
+      return { [name!]: content.decode(entry[1]) } as Variants<T>;
     },
   };
 }

@@ -1,19 +1,24 @@
 //! The custom section `ssc_interface`, which describes a module in JSON.
 
+use std::collections::BTreeMap;
+
 use proc_macro2::{Literal, TokenStream};
 use quote::{ToTokens, quote};
 use serde_json::{Value, json};
-use syn::{Attribute, Expr, Ident, Lit, Type};
+use syn::{Attribute, Expr, GenericArgument, Ident, Lit, PathArguments, Type};
 
 use crate::method::Method;
 
 const FORMAT_VERSION: u32 = 1;
 
 pub fn describe_interface(service: &Ident, methods: &[Method]) -> TokenStream {
+    let types = methods.iter().flat_map(|method| method.parameter_types.iter().chain([&method.reply_type]));
     let methods: Vec<Value> = methods.iter().map(describe_method).collect();
     embed_section(
         "ssc_interface",
         &json!({"version": FORMAT_VERSION, "service": service.to_string(), "methods": methods}),
+        None,
+        types,
     )
 }
 
@@ -49,17 +54,72 @@ pub fn format_type(value_type: &Type) -> String {
     text.replace(',', ", ").replace(';', "; ")
 }
 
-fn embed_section(name: &str, content: &Value) -> TokenStream {
-    embed_text(name, &content.to_string())
+/// Returns the paths in `value_type` for which bindings look for a definition.
+fn list_paths(value_type: &Type) -> Vec<&Type> {
+    match value_type {
+        Type::Array(syn::TypeArray { elem, .. })
+        | Type::Slice(syn::TypeSlice { elem, .. })
+        | Type::Group(syn::TypeGroup { elem, .. })
+        | Type::Paren(syn::TypeParen { elem, .. }) => list_paths(elem),
+        Type::Tuple(tuple) => tuple.elems.iter().flat_map(list_paths).collect(),
+        Type::Path(syn::TypePath { qself: None, path }) if path.segments[0].ident != "Self" => {
+            let segment = path.segments.last().expect("a path has a segment");
+            let PathArguments::AngleBracketed(arguments) = &segment.arguments else { return vec![value_type] };
+            // The arguments of any other type may be constants, which also parse as paths.
+            let is_container = matches!(
+                (&*segment.ident.to_string(), arguments.args.len()),
+                ("Box" | "Option" | "Vec" | "VecDeque" | "BTreeSet" | "HashSet", 1)
+                    | ("Result" | "BTreeMap" | "HashMap", 2)
+            );
+            (arguments.args.iter())
+                .flat_map(|argument| match argument {
+                    GenericArgument::Type(argument) if is_container => list_paths(argument),
+                    _ => Vec::new(),
+                })
+                .collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
-pub fn embed_text(name: &str, content: &str) -> TokenStream {
-    let (length, bytes) = (content.len(), Literal::byte_string(content.as_bytes()));
+/// Adds the JSON object `content` to the section `name` as one line. The compiler fills in two more members: `id`, the ID of
+/// `defined_type`, and `type_ids`, the ID of each path in `types`.
+pub fn embed_section<'a>(
+    name: &str,
+    content: &Value,
+    defined_type: Option<&Ident>,
+    types: impl IntoIterator<Item = &'a Type>,
+) -> TokenStream {
+    let embed_text = |text: &str| {
+        (text.len(), {
+            let bytes = Literal::byte_string(text.as_bytes());
+            quote!(*#bytes)
+        })
+    };
+    let support = quote!(::ssc_sdk::macro_support);
+    let embed_id =
+        |path: &dyn ToTokens| (20, quote!(#support::format_type_id(<#support::IdentityProbe<#path>>::TYPE_ID)));
+    let mut parts = vec![embed_text(content.to_string().strip_suffix('}').expect("the content is an object"))];
+    if let Some(defined_type) = defined_type {
+        parts.extend([embed_text(r#","id":"#), embed_id(defined_type)]);
+    }
+    parts.push(embed_text(r#","type_ids":{"#));
+    let paths = BTreeMap::from_iter(types.into_iter().flat_map(list_paths).map(|path| (format_type(path), path)));
+    for (index, (text, path)) in paths.iter().enumerate() {
+        let separator = if index == 0 { "" } else { "," };
+        parts.extend([embed_text(&format!("{separator}{}:", json!(text))), embed_id(path)]);
+    }
+    parts.push(embed_text("}}\n"));
+    let (lengths, parts): (Vec<usize>, Vec<_>) = parts.into_iter().unzip();
     quote! {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
+            #[allow(unused_imports)]
+            use #support::UnknownIdentity as _;
+            #[repr(C)]
+            struct __SscSection(#([u8; #lengths]),*);
             #[unsafe(link_section = #name)]
-            static SECTION: [u8; #length] = *#bytes;
+            static __SSC_SECTION: __SscSection = __SscSection(#(#parts),*);
         };
     }
 }

@@ -59,6 +59,13 @@ pub fn describe(arguments: TokenStream, item: TokenStream) -> TokenStream {
     type_description::expand_describe(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
+/// The second step of `#[describe]`. Unlike an attribute, a derive gets its item after `cfg` and `cfg_attr` are evaluated.
+#[doc(hidden)]
+#[proc_macro_derive(Describe)]
+pub fn derive_description(item: TokenStream) -> TokenStream {
+    type_description::embed_definition(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
 /// Derives `Key` for a struct. Keys are ordered by their fields, in the order of declaration.
 #[proc_macro_derive(Key)]
 pub fn derive_key(item: TokenStream) -> TokenStream {

@@ -1,88 +1,162 @@
 //! Expands `#[describe]`: one line of JSON in the custom section `ssc_types`, which the linker concatenates.
 
 use proc_macro2::TokenStream;
-use quote::{ToTokens, quote};
+use quote::quote;
 use serde_json::{Value, json};
 use syn::ext::IdentExt;
 use syn::{Attribute, Error, Expr, Fields, Ident, Item, LitStr, Result, Token, Variant};
 
-use crate::description::{embed_text, format_documentation, format_type};
+use crate::description::{embed_section, format_documentation, format_type};
 
 /// The options of serde that do not change what a value looks like.
-const NEUTRAL_OPTIONS: [&str; 5] = ["alias", "bound", "crate", "default", "deny_unknown_fields"];
+const NEUTRAL_OPTIONS: [&str; 3] = ["bound", "crate", "deny_unknown_fields"];
+
+/// The serde options of a type, a variant or a field.
+#[derive(Default)]
+struct SerdeOptions {
+    name: Option<String>,
+    aliases: Vec<String>,
+    is_skipped: bool,
+    /// `"type"` for `Default::default`, and `"custom"` for a function.
+    default: Option<&'static str>,
+}
 
 pub fn expand_describe(item: Item) -> Result<TokenStream> {
-    let (identifier, attributes, generics, shape) = match &item {
+    if matches!(item, Item::Struct(_) | Item::Enum(_)) {
+        // The first derive also sees the later ones.
+        return Ok(quote!(#[derive(::ssc_sdk::macro_support::Describe)] #item));
+    }
+    let section = embed_definition(&item)?;
+    Ok(quote!(#item #section))
+}
+
+pub fn embed_definition(item: &Item) -> Result<TokenStream> {
+    let (identifier, attributes, generics, shape, types) = match item {
         Item::Struct(item) => {
-            (&item.ident, &item.attrs, &item.generics, describe_fields(&item.fields, derives_tuple(&item.attrs))?)
+            let types = Vec::from_iter(item.fields.iter().map(|field| &field.ty));
+            (&item.ident, &item.attrs, &item.generics, describe_fields(&item.fields, &item.attrs)?, types)
         }
         Item::Enum(item) => {
             let variants = item.variants.iter().map(describe_variant).collect::<Result<Vec<_>>>()?;
             let variants = Vec::from_iter(variants.into_iter().flatten());
-            (&item.ident, &item.attrs, &item.generics, json!({"enum": variants}))
+            let types = item.variants.iter().flat_map(|variant| &variant.fields).map(|field| &field.ty);
+            (&item.ident, &item.attrs, &item.generics, json!({"enum": variants}), types.collect())
         }
-        Item::Type(item) => (&item.ident, &item.attrs, &item.generics, json!({"alias": format_type(&item.ty)})),
+        Item::Type(item) => {
+            (&item.ident, &item.attrs, &item.generics, json!({"alias": format_type(&item.ty)}), vec![&*item.ty])
+        }
         item => return Err(Error::new_spanned(item, "#[describe] expects a struct, an enum or a type alias")),
     };
     if !generics.params.is_empty() {
         return Err(Error::new_spanned(generics, "#[describe] does not support generic types"));
     }
-    find_serialized_name(identifier, attributes)?;
-    let description = json!({"name": identifier.unraw().to_string(), "documentation": format_documentation(attributes), "shape": shape});
-    let section = embed_text("ssc_types", &format!("{description}\n"));
-    Ok(quote!(#item #section))
+    parse_options(attributes)?;
+    let (name, is_alias) = (identifier.unraw().to_string(), matches!(item, Item::Type(_)));
+    let description = json!({
+        "name": name,
+        "documentation": format_documentation(attributes),
+        "shape": shape,
+        "derives_default": is_alias || has_derive(attributes, "Default"),
+    });
+    let section = embed_section("ssc_types", &description, Some(identifier), types);
+    let identity = (!is_alias).then(|| quote! {
+        impl ::ssc_sdk::macro_support::TypeIdentity for #identifier {
+            const TYPE_ID: u64 = ::ssc_sdk::macro_support::compute_type_id(concat!(module_path!(), "::", #name), &[]);
+        }
+    });
+    Ok(quote!(#identity #section))
 }
 
-fn derives_tuple(attributes: &[Attribute]) -> bool {
-    let mut derives = attributes.iter().filter(|attribute| attribute.path().is_ident("derive"));
-    derives.any(|attribute| attribute.meta.to_token_stream().to_string().contains("erialize_tuple"))
+fn has_derive(attributes: &[Attribute], name: &str) -> bool {
+    let derives = attributes.iter().filter(|attribute| attribute.path().is_ident("derive"));
+    let mut tokens = derives.flat_map(|attribute| attribute.meta.require_list()).flat_map(|list| list.tokens.clone());
+    tokens.any(|token| token.to_string() == name)
 }
 
 fn describe_variant(variant: &Variant) -> Result<Option<Value>> {
-    let Some(name) = find_serialized_name(&variant.ident, &variant.attrs)? else { return Ok(None) };
-    let shape =
-        (!matches!(variant.fields, Fields::Unit)).then(|| describe_fields(&variant.fields, false)).transpose()?;
-    Ok(Some(json!({"name": name, "shape": shape})))
+    let Some(mut description) = parse_options(&variant.attrs)?.describe_names(&variant.ident) else { return Ok(None) };
+    description["shape"] = match &variant.fields {
+        Fields::Unit => Value::Null,
+        Fields::Unnamed(fields) if fields.unnamed.len() == 1 && parse_options(&fields.unnamed[0].attrs)?.is_skipped => {
+            Value::Null
+        }
+        fields => describe_fields(fields, &[])?,
+    };
+    if variant.attrs.iter().any(|attribute| attribute.path().is_ident("default")) {
+        description["is_default"] = true.into();
+    }
+    Ok(Some(description))
 }
 
-fn describe_fields(fields: &Fields, is_tuple: bool) -> Result<Value> {
+/// `attributes` are those of the struct.
+fn describe_fields(fields: &Fields, attributes: &[Attribute]) -> Result<Value> {
+    // Only a derived `Default` of a struct consists of the defaults of its fields' types.
+    let struct_default =
+        parse_options(attributes)?.default.map(|kind| if has_derive(attributes, "Default") { kind } else { "custom" });
     let (mut named_fields, mut types) = (Vec::new(), Vec::new());
     for field in fields {
         let identifier = field.ident.clone().unwrap_or_else(|| quote::format_ident!("unnamed"));
-        if let Some(name) = find_serialized_name(&identifier, &field.attrs)? {
-            named_fields.push(json!({"name": name, "type": format_type(&field.ty)}));
-            types.push(format_type(&field.ty));
+        let options = parse_options(&field.attrs)?;
+        let Some(mut description) = options.describe_names(&identifier) else { continue };
+        description["type"] = format_type(&field.ty).into();
+        if let Some(default) = options.default.or(struct_default) {
+            description["default"] = default.into();
         }
+        named_fields.push(description);
+        types.push(format_type(&field.ty));
     }
+    let is_tuple = has_derive(attributes, "Serialize_tuple") || has_derive(attributes, "Deserialize_tuple");
     Ok(match fields {
         Fields::Named(_) if is_tuple => json!({"tuple_struct": named_fields}),
         Fields::Named(_) => json!({"struct": named_fields}),
-        // Parentheses around one type without a comma are that type, as a newtype is its content.
-        _ => json!({"alias": format!("({})", types.join(", "))}),
+        Fields::Unit => json!({"alias": "()"}),
+        // A newtype is its content. Any other number of declared fields is an array, however many are skipped.
+        Fields::Unnamed(fields) => json!({"alias": match &types[..] {
+            _ if fields.unnamed.len() == 1 => format_type(&fields.unnamed[0].ty),
+            [] => "[(); 0]".into(),
+            [element] => format!("({element},)"),
+            _ => format!("({})", types.join(", ")),
+        }}),
     })
 }
 
-/// Returns `None` for a skipped field or variant. An option that the description cannot express is an error.
-fn find_serialized_name(identifier: &Ident, attributes: &[Attribute]) -> Result<Option<String>> {
-    let (mut name, mut is_skipped) = (identifier.unraw().to_string(), false);
+impl SerdeOptions {
+    /// Returns `None` for a skipped field or variant.
+    fn describe_names(&self, identifier: &Ident) -> Option<Value> {
+        let mut description = json!({"name": self.name.clone().unwrap_or_else(|| identifier.unraw().to_string())});
+        if !self.aliases.is_empty() {
+            description["aliases"] = json!(self.aliases);
+        }
+        (!self.is_skipped).then_some(description)
+    }
+}
+
+/// An option that the description cannot express is an error.
+fn parse_options(attributes: &[Attribute]) -> Result<SerdeOptions> {
+    let mut options = SerdeOptions::default();
     for attribute in attributes.iter().filter(|attribute| attribute.path().is_ident("serde")) {
         attribute.parse_nested_meta(|option| {
             if option.path.is_ident("rename") {
-                name = option.value()?.parse::<LitStr>()?.value();
+                options.name = Some(option.value()?.parse::<LitStr>()?.value());
+            } else if option.path.is_ident("alias") {
+                options.aliases.push(option.value()?.parse::<LitStr>()?.value());
             } else if option.path.is_ident("skip") {
-                is_skipped = true;
+                options.is_skipped = true;
+            } else if option.path.is_ident("default") {
+                options.default = Some(if option.input.peek(Token![=]) { "custom" } else { "type" });
             } else if !NEUTRAL_OPTIONS.iter().any(|neutral| option.path.is_ident(neutral)) {
                 return Err(option.error(format!(
-                    "#[describe] supports only the serde options rename, skip, {}",
+                    "#[describe] supports only the serde options rename, skip, alias, default, {}",
                     NEUTRAL_OPTIONS.join(", ")
                 )));
-            } else if option.input.peek(Token![=]) {
+            }
+            if option.input.peek(Token![=]) {
                 option.value()?.parse::<Expr>()?;
             }
             Ok(())
         })?;
     }
-    Ok((!is_skipped).then_some(name))
+    Ok(options)
 }
 
 #[cfg(test)]
@@ -96,7 +170,8 @@ mod tests {
         let item: syn::ItemEnum = parse_quote! {
             enum Event { #[serde(rename = "moved", alias = "old")] Moved { r#type: u8, #[serde(skip)] cache: u8 } }
         };
-        let expected = json!({"name": "moved", "shape": {"struct": [{"name": "type", "type": "u8"}]}});
+        let expected =
+            json!({"name": "moved", "aliases": ["old"], "shape": {"struct": [{"name": "type", "type": "u8"}]}});
         assert_eq!(describe_variant(&item.variants[0]).unwrap(), Some(expected));
 
         for (item, expected) in [
@@ -125,7 +200,7 @@ mod tests {
                 "generic",
             ),
         ] {
-            assert!(expand_describe(item).unwrap_err().to_string().contains(expected), "{expected}");
+            assert!(embed_definition(&item).unwrap_err().to_string().contains(expected), "{expected}");
         }
     }
 }

@@ -56,6 +56,7 @@ mod handle;
 mod host;
 mod lifecycle;
 mod timer;
+mod type_identity;
 mod type_probe;
 mod types;
 mod value_probe;
@@ -86,6 +87,8 @@ pub mod macro_support {
     pub use crate::host::{InputBuffer, get_argument};
     pub use crate::storage::value_check::check_values;
     pub use crate::timer::set_timer_check;
+    pub use crate::type_identity::*;
     pub use crate::type_probe::{OneDirection, TypeProbe};
     pub use crate::value_probe::{BorrowedValue, OtherValue, Reference, ValueProbe};
+    pub use ssc_sdk_macros::Describe;
 }

@@ -331,6 +331,12 @@ var MovedError = class extends Error {
   nextGroup;
   name = "MovedError";
 };
+var OutcomeWithheldError = class extends Error {
+  name = "OutcomeWithheldError";
+  constructor() {
+    super("the update has run, but its outcome is withheld, because the service may refuse this device");
+  }
+};
 var UnknownOutcomeError = class extends Error {
   constructor(request, cause) {
     super(`the outcome of the request to group ${request.group} is unknown: ${cause.message}`);
@@ -746,7 +752,9 @@ var UNKNOWN_REASONS = [
   "ExpiryTooLate",
   "Replayed",
   "Overloaded",
-  "LookupExpired"
+  "LookupExpired",
+  "OutcomeWithheld",
+  "RetryExpired"
 ];
 function readOutcome(reader) {
   const kind = reader.readVariant(["completed", "expired", "pending", "unknown", "moved"]);
@@ -1175,6 +1183,7 @@ function getReplyValue(request, outcome) {
     case "pending":
       throw new UnknownOutcomeError(request, new Error("the request is accepted and has not finished"));
     case "unknown":
+      if (outcome.reason === "OutcomeWithheld") throw new OutcomeWithheldError();
       throw new UnknownOutcomeError(request, new Error(`the group answered ${outcome.reason}`));
   }
 }
@@ -1345,7 +1354,7 @@ var Client = class {
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
   correctClock({ request, outcome }, isLookup = false) {
     const reason = outcome.kind === "unknown" ? outcome.reason : outcome.kind;
-    const isPast = isLookup ? reason === "LookupExpired" : reason === "expired" || reason === "RetentionPassed";
+    const isPast = (isLookup ? ["LookupExpired"] : ["expired", "RetryExpired", "RetentionPassed"]).includes(reason);
     const isBehind = isPast && Math.min(this.clock.readCorrectedTimeMs(request.group), Date.now()) <= request.expiryMs;
     if (!isBehind && reason !== "ExpiryTooLate") return void 0;
     this.clock.setCorrection(request.group, outcome.timeMs);
@@ -1376,6 +1385,7 @@ __export(codec_exports, {
   i64: () => i64,
   i8: () => i8,
   publicKey: () => publicKey,
+  refuseDefault: () => refuseDefault,
   text: () => text,
   u128: () => u128,
   u16: () => u16,
@@ -1502,8 +1512,23 @@ function checkFieldNames(value, fields) {
     throw new TypeError(`unknown field ${JSON.stringify(name)}; the fields are ${Object.keys(fields).join(", ")}`);
   }
 }
-function defineStruct(fields) {
+function refuseDefault() {
+  throw new DecodeError("its default value is computed by Rust code, which bindings cannot run");
+}
+function decodeMissingField(name, getDefault) {
+  try {
+    return getDefault();
+  } catch (error) {
+    throw error instanceof DecodeError ? new DecodeError(`missing field ${JSON.stringify(name)}: ${error.message}`) : error;
+  }
+}
+function defineStruct(fields, options = {}) {
   const entries = Object.entries(fields);
+  const decodeField2 = (items, name, field) => {
+    const { aliases = [], getDefault = () => field.decode(null) } = options[name] ?? {};
+    const key = [name, ...aliases].find((key2) => items.has(key2));
+    return key === void 0 ? decodeMissingField(name, getDefault) : field.decode(items.get(key) ?? null);
+  };
   return {
     encode(value) {
       checkFieldNames(value, fields);
@@ -1511,11 +1536,11 @@ function defineStruct(fields) {
     },
     decode(item) {
       const items = anyMap.decode(item);
-      return Object.fromEntries(entries.map(([name, field]) => [name, field.decode(items.get(name) ?? null)]));
+      return Object.fromEntries(entries.map(([name, field]) => [name, decodeField2(items, name, field)]));
     }
   };
 }
-function defineTupleStruct(fields) {
+function defineTupleStruct(fields, options = {}) {
   const names = Object.keys(fields);
   const tuple = defineTuple(...Object.values(fields));
   return {
@@ -1523,10 +1548,24 @@ function defineTupleStruct(fields) {
       checkFieldNames(value, fields);
       return tuple.encode(names.map((name) => value[name]));
     },
-    decode: (item) => Object.fromEntries(tuple.decode(item).map((value, index) => [names[index], value]))
+    decode(item) {
+      const items = anyArray.decode(item);
+      const refuseLength = () => {
+        throw new DecodeError(`expected ${names.length} elements, found ${items.length}`);
+      };
+      if (items.length > names.length) refuseLength();
+      const entries = Object.entries(fields).map(([name, field], index) => [
+        name,
+        index < items.length ? field.decode(items[index] ?? null) : decodeMissingField(name, options[name]?.getDefault ?? refuseLength)
+      ]);
+      return Object.fromEntries(entries);
+    }
   };
 }
-function defineEnum(variants) {
+function defineEnum(variants, options = {}) {
+  const aliasTargets = new Map(
+    Object.entries(options).flatMap(([name, { aliases = [] }]) => aliases.map((alias) => [alias, name]))
+  );
   const codecs = new Map(Object.entries(variants));
   const expected = `one of the variants ${Object.keys(variants).join(", ")}`;
   return {
@@ -1538,11 +1577,13 @@ function defineEnum(variants) {
       return /* @__PURE__ */ new Map([[entry[0], content.encode(entry[1])]]);
     },
     decode(item) {
-      if (codecs.get(item) === null) return item;
       const [entry, extraEntry] = item instanceof Map ? item : [];
-      const content = codecs.get(entry?.[0]);
+      const tag = entry ? entry[0] : item;
+      const name = codecs.has(tag) ? tag : aliasTargets.get(tag);
+      const content = codecs.get(name);
+      if (!entry && content === null) return name;
       if (!entry || extraEntry || !content) throw new DecodeError(describeMismatch(expected, item));
-      return { [entry[0]]: content.decode(entry[1]) };
+      return { [name]: content.decode(entry[1]) };
     }
   };
 }

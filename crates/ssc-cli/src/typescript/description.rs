@@ -1,16 +1,22 @@
 //! Reads the custom sections `ssc_interface` and `ssc_types` of a module.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
 const FORMAT_VERSION: u32 = 1;
 
+/// The type that the compiler found for each path, or 0 if it is not described. Modules before version 3 have `None`.
+pub type TypeIds = Option<BTreeMap<String, u64>>;
+
 #[derive(Deserialize)]
 pub struct Interface {
     version: u32,
     pub service: String,
     pub methods: Vec<Method>,
+    pub type_ids: TypeIds,
 }
 
 #[derive(Deserialize)]
@@ -27,6 +33,19 @@ pub struct Field {
     pub name: String,
     #[serde(rename = "type")]
     pub rust_type: String,
+    #[serde(default)]
+    pub aliases: Vec<String>,
+    pub default: Option<FieldDefault>,
+}
+
+/// The value of a missing field.
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum FieldDefault {
+    /// The `Default` of its type.
+    Type,
+    /// The result of a function, which bindings cannot run.
+    Custom,
 }
 
 #[derive(Clone, Deserialize, PartialEq)]
@@ -35,6 +54,10 @@ pub struct Definition {
     #[serde(default)]
     pub documentation: String,
     pub shape: Shape,
+    #[serde(default)]
+    pub derives_default: bool,
+    pub id: Option<u64>,
+    pub type_ids: TypeIds,
 }
 
 #[derive(Clone, Deserialize, PartialEq)]
@@ -50,6 +73,10 @@ pub enum Shape {
 pub struct Variant {
     pub name: String,
     pub shape: Option<Shape>,
+    #[serde(default)]
+    pub aliases: Vec<String>,
+    #[serde(default)]
+    pub is_default: bool,
 }
 
 pub fn parse_definitions(lines: &[u8]) -> Result<Vec<Definition>> {

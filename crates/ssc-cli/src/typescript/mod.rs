@@ -49,7 +49,7 @@ fn generate_bindings(wasm: &[u8]) -> Result<(String, Vec<String>)> {
     let (interface, definitions) = read_description(wasm)?;
     let service = &interface.service;
     ensure!(is_identifier(service), "invalid service type {service:?}");
-    let mut mapper = TypeMapper::new(definitions);
+    let mut mapper = TypeMapper::new(definitions, interface.type_ids);
     let methods = interface.methods.iter().filter(|method| matches!(&*method.kind, "update" | "query"));
     let methods = methods.map(|method| generate_method(method, &mut mapper)).collect::<Result<String>>()?;
     let declarations = mapper.declare_used_types();

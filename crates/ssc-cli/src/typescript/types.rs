@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::description::{Definition, Field, Shape, Variant, parse_definitions};
+use super::description::{Definition, Field, FieldDefault, Shape, TypeIds, Variant, parse_definitions};
 use super::syntax::{format_comment, format_property, is_identifier, quote_text};
 
 /// The serde types of `ssc-sdk`, in the format of the section `ssc_types`.
@@ -11,22 +11,32 @@ const SDK_DEFINITIONS: &[u8] = include_bytes!("sdk_types.jsonl");
 const MAX_TYPE_BYTES: usize = 1024;
 /// Bounds the recursion over aliases, which may form a cycle.
 const MAX_ALIAS_DEPTH: u32 = 32;
+/// The expression for a default value that only the Rust code knows.
+const UNKNOWN_DEFAULT: &str = "ssc.codec.refuseDefault()";
 
 /// A TypeScript type, and an expression for its codec.
 pub struct Binding {
     pub type_text: String,
     pub codec: String,
+    /// An expression for the `Default` of the Rust type.
+    default_value: String,
 }
 
 impl Binding {
     fn new(type_text: impl Into<String>, codec: impl std::fmt::Display) -> Self {
-        Self { type_text: type_text.into(), codec: format!("ssc.codec.{codec}") }
+        Self { type_text: type_text.into(), codec: format!("ssc.codec.{codec}"), default_value: UNKNOWN_DEFAULT.into() }
+    }
+
+    fn set_default(self, default_value: impl Into<String>) -> Self {
+        Self { default_value: default_value.into(), ..self }
     }
 }
 
 pub struct TypeMapper {
     module_definitions: Vec<Definition>,
     sdk_definitions: Vec<Definition>,
+    /// Those of the interface or the definition whose types are being mapped.
+    type_ids: TypeIds,
     /// The definitions that are referenced, by TypeScript name.
     used_definitions: BTreeMap<String, Definition>,
     /// The types that became `CborValue`.
@@ -43,15 +53,39 @@ fn split_list(text: &str, separator: char) -> Vec<&str> {
     parts.map(str::trim).filter(|part| !part.is_empty()).collect()
 }
 
-fn join_bindings(bindings: &[Binding]) -> (String, String) {
-    let types = Vec::from_iter(bindings.iter().map(|binding| binding.type_text.as_str()));
-    (types.join(", "), Vec::from_iter(bindings.iter().map(|binding| binding.codec.as_str())).join(", "))
+/// Returns the lists of the types, of the codecs and of the default values.
+fn join_bindings(bindings: &[Binding]) -> [String; 3] {
+    let join_parts = |get_part: fn(&Binding) -> &str| Vec::from_iter(bindings.iter().map(get_part)).join(", ");
+    [
+        join_parts(|binding| &binding.type_text),
+        join_parts(|binding| &binding.codec),
+        join_parts(|binding| &binding.default_value),
+    ]
+}
+
+/// Returns the property for a field or a variant in the `DecodeOptions` of its codec, if it needs one.
+fn format_decode_option(name: &str, aliases: &[String], default_value: Option<&str>) -> Option<String> {
+    let aliases = (!aliases.is_empty()).then(|| format!("aliases: {}", serde_json::json!(aliases)));
+    let default = default_value.map(|value| format!("getDefault: () => {value}"));
+    let options = Vec::from_iter(aliases.into_iter().chain(default));
+    (!options.is_empty()).then(|| format!("{}: {{ {} }}", format_property(name), options.join(", ")))
+}
+
+fn format_codec(function: &str, codecs: &str, options: &[String]) -> String {
+    let options = if options.is_empty() { String::new() } else { format!(", {{ {} }}", options.join(", ")) };
+    format!("{function}({{ {codecs} }}{options})")
 }
 
 impl TypeMapper {
-    pub fn new(module_definitions: Vec<Definition>) -> Self {
+    pub fn new(module_definitions: Vec<Definition>, type_ids: TypeIds) -> Self {
         let sdk_definitions = parse_definitions(SDK_DEFINITIONS).expect("the embedded definitions are valid");
-        Self { module_definitions, sdk_definitions, used_definitions: BTreeMap::new(), unknown_types: BTreeSet::new() }
+        Self {
+            module_definitions,
+            sdk_definitions,
+            type_ids,
+            used_definitions: BTreeMap::new(),
+            unknown_types: BTreeSet::new(),
+        }
     }
 
     pub fn map_type(&mut self, rust_type: &str) -> Binding {
@@ -62,28 +96,39 @@ impl TypeMapper {
         })
     }
 
-    fn map_types(&mut self, rust_types: &[&str]) -> (String, String) {
+    fn map_types(&mut self, rust_types: &[&str]) -> [String; 3] {
         join_bindings(&Vec::from_iter(rust_types.iter().map(|rust_type| self.map_type(rust_type))))
     }
 
-    fn map_array(&mut self, element: &str) -> Binding {
-        let Binding { type_text, codec } = self.map_type(element);
-        Binding::new(format!("Array<{type_text}>"), format!("defineArray({codec})"))
+    fn map_array(&mut self, element: &str, default_length: Option<u32>) -> Binding {
+        let Binding { type_text, codec, default_value } = self.map_type(element);
+        Binding::new(format!("Array<{type_text}>"), format!("defineArray({codec})")).set_default(match default_length {
+            Some(0) => "[]".into(),
+            Some(length) => format!("Array.from({{ length: {length} }}, () => {default_value})"),
+            None => UNKNOWN_DEFAULT.into(),
+        })
+    }
+
+    fn resolves_to(&self, path: &str, definition: &Definition) -> bool {
+        let is_match = |id: &u64| *id != 0 && definition.id == Some(*id);
+        self.type_ids.as_ref().is_none_or(|type_ids| type_ids.get(path).is_some_and(is_match))
     }
 
     fn find_binding(&mut self, text: &str) -> Option<Binding> {
         if let Some(content) = text.strip_prefix('(') {
             return Some(match &split_list(content.strip_suffix(')')?, ',')[..] {
-                [] => Binding::new("null", "unit"),
+                [] => Binding::new("null", "unit").set_default("null"),
                 [element] if !content.replace(' ', "").ends_with(",)") => self.map_type(element),
                 elements => {
-                    let (types, codecs) = self.map_types(elements);
+                    let [types, codecs, defaults] = self.map_types(elements);
                     Binding::new(format!("[{types}]"), format!("defineTuple({codecs})"))
+                        .set_default(format!("[{defaults}]"))
                 }
             });
         }
         if let Some(content) = text.strip_prefix('[') {
-            return Some(self.map_array(split_list(content.strip_suffix(']')?, ';').first()?));
+            let parts = split_list(content.strip_suffix(']')?, ';');
+            return Some(self.map_array(parts.first()?, parts.get(1).and_then(|length| length.parse().ok())));
         }
         let (path, arguments) = match text.split_once('<') {
             Some((path, arguments)) => (path, split_list(arguments.strip_suffix('>')?, ',')),
@@ -93,51 +138,61 @@ impl TypeMapper {
         if !arguments.is_empty() {
             return self.find_generic_binding(name, &arguments);
         }
-        let is_described = self.module_definitions.iter().any(|definition| definition.name == name);
-        if is_described && !path.starts_with("ssc_sdk::") {
-            // A path does not tell which of two definitions with one name it means.
-            let mut definitions = self.module_definitions.iter().filter(|definition| definition.name == name);
-            let first = definitions.next()?;
-            let is_usable = is_identifier(name) && definitions.all(|other| other.shape == first.shape);
-            return is_usable.then(|| first.clone()).map(|definition| self.use_definition(name.into(), definition));
+        let definitions = Vec::from_iter(self.module_definitions.iter().filter(|definition| definition.name == name));
+        if !path.starts_with("ssc_sdk::")
+            && let Some(&definition) = definitions.iter().find(|definition| self.resolves_to(path, definition))
+        {
+            // All definitions with one name would share one declaration.
+            let is_equal = |other: &&Definition| {
+                (&other.shape, &other.type_ids, other.derives_default)
+                    == (&definition.shape, &definition.type_ids, definition.derives_default)
+            };
+            let is_usable = is_identifier(name) && definitions.iter().all(is_equal);
+            return is_usable
+                .then(|| definition.clone())
+                .map(|definition| self.use_definition(name.into(), definition));
         }
-        if let Some(definition) = self.sdk_definitions.iter().find(|definition| definition.name == name) {
-            let prefix = if is_described { "Sdk" } else { "" };
+        if let Some(definition) = self.sdk_definitions.iter().find(|definition| definition.name == name)
+            && self.resolves_to(path, definition)
+        {
+            let prefix = if definitions.is_empty() { "" } else { "Sdk" };
             return Some(self.use_definition(format!("{prefix}{name}"), definition.clone()));
         }
-        Some(match name {
-            "u8" | "u16" | "u32" | "i8" | "i16" | "i32" => Binding::new("number", name),
-            "u64" | "u128" | "i64" | "i128" => Binding::new("bigint", name),
-            "usize" => Binding::new("number", "u32"),
-            "isize" => Binding::new("number", "i32"),
-            "f32" | "f64" => Binding::new("number", "float"),
-            "bool" => Binding::new("boolean", "bool"),
-            "String" | "ServiceName" => Binding::new("string", "text"),
-            "Bytes" | "ByteBuf" => Binding::new("Uint8Array", "bytes"),
-            "PublicKey" => Binding::new("Uint8Array", "publicKey"),
+        let (type_text, codec, default_value) = match name {
+            "u8" | "u16" | "u32" | "i8" | "i16" | "i32" => ("number", name, "0"),
+            "u64" | "u128" | "i64" | "i128" => ("bigint", name, "BigInt(0)"),
+            "usize" => ("number", "u32", "0"),
+            "isize" => ("number", "i32", "0"),
+            "f32" | "f64" => ("number", "float", "0"),
+            "bool" => ("boolean", "bool", "false"),
+            "String" | "ServiceName" => ("string", "text", r#""""#),
+            "Bytes" | "ByteBuf" => ("Uint8Array", "bytes", "new Uint8Array()"),
+            "PublicKey" => ("Uint8Array", "publicKey", "new Uint8Array(32)"),
             _ => return None,
-        })
+        };
+        Some(Binding::new(type_text, codec).set_default(default_value))
     }
 
     fn find_generic_binding(&mut self, name: &str, arguments: &[&str]) -> Option<Binding> {
-        let (type_name, function) = match (name, arguments) {
+        let (type_name, function, default_value) = match (name, arguments) {
             ("Box", [content]) => return Some(self.map_type(content)),
-            ("Vec" | "VecDeque" | "BTreeSet" | "HashSet", [element]) => return Some(self.map_array(element)),
+            ("Vec" | "VecDeque" | "BTreeSet" | "HashSet", [element]) => return Some(self.map_array(element, Some(0))),
             ("Option", [content]) => {
-                let Binding { type_text, codec } = self.map_type(content);
-                return Some(if self.is_nullable(content, MAX_ALIAS_DEPTH) {
+                let Binding { type_text, codec, .. } = self.map_type(content);
+                let binding = if self.is_nullable(content, MAX_ALIAS_DEPTH) {
                     let type_text = format!("ssc.codec.NestedOption<{type_text}>");
                     Binding::new(type_text, format!("defineNestedOption({codec})"))
                 } else {
                     Binding::new(format!("{type_text} | null"), format!("defineOption({codec})"))
-                });
+                };
+                return Some(binding.set_default("null"));
             }
-            ("Result", [_, _]) => ("ssc.Result", "defineResult"),
-            ("BTreeMap" | "HashMap", [_, _]) => ("Map", "defineMap"),
+            ("Result", [_, _]) => ("ssc.Result", "defineResult", UNKNOWN_DEFAULT),
+            ("BTreeMap" | "HashMap", [_, _]) => ("Map", "defineMap", "new Map()"),
             _ => return None,
         };
-        let (types, codecs) = self.map_types(arguments);
-        Some(Binding::new(format!("{type_name}<{types}>"), format!("{function}({codecs})")))
+        let [types, codecs, _] = self.map_types(arguments);
+        Some(Binding::new(format!("{type_name}<{types}>"), format!("{function}({codecs})")).set_default(default_value))
     }
 
     /// Returns whether `rust_type` is `()` or an option, behind at most `max_depth` aliases, newtypes and boxes.
@@ -157,7 +212,7 @@ impl TypeMapper {
 
     fn use_definition(&mut self, name: String, definition: Definition) -> Binding {
         self.used_definitions.insert(name.clone(), definition);
-        Binding { codec: format!("{name}Codec"), type_text: name }
+        Binding { codec: format!("{name}Codec"), default_value: format!("create{name}Default()"), type_text: name }
     }
 
     fn map_shape(&mut self, shape: &Shape) -> Binding {
@@ -170,18 +225,26 @@ impl TypeMapper {
     }
 
     fn map_fields(&mut self, function: &str, fields: &[Field]) -> Binding {
-        let (types, codecs) = join_bindings(&Vec::from_iter(fields.iter().map(|field| {
-            let (name, Binding { type_text, codec }) = (format_property(&field.name), self.map_type(&field.rust_type));
-            Binding { type_text: format!("{name}: {type_text}"), codec: format!("{name}: {codec}") }
+        let mut options = Vec::new();
+        let [types, codecs, defaults] = join_bindings(&Vec::from_iter(fields.iter().map(|field| {
+            let Binding { type_text, codec, default_value } = self.map_type(&field.rust_type);
+            let missing_value =
+                field.default.map(|kind| if kind == FieldDefault::Type { &*default_value } else { UNKNOWN_DEFAULT });
+            options.extend(format_decode_option(&field.name, &field.aliases, missing_value));
+            let name = format_property(&field.name);
+            let [type_text, codec, default_value] =
+                [type_text, codec, default_value].map(|text| format!("{name}: {text}"));
+            Binding { type_text, codec, default_value }
         })));
-        Binding::new(format!("{{ {types} }}"), format!("{function}({{ {codecs} }})"))
+        Binding::new(format!("{{ {types} }}"), format_codec(function, &codecs, &options))
+            .set_default(format!("({{ {defaults} }})"))
     }
 
     fn map_variants(&mut self, variants: &[Variant]) -> Binding {
         let (types, codecs): (Vec<_>, Vec<_>) = (variants.iter())
             .map(|variant| {
                 match (format_property(&variant.name), variant.shape.as_ref().map(|shape| self.map_shape(shape))) {
-                    (name, Some(Binding { type_text, codec })) => {
+                    (name, Some(Binding { type_text, codec, .. })) => {
                         (format!("{{ {name}: {type_text} }}"), format!("{name}: {codec}"))
                     }
                     (name, None) => (quote_text(&variant.name), format!("{name}: null")),
@@ -189,15 +252,22 @@ impl TypeMapper {
             })
             .unzip();
         let type_text = if types.is_empty() { "never".into() } else { types.join(" | ") };
-        Binding::new(type_text, format!("defineEnum({{ {} }})", codecs.join(", ")))
+        let options = variants.iter().filter_map(|variant| format_decode_option(&variant.name, &variant.aliases, None));
+        let default = variants.iter().find(|variant| variant.is_default && variant.shape.is_none());
+        Binding::new(type_text, format_codec("defineEnum", &codecs.join(", "), &Vec::from_iter(options)))
+            .set_default(default.map_or(UNKNOWN_DEFAULT.into(), |variant| quote_text(&variant.name)))
     }
 
-    /// Returns the declarations of all types that the mapped types refer to, in the order of their names.
+    /// Returns the declarations of all types that the mapped types refer to, in the order of their names, and then the
+    /// functions for the default values that those need.
     pub fn declare_used_types(&mut self) -> String {
-        let mut declarations = BTreeMap::new();
+        let (mut declarations, mut defaults) = (BTreeMap::new(), Vec::new());
         while let Some((name, definition)) = self.used_definitions.pop_first() {
             declarations.entry(name).or_insert_with_key(|name| {
-                let Binding { type_text, codec } = self.map_shape(&definition.shape);
+                self.type_ids = definition.type_ids;
+                let Binding { type_text, codec, default_value } = self.map_shape(&definition.shape);
+                let default_value = if definition.derives_default { default_value } else { UNKNOWN_DEFAULT.into() };
+                defaults.push((format!("create{name}Default()"), default_value));
                 format!(
                     "{}export type {name} = {type_text};\n\
                      export const {name}Codec: ssc.Codec<{name}> = ssc.codec.defer<{name}>(() => {codec});\n\n",
@@ -205,7 +275,12 @@ impl TypeMapper {
                 )
             });
         }
-        declarations.into_values().collect()
+        let mut source: String = declarations.into_values().collect();
+        while let Some(index) = defaults.iter().position(|(call, _)| source.contains(call)) {
+            let (call, value) = defaults.remove(index);
+            source += &format!("function {call}: unknown {{\n  return {value};\n}}\n\n");
+        }
+        source
     }
 }
 
@@ -217,7 +292,7 @@ mod tests {
     fn rust_types_map_to_typescript_types() {
         let definitions = br#"{"name":"Twice","shape":{"alias":"u8"}} {"name":"Twice","shape":{"alias":"u64"}}
             {"name":"Failure","shape":{"alias":"(Option<Box<Failure>>, bool)"}}"#;
-        let mut mapper = TypeMapper::new(parse_definitions(definitions).unwrap());
+        let mut mapper = TypeMapper::new(parse_definitions(definitions).unwrap(), None);
         for (rust_type, expected) in [
             ("Result<(), Option<String>>", "ssc.Result<null, string | null>"),
             ("std::collections::BTreeMap<(u32, i64), [Bytes; 2]>", "Map<[number, bigint], Array<Uint8Array>>"),

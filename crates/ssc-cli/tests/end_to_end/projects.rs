@@ -55,6 +55,24 @@ fn crate_that_is_no_service_or_does_not_compile_is_not_deployed() {
     }
 }
 
+/// `clients/typescript/test/described_types.test.ts` decodes values with the expected bindings.
+#[test]
+#[ignore = "needs a Wasm toolchain; scripts/test runs it"]
+fn bindings_follow_the_types_and_serde_options_that_the_compiler_sees() {
+    let directory = tempfile::tempdir().unwrap();
+    run_ssc(directory.path(), &["new", "probe", "--json"]).parse_json(0);
+    fs::write(directory.path().join("probe/src/lib.rs"), include_str!("projects/described_types.rs")).unwrap();
+    let mut command = build_command(SSC, directory.path());
+    command.args(["generate", "typescript", "probe", "--output=probe.ts", "--json"]).env_remove("CARGO_TARGET_DIR");
+    let report = Output::from(command.output().unwrap()).parse_json(0);
+    assert_eq!(
+        report["unknown_types"],
+        json!(["Failure", "Fixed<LENGTH>", "Profile", "Self", "Tags", "account::Profile"])
+    );
+    let expected = fs::read_to_string(format!("{ROOT}/clients/typescript/test/bindings/described-types.ts")).unwrap();
+    assert_eq!(fs::read_to_string(directory.path().join("probe.ts")).unwrap(), expected);
+}
+
 #[test]
 #[ignore = "needs clang and lld; scripts/test runs it"]
 fn service_in_c_stores_data_and_awaits_a_call_across_a_restart() {
