@@ -54,8 +54,41 @@ two were rejected, because more space could then have made a group refuse. Check
 A file system of 600 MiB per replica then accepted 308 MB, and peaked at 526 MiB without a halt. The full group refused 72% of 750 MB of further
 overwrites, which arrived faster than it merged. The reserve for the log grew by 32 MiB, after one directory had exceeded the estimate.
 
-## Queued calls
+## Every byte passes one check
 
-Refusing to induct would also hold back the responses behind a call. So a call that the disks cannot queue gets the outcome `StorageFull`, as if it had
-run and grown the storage. For a paused callee that applies once growth is refused. Other queues drain by themselves and may hold refunds, so they get an
-allowance after the reserve, together with open calls and suspensions, which timers could otherwise grow to their limits of gigabytes.
+Versions 1 and 2 checked the writes of transactions. Responses, preimages and moves bypassed the check, the writes of one block did not count against each
+other, and a call that did not fit was answered with `StorageFull`. Version 3 has one rule, in `disk_space.rs`: accepted work reserves 256 bytes for its
+outcome, and every other byte is compared with the capacity before it is written. `docs/disks.md` has the results.
+
+| Option | Verdict |
+|---|---|
+| Reserve the reply when a call is accepted | A reply may have 1 MiB, so a disk of 512 MiB would allow about 300 open calls |
+| Replace each response that does not fit | It loses replies during an outage, where waiting helps. It remains for responses at the caller, which may await all of them |
+| **Defer the resumption while the stream to its caller is full** | No reply is lost, and a deferred resumption is one small record |
+| A message that tells senders to stop | Calls of 256 MiB may already be accepted |
+| **Leave a message in its source** | The existing timeout of acknowledgements is the signal, and the puller already repeats slices. Responses wait behind it |
+| Start the blocked calls of any group whose message is deferred | It ends the deadlock of two full groups, but would lose the replies to a group without quorum. So the deferred slices must show that their source makes blocks |
+
+A queue that took all space for growth would make its own calls fail when they run, so it takes half.
+
+Three attempts failed in the tests:
+
+- Queued calls counted against the allowance of responses, so a backlog made their replies fail. They have their own allowance.
+- The allowance was computed before the acknowledgements of a block, so a call started for whose reply none was left. The only response in a stream is now always kept.
+- The allowance counted live bytes. The random test found calls that ended and returned their part of it in each block, while their arguments were still garbage.
+  Responses above 4 KiB now also need the files to be within one allowance of their lowest size.
+
+Some bytes have a fixed bound instead of a check: queued requests (`max_queued_request_bytes`), one response per peer group, the window of a move, and 2 MiB per
+refused batch, because its source may hand it off until that much is unconfirmed. Dozens of refused batches or of stopped peers at once could exceed the margin of the smallest
+disks. That was not tested.
+
+## Writes that are never refused
+
+Small overwrites and tombstones are bounded by the merges, which advance by one step per checkpoint. The leader shrinks the requests of a block on small disks, but timers and
+deletions write without a request of that size, and a flush then exceeded the step. Refusing them would lose timers and block the way out of a full disk, so they are paced.
+
+| Measure | Result |
+|---|---|
+| A write budget per block, and no task while the memtable has twice its planned size | Timers with rows of 20 kB peak near 560 of 1,024 MiB, and the removal of long keys at 525 of 600 MiB. In process, transactions of four flushes still reached 32.2 MB of 32 MiB |
+| A debt for the writes after the reserve, repaid by blocks that take checkpoints | No better there, because several merges with the largest step ran before the reserve. It also stalled a group without garbage, so a checkpoint without a merge cancels the debt |
+| **Also a debt for the excess over the budget** | 26.4 MB |

@@ -2,7 +2,7 @@
 //!
 //! A call holds one credit and its size in bytes from its acceptance until its response arrives. A group's budgets
 //! are divided equally among the source groups, which gives each source one *window* per callee and one per
-//! destination group. No message grants credit, so the receiver can always induct.
+//! destination group. No message grants credit, so only a lack of disk space delays an induction.
 //!
 //! Shares within a window follow a dynamic threshold, in calls and in bytes:
 //!

@@ -18,6 +18,8 @@ const SLOW_DISK_BYTES_PER_S: u64 = 25_000_000 / SCALE_DIVISOR;
 const ROW_SERVICES: std::ops::Range<ServiceIndex> = 2..8;
 const ROW_COUNT: usize = 6 * 64;
 const ROW_BYTES: usize = 4000;
+/// With arguments of [`ROW_BYTES`], they have twice the size of a disk.
+const BACKLOG_CALL_COUNT: usize = 1200;
 const FILL_INTERVAL: Duration = Duration::from_millis(50);
 /// A transfer that starts before the rows are written ends after them.
 const TRANSFER_DURATION_MS: u16 = 25_000;
@@ -33,6 +35,8 @@ pub enum DiskCase {
     FalseReport,
     /// Clients write faster than the disks.
     Slow,
+    /// Another group sends more calls than fit, to a service that is slow and at first paused.
+    CallBacklog,
 }
 
 impl Simulation {
@@ -46,10 +50,10 @@ impl Simulation {
         ];
         let invocation = Invocation { calls, ..self.workload.create_invocation(0) };
         self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
-        if case == DiskCase::Slow {
-            self.load_slow_disks()?;
-        } else {
-            self.fill_disks(case)?;
+        match case {
+            DiskCase::Full | DiskCase::FalseReport => self.fill_disks(case)?,
+            DiskCase::Slow => self.load_slow_disks()?,
+            DiskCase::CallBacklog => self.send_call_backlog()?,
         }
         self.wait_for_convergence()?;
         check_history(&self.collect_history()?)
@@ -69,12 +73,18 @@ impl Simulation {
         }
         settings.log.min_segment_bytes = settings.log.max_segment_bytes;
         settings.batch_cost_us /= SCALE_DIVISOR;
-        self.replace_cluster(&[GROUP_SIZE], ROW_SERVICES.end, limits, &settings);
+        if case == DiskCase::CallBacklog {
+            limits.max_block_fuel = 1;
+            settings.exchange.max_slice_bytes = limits.max_block_bytes as usize;
+            self.replace_cluster(&[GROUP_SIZE, 1], 1, limits, &settings);
+        } else {
+            self.replace_cluster(&[GROUP_SIZE], ROW_SERVICES.end, limits, &settings);
+        }
         self.scenario.permanent_service_count = ROW_SERVICES.start;
         let faulty_index = self.random.draw_index(GROUP_SIZE);
-        for (index, process) in self.processes.iter_mut().enumerate() {
+        for (index, process) in self.processes.iter_mut().enumerate().take(GROUP_SIZE) {
             match case {
-                DiskCase::Full => {
+                DiskCase::Full | DiskCase::CallBacklog => {
                     process.disk.set_capacity(Some(DISK_BYTES));
                     process.disk.set_reported_size((index != faulty_index).then_some(DISK_BYTES));
                 }
@@ -127,6 +137,25 @@ impl Simulation {
         let refused_count = self.write_rows(56)?;
         require!(refused_count == 0, Property::Liveness, "{refused_count} writes were refused after the deletion");
         Ok(())
+    }
+
+    /// The history checker then requires that each accepted call has run, in order. Service `i` is in group `i`.
+    fn send_call_backlog(&mut self) -> Result<(), Violation> {
+        self.schedule_operation(Duration::ZERO, Operation::Pause(0));
+        for _ in 0..BACKLOG_CALL_COUNT / 6 {
+            let mut create_call =
+                |_| Invocation { amount: 1, padding_bytes: ROW_BYTES, ..self.workload.create_invocation(0) };
+            let invocation =
+                Invocation { calls: (0..6).map(&mut create_call).collect(), ..self.workload.create_invocation(1) };
+            self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
+        }
+        self.wait_until(Property::Backpressure, "the refusal of calls at their sender", |simulation| {
+            simulation
+                .get_details(GROUP_SIZE)
+                .is_some_and(|details| details.streams.iter().any(|stream| stream.refuses_calls))
+        })?;
+        self.count_occurrence("calls_deferred");
+        self.wait_for_operations("the deferred calls")
     }
 
     fn load_slow_disks(&mut self) -> Result<(), Violation> {

@@ -25,3 +25,8 @@ fn false_report_of_one_member_refuses_nothing() {
 fn slow_disks_throttle_blocks_and_change_no_view() {
     check_case(DiskCase::Slow, "block_throttled", true);
 }
+
+#[test]
+fn calls_beyond_the_disks_wait_in_their_source_and_all_run() {
+    check_case(DiskCase::CallBacklog, "calls_deferred", true);
+}

@@ -290,7 +290,8 @@ fn diagnose_streams(groups: &[GroupReport], streams: &[StreamReport]) -> Vec<Pro
             format!("to group {group} from {}", format_list("group", streams.iter().map(|stream| stream.source)))
         };
         let cause = if has_quorum(group) {
-            "both ends have a quorum, so check the network between them and their load".into()
+            "both ends have a quorum, so check the network between them, their load and the disks of the destination"
+                .into()
         } else {
             format!("group {group} has no quorum")
         };
