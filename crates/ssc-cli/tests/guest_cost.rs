@@ -9,6 +9,7 @@ use ssc_runtime::{
 use ssc_types::{Bytes, Caller, Direction, MethodName, Refusal, ScanVisitor, ServiceName, Timestamp};
 
 const COUNTER: &[u8] = include_bytes!("../../../examples/modules/counter.wasm");
+const FEED: &[u8] = include_bytes!("../../../examples/beryl/modules/feed.wasm");
 const TEST_SERVICE: &[u8] = include_bytes!("../../../examples/modules/test-service.wasm");
 
 type Accepted<T> = Result<Result<T, Refusal>, HostError>;
@@ -33,7 +34,7 @@ impl Host for TestHost {
         &self.argument
     }
     fn get_caller(&self) -> &Caller {
-        &Caller::Anonymous
+        &Caller::User(ssc_types::PublicKey([7; 32]))
     }
     fn get_service_name(&self) -> &ServiceName {
         &self.name
@@ -118,6 +119,19 @@ fn measure_suspension(wasm: &[u8], method: &str, arguments: &impl Serialize) -> 
 fn a_small_update_takes_little_fuel() {
     let Transaction { fuel_used, end } = run_first_transaction(COUNTER, "add", &(5,));
     assert!(matches!(end, End::Replied { is_error: false, .. }) && fuel_used < 25_000, "{fuel_used} fuel, {end:?}");
+}
+
+#[test]
+fn largest_post_of_beryl_stays_within_the_transaction_fuel() {
+    let runtime = Runtime::new().unwrap();
+    let mut module = runtime.load_module(FEED).unwrap();
+    let (argument, name) = (ssc_sdk::cbor::encode(&(100,)), "beryl/feed/1".parse().unwrap());
+    let mut host = TestHost { argument, name, values: BTreeMap::new(), handle_count: 0 };
+    runtime.run(&mut module, Entry::Init, 50_000_000, &mut host).unwrap();
+    host.argument = ssc_sdk::cbor::encode(&(u64::MAX, Vec::from_iter(0..10_000), ssc_sdk::Bytes(vec![1; 280])));
+    let entry = Entry::Method(module.find_method("post").unwrap());
+    let Transaction { end, .. } = runtime.run(&mut module, entry, 50_000_000, &mut host).unwrap();
+    assert!(matches!(&end, End::Suspended { handles, .. } if handles.len() == 10_000), "{end:?}");
 }
 
 #[test]

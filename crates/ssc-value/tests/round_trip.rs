@@ -39,6 +39,17 @@ struct Transparent(Option<u8>);
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Chain(Option<Box<Chain>>);
 
+fn parse_text<'de, D: Deserializer<'de>, const PART: char>(input: D) -> Result<String, D::Error> {
+    String::deserialize(input).ok().filter(|text| text.contains(PART)).ok_or_else(|| serde::de::Error::custom(PART))
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Contact {
+    Email(#[serde(deserialize_with = "parse_text::<_, '@'>")] String),
+    Url(#[serde(deserialize_with = "parse_text::<_, '/'>")] String),
+}
+
 #[track_caller]
 fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
     assert_eq!(decode_unambiguously::<T>(&encode(&value)).as_ref(), Ok(&value));
@@ -54,6 +65,11 @@ fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
 
 fn read_parameter<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
     Reader::new(encoded).read_value_strictly(|value| Some(value), || false)
+}
+
+/// Checks `value` as a generated client does for a parameter of the type `T`.
+fn check_parameter<T: Serialize + DeserializeOwned>(value: impl Serialize) -> Result<(), Error> {
+    check_decoding::<T>(Writer::default().write_value(&value)?)?.map_or(Ok(()), |decoded| decoded.check_value(&value))
 }
 
 #[track_caller]
@@ -187,15 +203,6 @@ fn tuple_that_omits_an_element_is_refused() {
 #[test]
 #[expect(unreachable_patterns, reason = "the derived decoder matches a name twice")]
 fn nested_variant_with_the_serializer_calls_of_an_earlier_one_is_refused() {
-    fn parse_text<'de, D: Deserializer<'de>, const PART: char>(input: D) -> Result<String, D::Error> {
-        String::deserialize(input).ok().filter(|text| text.contains(PART)).ok_or_else(|| serde::de::Error::custom(PART))
-    }
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-    #[serde(untagged)]
-    enum Contact {
-        Email(#[serde(deserialize_with = "parse_text::<_, '@'>")] String),
-        Url(#[serde(deserialize_with = "parse_text::<_, '/'>")] String),
-    }
     #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "type")]
     enum Status {
@@ -207,12 +214,28 @@ fn nested_variant_with_the_serializer_calls_of_an_earlier_one_is_refused() {
     }
     fn check_variants<T: Clone + Debug + PartialEq + Serialize + DeserializeOwned>(preserved: T, changed: T) {
         assert_round_trip((vec![preserved.clone()], BTreeMap::from([(1, preserved.clone())])));
+        assert!(check_parameter::<T>(&preserved).is_ok() && check_parameter::<T>(&changed).is_err());
         assert_refusal(vec![preserved, changed.clone()], "different value");
         assert_refusal(BTreeMap::from([(1, changed.clone())]), "different value");
         assert_refusal(Some((1, Ok::<_, ()>(changed))), "different value");
     }
     check_variants(Contact::Url("a/b".into()), Contact::Url("a/@b".into()));
     check_variants(Status::Paid, Status::Refunded);
+}
+
+/// A known issue: no call of a serializer or deserializer has the sized type of the content of an `Option`.
+#[test]
+#[should_panic(expected = "the write was accepted")]
+fn overlapping_variant_within_an_option_is_refused() {
+    assert!(encode_checked(&Some(Contact::Url("a/@b".into())), MAX_DEPTH).is_err(), "the write was accepted");
+}
+
+#[test]
+fn slice_is_accepted_for_a_recursive_vec_parameter() {
+    #[derive(Serialize, Deserialize)]
+    struct Tree(Tagged<u8>, Vec<Tree>);
+    let build_tree = |children| Tree(Tagged::Only { content: 1 }, children);
+    assert_eq!(check_parameter::<Vec<Tree>>(&[build_tree(vec![build_tree(Vec::new())])][..]), Ok(()));
 }
 
 #[test]

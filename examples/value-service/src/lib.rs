@@ -162,6 +162,13 @@ impl ValueService {
         matches!(contact, Contact::Phone(_))
     }
 
+    /// Sets the write count as a version of the service would that stores it in a `u8`, after it has exceeded that.
+    #[update]
+    fn set_narrow_count(&mut self) {
+        self.write_count.set(&256);
+        <Cell<u8> as ssc_sdk::storage::Field>::open("write_count\0").set(&1);
+    }
+
     #[query]
     fn get_write_count(&self) -> u64 {
         self.write_count.get().unwrap_or(0)

@@ -169,6 +169,8 @@ fn unreadable_value_fails_its_write_with_the_cause() {
         let outcome = service.run(command, method, json!([argument])).parse_json(5);
         assert!(outcome["message"].as_str().unwrap().contains("decode as a different value"), "{outcome}");
     }
+    let outcome = service.run("call", "set_narrow_count", json!([])).parse_json(5);
+    assert!(outcome["message"].as_str().unwrap().contains("the stored value does not decode"), "{outcome}");
     let outcome = service.run("call", "set_mismatched_timer", json!([])).parse_json(5);
     assert!(outcome["message"].as_str().unwrap().contains("timer `set_comment`: parameter `comment`"), "{outcome}");
     assert_failure(&json!({"NestedLists": 33}), "Cell", ["cannot store", "more than 64 levels deep"]);

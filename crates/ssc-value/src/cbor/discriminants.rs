@@ -47,7 +47,10 @@ impl Hasher for DiscriminantHasher {
     }
 
     fn write(&mut self, bytes: &[u8]) {
-        self.0 = hash_bytes(self.0, bytes);
+        // A type that is no enum has the discriminant 0, and a `Vec` must hash like a slice.
+        if bytes.iter().any(|byte| *byte != 0) {
+            self.0 = hash_bytes(self.0, bytes);
+        }
     }
 }
 

@@ -191,7 +191,9 @@ fn decode_again<T: RoundTrip>(encoded: &[u8], inspect: Inspect<T>) -> Result<(),
         return Err(describe_short_tuple());
     }
     let types = reader.check_state.as_mut().map(|state| std::mem::take(&mut state.discriminant_types));
-    inspect(&value, types.unwrap_or_default(), is_buffered)
+    let mut types = types.unwrap_or_default();
+    types.register_type::<T>();
+    inspect(&value, types, is_buffered)
 }
 
 /// Fails unless `encoding` decodes as a `T`. If it returns a fingerprint, the encoded value must be checked against it.
