@@ -6,7 +6,8 @@
 
 **Cause.** Both encode as `[500]`, and the decoder ignored the declared length.
 
-**Fix.** The round-trip check refuses a tuple that is shorter than its type declares. Stored ones stay readable.
+**Fix.** The round-trip check refuses a tuple that is shorter than its type declares. Serde's buffer hides that length, so there
+one tuple of each type is decoded with a surplus element. Stored short tuples stay readable.
 
 **Test.** `tuple_that_omits_an_element_is_refused`.
 

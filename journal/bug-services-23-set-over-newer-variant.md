@@ -8,4 +8,4 @@
 
 **Fix.** `set` and `insert` always read and decode it. See [services-2](bug-services-2-aliased-map-key.md) for the design and cost.
 
-**Test.** `value_that_only_newer_code_decodes_is_not_replaced`.
+**Test.** `unreadable_value_fails_its_write_with_the_cause` calls `set_narrow_count`, which succeeds with the SDK of version 2.

@@ -1,5 +1,7 @@
 # Values that round-trip
 
+[services-10](bug-services-10-double-option.md), [known-5](bug-known-5-unchecked-send.md) and [known-26](bug-known-26-nested-variants.md) revise this design.
+
 ## Problem
 
 A write was acknowledged, and its value then changed or could not be read. `Some(None)` read as `None`. A `u128` in a

@@ -163,15 +163,23 @@ fn duplicate_keys_and_overflowing_floats_are_errors() {
     assert_eq!(find_error::<Operation>(&input, |value| Some(value)).unwrap(), "a number is out of range for f32");
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Currency {
+    #[serde(alias = "EUR")]
+    Euro,
+    Usd,
+}
+type Prices = BTreeMap<Currency, u8>;
+
+/// A known issue: without `Serialize`, there is no decoded value to compare.
+#[test]
+#[should_panic(expected = "the argument was accepted")]
+fn aliased_key_is_a_duplicate_without_serialize() {
+    find_error::<Prices>(&encode(&json!({"Euro": 1, "EUR": 2})), |_| None).expect("the argument was accepted");
+}
+
 #[test]
 fn two_encodings_of_one_key_are_duplicates() {
-    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-    enum Currency {
-        #[serde(alias = "EUR")]
-        Euro,
-        Usd,
-    }
-    type Prices = BTreeMap<Currency, u8>;
     let check_prices =
         |prices| find_error::<(Details, Prices)>(&encode(&json!([{"memo": "x"}, prices])), |value| Some(value));
     assert_eq!(check_prices(json!({"Euro": 1, "EUR": 2})).unwrap(), "duplicate key `EUR`");
