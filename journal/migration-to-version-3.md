@@ -21,6 +21,7 @@ Moves need nothing, because they are only state and stream messages, and no enco
 - **A split migration (backup-3).** The members still have their files of version 1, and `--cancel` with that binary restores them.
 - **A transient read error (storage-1).** Each member has renamed an intact table. The migration verifies it and links it under its old name.
 - **Full disks.** A deletion needs a block and a merge, and the migration needs a copy of the log. So the disks must grow first.
+  In one run of execution-6, four halted members on 600 MiB each failed to migrate with `ENOSPC`. With 900 MiB they migrated and served.
 - **A block that executes for hours (leads-1).** There is no shorter way. If a member is locked on the block, a certificate may exist on no disk,
   and a client may hold its reply. Dropping the block could lose that update, and only version 2 can compute its result. The migration executes it once, and
   the remaining timers run under the new rules.

@@ -59,3 +59,26 @@ fn keys_follow_their_services_through_moves_and_a_growth() {
         }
     }
 }
+
+/// The reply names the signer, so a second run for the other device would differ.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn every_device_keeps_the_outcome_that_version_1_gave_it() {
+    let old = start_counters(VERSION_1);
+    let run_old = |line: &str| VERSION_1.run_line(&old.hosts.cluster, line);
+    let name = old.hosts.cluster.find_name("caller", 0);
+    let lines = ["first", "second"].map(|device| {
+        let key = run_old(&format!("key generate {device}.key"))["public_key"].take();
+        run_old(&format!(
+            "key delegate .ssc/developer.key {} --scope dev --output {device}.json",
+            key.as_str().unwrap()
+        ));
+        format!("call {name} get_device --key {device}.key --delegation {device}.json --idempotency-key once")
+    });
+    let expected_replies = lines.each_ref().map(|line| run_old(line)["reply"].take());
+    assert!(!expected_replies[0].is_null() && expected_replies[0] == expected_replies[1]);
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_1, &hosts, "");
+    hosts.cluster.start_dev(&[]);
+    assert_eq!(lines.map(|line| hosts.cluster.run_line(&line).parse_json(0)["reply"].take()), expected_replies);
+}
