@@ -5,9 +5,10 @@
 //! a `StorageFull` before the first commit.
 //!
 //! Keys are part of the state of a service. They are one key range under its ID, and a key is looked up when its update
-//! leaves the queue, so it always belongs to the state on which that update would run.
+//! leaves the queue, first in the state on which that update would run, and then in the former states of its name.
 
 mod device;
+mod former;
 mod moving;
 mod pace;
 mod quota;
@@ -25,6 +26,7 @@ use ssc_types::{
 
 use self::device::{WITHHELD_OUTCOME, free_key_of_refused_device, has_missed_check, may_receive_outcome};
 pub use self::device::{build_request_outcome, classify_device_use};
+use self::former::find_former_outcome;
 pub use self::moving::{MovedKeyTotals, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
@@ -68,6 +70,12 @@ enum Section {
     UnassignedKeyNames = 7,
     /// How much of the paced reserve has been used or has lapsed.
     PacedBytes = 8,
+    /// The name of a former state.
+    FormerName = 9,
+    /// Name hash, service ID → the name and the service ID of a former state. Only in the group.
+    FormerStates = 10,
+    /// Name hash → nothing, while it may have former states, which saves other names a scan. Only in the group.
+    FormerNameHashes = 11,
     /// The expiry of the last unassigned key. Only in the group.
     UnassignedKeyExpiry = 0x40,
     /// Move ID → the next unassigned key that it sends, if any. Only in the group.
@@ -214,15 +222,17 @@ pub fn run_keyed_update(
     call: &MethodCall,
 ) -> Result<(), ExecutionError> {
     let name = &call.service;
-    let Some(service) = context.state.services.find_service(context.tree, name)? else {
-        return Ok(context.send_outcome(Origin::Request(origin), reject_missing_service(name))?);
-    };
     let (account, device) = match &caller {
         Caller::User(account) => (*account, None),
         Caller::Device { account, device } => (*account, Some(**device)),
         Caller::Anonymous | Caller::Service(_) => unreachable!("an update is signed"),
     };
     context.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
+    let Some(service) = context.state.services.find_service(context.tree, name)? else {
+        let outcome =
+            find_former_outcome(context, &account, key, call)?.unwrap_or_else(|| reject_missing_service(name));
+        return Ok(context.send_outcome(Origin::Request(origin), outcome)?);
+    };
     let provenance = open_key_store(context).read_provenance(name, service.id)?;
     let key_digest = compute_key_digest(&provenance, &account, key);
     let call_digest = compute_call_digest(&provenance, call);
@@ -232,6 +242,7 @@ pub fn run_keyed_update(
     let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
     let outcome = match record {
+        None if let Some(outcome) = find_former_outcome(context, &account, key, call)? => outcome,
         None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,
         None => {
             let record = KeyRecord {
@@ -246,10 +257,7 @@ pub fn run_keyed_update(
             context.start_update(name, origin, caller, &call.method, &call.argument)?;
             return if device.is_some() { free_key_of_refused_device(context, &reference, update) } else { Ok(()) };
         }
-        Some(record) if record.binding.call_digest != call_digest => {
-            let message = format!("the idempotency key {:?} was used with another method or argument", key.to_string());
-            build_rejection(RejectionReason::IdempotencyKeyReused, message)
-        }
+        Some(record) if record.binding.call_digest != call_digest => reject_reused_key(key),
         Some(record) if !may_receive_outcome(context, update, device, &record)? => WITHHELD_OUTCOME,
         Some(mut record) => match record.state {
             KeyState::Completed { outcome, .. }
@@ -273,6 +281,11 @@ pub fn run_keyed_update(
         },
     };
     Ok(context.send_outcome(Origin::Request(origin), outcome)?)
+}
+
+fn reject_reused_key(key: &IdempotencyKey) -> CallOutcome {
+    let message = format!("the idempotency key {:?} was used with another method or argument", key.to_string());
+    build_rejection(RejectionReason::IdempotencyKeyReused, message)
 }
 
 fn compute_key_digest(provenance: &Provenance, account: &PublicKey, key: &IdempotencyKey) -> Digest {
@@ -319,6 +332,7 @@ pub fn qualify_expiry(
         may_be_used |=
             keys.find_key_record(service.id, &provenance, &compute_key_digest(&provenance, account, key))?.is_some();
     }
+    may_be_used = may_be_used || keys.find_former_key(&keys.list_former_ids(name)?, account, key)?.is_some();
     Ok(if may_be_used { RequestOutcome::Unknown(UnknownReason::RetryExpired) } else { outcome })
 }
 

@@ -41,6 +41,7 @@ pub use self::retention::reclaim_unused;
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
+use crate::idempotency::open_key_store;
 use crate::keys::{Table, build_controller_prefix, join_key};
 use crate::moving::count_queued_calls;
 use crate::reclaim::start_reclaiming;
@@ -304,6 +305,7 @@ fn require_no_work(context: &mut BlockContext, name: &ServiceName) -> CommandRes
 /// Removes the name at once. Later blocks abort the service's invocations and delete its storage.
 fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResult {
     let service = require_service(context, name)?;
+    open_key_store(context).insert_former_state(name, service.id)?;
     remove_service(context, name, &service)?;
     context.state.scheduler.set_paused(name, false);
     Ok(SUCCESS)

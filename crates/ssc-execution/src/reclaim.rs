@@ -2,7 +2,7 @@
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
-use ssc_types::{Bytes, StateError, StateWrite, Timestamp, codec};
+use ssc_types::{Bytes, StateError, StateRead, StateWrite, Timestamp, codec};
 
 use crate::abort::abort_invocation;
 use crate::context::BlockContext;
@@ -35,6 +35,18 @@ pub fn start_reclaiming(context: &mut BlockContext, service: &Service) {
     }
     context.state.counters.deleted_service_count += 1;
     advance_cursor(context, Table::AbortingService, service_id, Some(Table::Invocation.build_key(&[service_id])));
+}
+
+/// Erases the deleted service `service_id` from its first key on, whatever its removal has reached.
+pub fn restart_reclaiming(context: &mut BlockContext, service_id: u64) -> Result<(), StateError> {
+    for table in [Table::AbortingService, Table::ErasingService] {
+        if context.tree.get(&table.build_key(&[service_id]))?.is_some() {
+            advance_cursor(context, table, service_id, None);
+            context.state.counters.deleted_service_count -= 1;
+        }
+    }
+    start_reclaiming(context, &Service { id: service_id, ..Service::default() });
+    Ok(())
 }
 
 pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateError> {

@@ -170,9 +170,18 @@ impl KeyStore<'_> {
         Ok(())
     }
 
-    /// Subtracts the counters of an erased service from those of the group.
-    pub(super) fn release_counters(&mut self, service_id: u64) -> Result<(), StateError> {
-        for section in [Section::KeyBytes, Section::KnownAccountCount] {
+    /// Subtracts `usage` from the size of the keys of a service and from that of the group.
+    pub(super) fn release_key_bytes(&mut self, service_id: u64, usage: &ExpiringUsage) -> Result<(), StateError> {
+        for mut counter in self.read_counters(Section::KeyBytes, service_id)? {
+            counter.usage.subtract_usage(usage);
+            self.write_counter(&counter);
+        }
+        Ok(())
+    }
+
+    /// Subtracts the counters `sections` of an erased service from those of the group.
+    pub(super) fn release_counters(&mut self, service_id: u64, sections: &[Section]) -> Result<(), StateError> {
+        for &section in sections {
             let [service, mut group] = self.read_counters(section, service_id)?;
             if service.usage.get_end_time().is_none() {
                 continue;

@@ -7,6 +7,7 @@ use ssc_types::{
     StateWrite, codec,
 };
 
+use super::former::compact_former_keys;
 use super::quota::RECORD_OVERHEAD_BYTES;
 use super::{KeyRecord, KeyState, KeyStore, RECORD_FUEL, Section, open_key_store};
 use crate::context::BlockContext;
@@ -73,12 +74,26 @@ pub fn import_known_account(
 }
 
 /// Deletes one page of the keys of a deleted service from `cursor` on, and returns the next key of the state tree.
+/// A former state keeps those that must not run again.
 pub fn erase_idempotency_keys(
     context: &mut BlockContext,
     service_id: u64,
     cursor: &[u8],
     budget_bytes: &mut u64,
 ) -> Result<Option<Key>, StateError> {
+    if let Some(name) = read_record(context.tree, &Section::FormerName.build_key(service_id, &[]))? {
+        let end = Section::Provenance.build_key(service_id, &[]);
+        let next_key = read_page(context, cursor, &end, budget_bytes)?.next_key;
+        compact_former_keys(context, &name, service_id, cursor..next_key.as_ref().unwrap_or(&end))?;
+        if next_key.is_some() {
+            return Ok(next_key);
+        }
+        let mut keys = open_key_store(context);
+        if keys.insert_former_state(&name, service_id)? {
+            return keys.release_counters(service_id, &[Section::KnownAccountCount]).map(|()| None);
+        }
+        keys.remove_former_state(&name, service_id);
+    }
     let page = read_page(context, cursor, &Section::KeyBytes.build_key(service_id, &[]), budget_bytes)?;
     let record_prefix = Section::Keys.build_key(service_id, &[]);
     for (key, _) in &page.entries {
@@ -90,7 +105,7 @@ pub fn erase_idempotency_keys(
         }
     }
     if page.next_key.is_none() {
-        open_key_store(context).release_counters(service_id)?;
+        open_key_store(context).release_counters(service_id, &[Section::KeyBytes, Section::KnownAccountCount])?;
     }
     Ok(page.next_key)
 }

@@ -10,6 +10,7 @@ use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrit
 
 use super::arriving_calls::{clear_arriving_calls, set_arriving_count};
 use super::copy::{CopiedEntry, CopiedTable};
+use super::former_states::install_former_states;
 use super::holds::{find_unfinished_hold, refresh_routes};
 use super::installation::install_batch;
 use super::key_expiry::STAGING_TIME;
@@ -120,6 +121,7 @@ pub(super) fn handle_source_message(
                 refuse_batch(context, &mut batch, cause);
             }
         }
+        SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::QueueLengths(lengths) => {
             for (name, call_count) in
                 lengths.iter().filter(|(name, _)| batch.offer.names.contains_hash(name.compute_hash()))

@@ -8,6 +8,7 @@ use ssc_types::{
     Bytes, GroupId, MovePhase, RejectionReason, RequestId, ServiceName, StateError, StateRead, StateWrite,
 };
 
+use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
 use super::routes::{RoutedCall, route_call, set_routes};
@@ -61,8 +62,12 @@ impl MovedService {
     }
 }
 
-/// Hands the batch off, unless the destination still needs a module for it.
+/// Hands the batch off, unless the destination still needs a module or the keys of a former state.
 pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
+    if !prepare_former_states(context, outgoing)? {
+        outgoing.next_work_time = context.state.clock.timer_time;
+        return Ok(Ok(()));
+    }
     let (destination, names) = (outgoing.status.destination, outgoing.batch.names.clone());
     let scheduler = &context.state.scheduler;
     let queues = scheduler.iter_services().filter(|name| names.contains_hash(name.compute_hash()));
@@ -94,6 +99,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     }
 
     services.iter_mut().try_for_each(|moved| detach_service(context, moved, destination))?;
+    hand_off_former_states(context, outgoing)?;
     outgoing.names.take_intersection(&names);
     outgoing.status.service_count += services.len() as u64;
     (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);

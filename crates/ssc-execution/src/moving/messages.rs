@@ -5,6 +5,7 @@ use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, ServiceName, Stat
 
 use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_source_message};
+use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
 use super::source::handle_destination_message;
@@ -58,6 +59,8 @@ pub enum SourceMessage {
     Abort,
     /// Precedes the handoff, with the number of queued calls of each name that follow it.
     QueueLengths(Vec<(ServiceName, u64)>),
+    /// Precedes the handoff, with the deleted and replaced services whose idempotency keys were copied.
+    FormerStates(Vec<MovedFormerState>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 mod arriving_calls;
 mod copy;
 mod destination;
+mod former_states;
 mod handoff;
 mod holds;
 mod installation;

@@ -12,6 +12,7 @@ use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_
 use super::orders::RETENTION_MS;
 
 use super::copy::copy_page;
+use super::former_states::add_former_members;
 use super::handoff::hand_off_batch;
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::key_expiry::convert_key_expiries;
@@ -25,7 +26,7 @@ use crate::services::Service;
 
 /// The services with which a batch starts. Those that are created in its range join it.
 const MAX_BATCH_SERVICE_COUNT: usize = 1024;
-const MAX_MEMBER_COUNT: usize = 8 * MAX_BATCH_SERVICE_COUNT;
+pub(super) const MAX_MEMBER_COUNT: usize = 8 * MAX_BATCH_SERVICE_COUNT;
 /// The service records that one block examines for all moves.
 const MAX_SCANNED_SERVICE_COUNT: usize = 8192;
 /// A move fails once the writes of its services have left this much without a receipt.
@@ -183,6 +184,9 @@ fn scan_services(
         }
         Ok(true)
     })?;
+    if batch.cursor.is_empty() {
+        add_former_members(context, batch, MAX_BATCH_SERVICE_COUNT + 1)?;
+    }
     if batch.members.len() > MAX_BATCH_SERVICE_COUNT {
         batch.members.sort_by_cached_key(|member| member.name.compute_hash());
         let last = batch.members[MAX_BATCH_SERVICE_COUNT - 1].name.compute_hash();
@@ -225,8 +229,10 @@ fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepR
         offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
         offer.pending_bytes +=
             context.state.scheduler.get_call_bytes(&name) + context.state.invocations.get_suspended_bytes(service.id);
-        offer.idempotency_bytes += open_key_store(context).measure_service_keys(service.id)?;
         outgoing.batch.unsent_modules.extend(read_moved_records(context, &name, &service)?.iter_module_ids(&service));
+    }
+    for member in &outgoing.batch.members {
+        offer.idempotency_bytes += open_key_store(context).measure_service_keys(member.id)?;
     }
     // A service may create a service in these slots from a pinned module, which a new group lacks.
     if range.first < range.last && outgoing.status.service_count == 0 {

@@ -34,7 +34,7 @@ pub fn build_terms(cluster: &Cluster, account: PublicKey) -> DelegationTerms {
 pub fn submit_keyed(cluster: &mut Cluster, sender: PublicKey, key: &str, call: &MethodCall) -> RequestId {
     let options = RequestOptions { delegation: None, idempotency_key: Some(key.parse().unwrap()) };
     let request = build_with_options(cluster, sender, Action::Update(call.clone()), options);
-    cluster.submit_request(cluster.registry.route_service(&call.service), &request)
+    cluster.submit_request(cluster.route_name(call.service.as_str()), &request)
 }
 
 pub fn run_keyed(cluster: &mut Cluster, key: &str, call: &MethodCall) -> RequestOutcome {
@@ -203,7 +203,7 @@ fn large_replies_of_other_services_do_not_block_a_retry() {
 }
 
 #[test]
-fn rejection_frees_the_key_and_a_new_service_has_no_keys() {
+fn rejection_frees_the_key_and_a_deletion_does_not() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let outcome = run_keyed(&mut cluster, "k", &build_call(&service, "missing", ()));
     assert_eq!(expect_rejection(&outcome), RejectionReason::NoSuchMethod);
@@ -213,7 +213,7 @@ fn rejection_frees_the_key_and_a_new_service_has_no_keys() {
     cluster.submit_delete(&service);
     assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::Aborted, true));
     cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
-    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), (FailureReason::Aborted, true));
     cluster.finish_test();
 }
 

@@ -292,15 +292,18 @@ impl Workload {
                 name == call.call.service.as_str()
                     && matches!(get_outcome(id), RequestOutcome::Completed(CallOutcome::Replied(_)))
             });
-            // A deletion ends the keys of the service, so the call runs at most once between two deletions. The abort
-            // of a run is answered after its deletion.
+            // A deletion ends only the keys without effects. The abort of a run is answered after its deletion.
+            let (discarded_ids, answered_ids): (Vec<_>, Vec<_>) =
+                (call.ids.iter().filter(|id| has_run(get_outcome(id))))
+                    .partition(|id| format!("{:?}", get_outcome(id)).contains("was deleted or replaced"));
             let mut runs = HashMap::<usize, Vec<&RequestOutcome>>::new();
-            for id in call.ids.iter().filter(|id| has_run(get_outcome(id))) {
+            for id in answered_ids {
                 let deletion_count =
                     deletions.clone().filter(|(_, other)| answer_indices[other] < answer_indices[id]).count();
                 let run_index = deletion_count.checked_sub(call.is_aborted_by_deletion(get_outcome(id)).into());
                 runs.entry(run_index.expect("an abort follows its deletion")).or_default().push(get_outcome(id));
             }
+            assert!(discarded_ids.is_empty() || (!runs.is_empty() && deletions.count() > 0), "{}", call.text);
             let mut expected_counts = 0..=0;
             for outcomes in runs.values() {
                 // A full table does not keep a large outcome.
@@ -308,6 +311,7 @@ impl Workload {
                     |other: &&RequestOutcome| *other == outcomes[0] || format!("{other:?}").contains("not kept");
                 assert!(outcomes.iter().all(is_repeated), "{outcomes:?}");
                 let counts = call.compute_line_counts(outcomes[0]);
+                assert!(*expected_counts.start() == 0 || *counts.start() == 0, "two runs had an effect: {runs:?}");
                 expected_counts = expected_counts.start() + counts.start()..=expected_counts.end() + counts.end();
             }
             let line_count = line_counts.get(&call.text).copied().unwrap_or(0);

@@ -16,6 +16,8 @@ use crate::workload::Operation;
 struct ExportedState {
     timers: BTreeSet<InvocationId>,
     journal: Vec<Entry>,
+    /// The keyed update that ran on the service which the import has replaced.
+    replaced_update: Option<InvocationId>,
 }
 
 /// Returns each [`Operation::StartExport`] whose copy was read, with its service and the length of the copied journal.
@@ -52,6 +54,11 @@ pub fn check_exports(history: &History) -> Result<Vec<(&Record, ServiceIndex, us
                     "export {export} has {event_count} events and {entry_count} entries"
                 );
             }
+            (Purpose::UpdateReplaced(invocation), Some(_)) => state.replaced_update = Some(invocation.id),
+            (Purpose::Retry(Invocation { id, .. }), _) if state.replaced_update == Some(*id) => {
+                let has_committed = record.get_failure().is_some_and(|failure| failure.has_committed);
+                require!(has_committed, Property::Exports, "keyed update {id} of a replaced service says {outcome:?}");
+            }
             (Purpose::Retry(invocation), _) => check_retry(record, invocation, &state.journal, allows_incomplete)?,
             (Purpose::ManageCopy, _) if precedes_upload(history, record) => {}
             _ => require!(is_expected, Property::Exports, "a step of export {export} has the outcome {outcome:?}"),
@@ -86,7 +93,7 @@ fn find_start(journal: &[Entry], id: InvocationId) -> Option<usize> {
 fn check_unfinished_work(
     history: &History,
     service: ServiceIndex,
-    ExportedState { timers, journal }: &ExportedState,
+    ExportedState { timers, journal, .. }: &ExportedState,
     allows_incomplete: bool,
 ) -> Result<(), Violation> {
     let mut invocations = Vec::from_iter(history.records.iter().filter_map(|record| record.operation.get_invocation()));

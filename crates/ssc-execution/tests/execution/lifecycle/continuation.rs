@@ -1,9 +1,17 @@
 //! An imported service continues the exported one: its idempotency keys and events agree with its storage.
 
+use std::collections::BTreeSet;
+
+use rand::prelude::*;
+
 use super::export::*;
 use super::*;
 use crate::events::request_grant;
 use crate::identity::{run_keyed, submit_keyed};
+use crate::moves::{build_order, build_scope};
+
+/// The failure of a retry whose update ran on a deleted or replaced service.
+const DISCARDED: (FailureReason, bool) = (FailureReason::Aborted, true);
 
 type Export = (SnapshotDescription, Vec<Bytes>);
 
@@ -36,6 +44,17 @@ fn imported_service_has_exactly_the_keys_of_the_snapshot() {
     for target in [service.clone(), cluster.find_name(1, "dev/copy"), cluster.find_name(0, "dev/second-copy")] {
         import_export(&mut cluster, &target, &export);
         export = export_pages(&mut cluster, &target);
+        if target == service {
+            assert_eq!(append_keyed(&mut cluster, &target, "before"), 1);
+            for key in ["during", "after"] {
+                assert_eq!(
+                    expect_failure(&run_keyed(&mut cluster, key, &build_call(&target, "append", (key,)))),
+                    DISCARDED
+                );
+            }
+            assert_eq!(cluster.list_lines(&target), ["before"]);
+            continue;
+        }
         let replies = ["before", "after", "during", "after"].map(|key| append_keyed(&mut cluster, &target, key));
         assert_eq!(replies, [1, 2, 3, 2]);
         assert_eq!(cluster.list_lines(&target), ["before", "after", "during"]);
@@ -54,29 +73,138 @@ fn key_belongs_to_the_service_that_runs_its_update_even_within_one_block() {
     let earlier = submit_keyed(&mut cluster, USER, "k", &call);
     cluster.submit_command(OWNER, &service, build_finish(&plan));
     let later = submit_keyed(&mut cluster, USER, "k", &call);
-    assert_eq!([earlier, later].map(|id| cluster.wait_for_reply::<u64>(id)), [2, 1]);
-    assert_eq!(append_keyed(&mut cluster, &service, "k"), 1);
-    assert_eq!(cluster.list_lines(&service), ["k"]);
+    assert_eq!(cluster.wait_for_reply::<u64>(earlier), 2);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(later)), DISCARDED);
+    assert_eq!(cluster.list_lines(&service), [""; 0]);
     cluster.finish_test();
 }
 
 #[test]
-fn deletion_erases_the_keys_and_frees_their_capacity() {
+fn deletion_frees_the_capacity_of_outcomes_and_of_keys_without_effects() {
     let (mut cluster, [service]) =
-        Cluster::with_services(Limits { max_idempotency_bytes: 4096, ..build_limits() }, [0]);
-    for _ in 0..6 {
-        (0..8).for_each(|index| _ = append_keyed(&mut cluster, &service, &index.to_string()));
-        assert_eq!(cluster.list_lines(&service).len(), 8);
+        Cluster::with_services(Limits { max_idempotency_bytes: 16 << 10, ..build_limits() }, [0]);
+    let replace = build_call(&service, "replace_blob", (Bytes::from(vec![7; 2000]),));
+    for round in 0..6 {
+        cluster.run_update(&service, "replace_blob", (Bytes::from(vec![7; 2000]),));
+        for _ in 0..2 {
+            assert!(
+                decode_reply::<Option<Bytes>>(&run_keyed(&mut cluster, &format!("large{round}"), &replace)).is_some()
+            );
+        }
+        let read = build_call(&service, "list_lines", ());
+        (0..8).for_each(|index| _ = decode_reply::<Vec<String>>(&run_keyed(&mut cluster, &index.to_string(), &read)));
         cluster.submit_delete(&service);
-        let outcome = run_keyed(&mut cluster, "0", &build_call(&service, "append", ("0",)));
-        assert_eq!(expect_rejection(&outcome), RejectionReason::NoSuchService);
+        assert_eq!(expect_rejection(&run_keyed(&mut cluster, "0", &read)), RejectionReason::NoSuchService);
         cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
     }
     cluster.finish_test();
 }
 
 #[test]
-fn retries_of_an_update_that_a_deletion_aborted_run_once_on_the_successor() {
+fn imported_keys_do_not_also_count_for_the_replaced_service() {
+    let (mut cluster, [service]) =
+        Cluster::with_services(Limits { max_idempotency_bytes: 4096, ..build_limits() }, [0]);
+    for _ in 0..6 {
+        (0..8).for_each(|index| assert_eq!(append_keyed(&mut cluster, &service, &index.to_string()), index + 1));
+        cluster.run_update(&service, "append", ("changes the checksum",));
+        let export = export_pages(&mut cluster, &service);
+        import_export(&mut cluster, &service, &export);
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn key_with_an_effect_runs_once_across_deletions_imports_and_moves() {
+    for seed in read_seeds(8) {
+        let (mut cluster, [service, origin]) = Cluster::with_services(build_limits(), [0, 1]);
+        let mut random = StdRng::seed_from_u64(seed);
+        // The export of another service changes the name in the digests of the keys.
+        let mut exports = vec![(export_pages(&mut cluster, &origin), BTreeSet::new())];
+        let (mut used_keys, mut current_keys) = (BTreeSet::<String>::new(), Some(BTreeSet::new()));
+        let build_update =
+            |key: &str| build_call(&service, "append_after_sleep", (key, if key.ends_with('s') { 600_000 } else { 0 }));
+        for step in 0..24 {
+            let (source, rate) = (cluster.route_name(&service), *[1 << 20, 1 << 30].choose(&mut random).unwrap());
+            let order = MoveOrder { max_bytes_per_second: rate, ..build_order(build_scope(&service), 1 - source.0) };
+            let operation = random.random_range(0..7);
+            match (operation, &mut current_keys) {
+                (0, _) => cluster.move_service(&service, 1 - source.0),
+                (1, _) => {
+                    let (export, keys) = exports.choose(&mut random).unwrap();
+                    let checksum = stage_export(&mut cluster, &service, export).checksum;
+                    cluster.call_command::<()>(&service, Command::ForceImport { checksum, is_paused: false });
+                    current_keys = Some(keys.clone());
+                }
+                (_, None) => {
+                    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+                    current_keys = Some(BTreeSet::new());
+                }
+                (2, Some(keys)) => exports.push((export_pages(&mut cluster, &service), keys.clone())),
+                (3 | 4, Some(_)) => {
+                    let key = format!("{step}s");
+                    submit_keyed(&mut cluster, USER, &key, &build_update(&key));
+                    let status = (operation == 4).then(|| cluster.start_move(source, order));
+                    cluster.run_rounds(random.random_range(0..3));
+                    let id = cluster.submit_delete(&service);
+                    cluster.wait_for_reply::<()>(id);
+                    if let Some(status) = status {
+                        assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+                    }
+                    used_keys.insert(key);
+                    current_keys = None;
+                }
+                (_, Some(keys)) => {
+                    keys.insert(step.to_string());
+                    used_keys.insert(step.to_string());
+                }
+            }
+            for key in &used_keys {
+                let outcome = run_keyed(&mut cluster, key, &build_update(key));
+                if current_keys.as_ref().is_some_and(|keys| keys.contains(key)) {
+                    decode_reply::<u64>(&outcome);
+                } else {
+                    assert_eq!(expect_failure(&outcome), DISCARDED, "seed {seed}, step {step}, key {key}");
+                }
+            }
+            if let Some(keys) = &current_keys {
+                assert_eq!(cluster.list_lines(&service).len(), keys.len(), "seed {seed}, step {step}");
+            }
+        }
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn move_of_slots_carries_more_former_states_than_a_batch_and_those_that_lived_for_one_block() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [1]);
+    let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
+    let names = (0..).map(|index| format!("dev/order{index}"));
+    let names = Vec::from_iter(names.filter(|name| cluster.route_name(name) == GroupId(0)).take(1100));
+    let submit_lifetime = |cluster: &mut Cluster, name: &str, key: &str| {
+        cluster.submit_deploy(name, module, ());
+        let id = submit_keyed(cluster, USER, key, &build_call(name, "append", (key,)));
+        cluster.submit_delete(name);
+        id
+    };
+    names.iter().for_each(|name| _ = submit_lifetime(&mut cluster, name, "early"));
+    cluster.drain_work();
+    let status = cluster.start_move(GroupId(0), build_order(MoveScope::Slots { first: 0, last: u16::MAX }, 1));
+    cluster.wait_for_move(&status, |status| status.phase != MovePhase::Scanning);
+    let late_id = submit_lifetime(&mut cluster, &names[0], "late");
+    assert_eq!(cluster.wait_for_reply::<u64>(late_id), 1);
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    let retries = names.iter().map(|name| (name, "early")).chain([(&names[0], "late")]);
+    for id in Vec::from_iter(retries.map(|(name, key)| {
+        assert_eq!(cluster.route_name(name), cluster.route_name(&service));
+        submit_keyed(&mut cluster, USER, key, &build_call(name, "append", (key,)))
+    })) {
+        assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), DISCARDED);
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn retries_of_an_update_that_a_deletion_aborted_run_on_the_successor_only_after_the_retention() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let call = build_call(&service, "append_after_sleep", ("x", 100));
     let id = submit_keyed(&mut cluster, USER, "k", &call);
@@ -86,6 +214,11 @@ fn retries_of_an_update_that_a_deletion_aborted_run_once_on_the_successor() {
     assert_eq!(expect_failure(&cluster.outcomes[&id][0]), (FailureReason::Aborted, true));
 
     cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    cluster.time = cluster.time.add_ms(cluster.registry.limits.idempotency_retention_ms - 10_000);
+    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), DISCARDED);
+    let reuse = run_keyed(&mut cluster, "k", &build_call(&service, "append", ("other",)));
+    assert_eq!(expect_rejection(&reuse), RejectionReason::IdempotencyKeyReused);
+    cluster.time = cluster.time.add_ms(10_000);
     for _ in 0..2 {
         let ids = [(); 2].map(|()| submit_keyed(&mut cluster, USER, "k", &call));
         assert_eq!(ids.map(|id| cluster.wait_for_reply::<u64>(id)), [1, 1]);

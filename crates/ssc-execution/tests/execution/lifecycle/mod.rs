@@ -49,7 +49,7 @@ impl Cluster {
     }
 
     fn run_inspection(&mut self, sender: PublicKey, inspection: Inspection) -> RequestOutcome {
-        let group = inspection.get_service().map_or(GroupId(0), |name| self.registry.route_service(name));
+        let group = inspection.get_service().map_or(GroupId(0), |name| self.route_name(name.as_str()));
         let id = self.submit_action(group, Some(sender), Action::Inspect(inspection));
         self.wait_for_outcome(id)
     }

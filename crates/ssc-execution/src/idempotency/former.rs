@@ -1,0 +1,180 @@
+//! The keys of *former states*: services that were deleted or replaced by an import.
+//!
+//! An update can have effects in other services, also through a timer or a later update. So a key that had an effect stays
+//! under its old service ID until it expires, and no later service of the name runs it again.
+
+use std::ops::ControlFlow;
+
+use ssc_types::{
+    Bytes, CallOutcome, Digest, Failure, FailureReason, HashRange, IdempotencyKey, MethodCall, Provenance, PublicKey,
+    ServiceName, StateError, StateRead, StateWrite, codec,
+};
+
+use super::{
+    GROUP_ID, KeyRecord, KeyState, KeyStore, RECORD_FUEL, RECORD_OVERHEAD_BYTES, Section, compute_call_digest,
+    compute_key_digest, open_key_store, reject_reused_key,
+};
+use crate::context::BlockContext;
+use crate::expiring_usage::ExpiringUsage;
+use crate::keys::{Key, decode_record, read_record, scan_records};
+use crate::requests::measure_outcome;
+use crate::transaction::build_failure;
+
+fn build_index_key(name_hash: u64, service_id: u64) -> Key {
+    Section::FormerStates.build_key(GROUP_ID, [name_hash.to_be_bytes(), service_id.to_be_bytes()].as_flattened())
+}
+
+fn build_marker_key(name: &ServiceName) -> Key {
+    Section::FormerNameHashes.build_key(GROUP_ID, &name.compute_hash().to_be_bytes())
+}
+
+impl KeyRecord {
+    /// An imported record has `has_effects` whatever its update did.
+    fn may_have_effects(&self) -> bool {
+        self.has_effects
+            && !matches!(self.get_outcome(), Some(CallOutcome::Failed(Failure { has_committed: false, .. })))
+    }
+}
+
+impl KeyStore<'_> {
+    /// Makes the service a former state of `name`, if it has keys. Returns whether it has.
+    pub fn insert_former_state(&mut self, name: &ServiceName, service_id: u64) -> Result<bool, StateError> {
+        let mut has_keys = self.has_unassigned_keys(name, service_id)?;
+        let [start, end] = [Section::Keys, Section::KnownAccounts].map(|section| section.build_key(service_id, &[]));
+        scan_records(self.tree, &start, &end, |_, _| {
+            has_keys = true;
+            Ok(false)
+        })?;
+        if has_keys {
+            // The retention of a running key starts only when its invocation has been aborted.
+            let expiry = self.time.add_ms(2 * self.limits.idempotency_retention_ms);
+            let provenance = codec::encode(&self.read_provenance(name, service_id)?);
+            self.tree.put_expiring(&Section::Provenance.build_key(service_id, &[]), provenance, expiry);
+            self.tree.put_expiring(&Section::FormerName.build_key(service_id, &[]), codec::encode(name), expiry);
+            let entry = codec::encode(&(name, service_id));
+            self.tree.put_expiring(&build_index_key(name.compute_hash(), service_id), entry, expiry);
+            self.tree.put_expiring(&build_marker_key(name), Bytes::new(), expiry);
+        }
+        Ok(has_keys)
+    }
+
+    /// Lets the next erasure of a former state delete all its keys.
+    pub fn remove_former_state(&mut self, name: &ServiceName, service_id: u64) {
+        self.tree.delete(&build_index_key(name.compute_hash(), service_id));
+        for section in [Section::Provenance, Section::FormerName] {
+            self.tree.delete(&section.build_key(service_id, &[]));
+        }
+    }
+
+    /// Returns the names and service IDs of the first `max_count` former states in `ranges`, in the order of their hashes.
+    pub fn list_former_states(
+        &self,
+        ranges: &[HashRange],
+        max_count: usize,
+    ) -> Result<Vec<(ServiceName, u64)>, StateError> {
+        let mut states = Vec::new();
+        for range in ranges {
+            scan_records(
+                self.tree,
+                &build_index_key(range.first, 0),
+                &build_index_key(range.last, u64::MAX),
+                |key, value| {
+                    if states.len() < max_count {
+                        states.push(decode_record(key, value)?);
+                    }
+                    Ok(states.len() < max_count)
+                },
+            )?;
+        }
+        Ok(states)
+    }
+
+    pub(super) fn list_former_ids(&self, name: &ServiceName) -> Result<Vec<u64>, StateError> {
+        if self.tree.get(&build_marker_key(name))?.is_none() {
+            return Ok(Vec::new());
+        }
+        let states = self.list_former_states(&[HashRange::from_hash(name.compute_hash())], usize::MAX)?;
+        Ok(states.into_iter().filter(|(other, _)| other == name).map(|(_, service_id)| service_id).collect())
+    }
+
+    /// Returns the provenance of one of `former_ids` in which `key` may have had an effect, and the digest of that call.
+    pub(super) fn find_former_key(
+        &self,
+        former_ids: &[u64],
+        account: &PublicKey,
+        key: &IdempotencyKey,
+    ) -> Result<Option<(Provenance, Digest)>, StateError> {
+        for &service_id in former_ids {
+            let provenance = self.find_provenance(service_id)?.expect("it expires with the entry of the former state");
+            let record =
+                self.find_key_record(service_id, &provenance, &compute_key_digest(&provenance, account, key))?;
+            if let Some(record) = record.filter(KeyRecord::may_have_effects) {
+                return Ok(Some((provenance, record.binding.call_digest)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the outcome of `call` if `key` has had an effect in a former state of its service.
+pub(super) fn find_former_outcome(
+    context: &mut BlockContext,
+    account: &PublicKey,
+    key: &IdempotencyKey,
+    call: &MethodCall,
+) -> Result<Option<CallOutcome>, StateError> {
+    let former_ids = open_key_store(context).list_former_ids(&call.service)?;
+    context.charge_fuel(former_ids.len() as u64 * RECORD_FUEL);
+    Ok(open_key_store(context).find_former_key(&former_ids, account, key)?.map(|(provenance, call_digest)| {
+        if call_digest != compute_call_digest(&provenance, call) {
+            return reject_reused_key(key);
+        }
+        let message = format!(
+            "an update with this idempotency key ran before service {} was deleted or replaced; its writes are gone, its \
+             effects on other services remain, and it does not run again",
+            call.service
+        );
+        build_failure(FailureReason::Aborted, true, message)
+    }))
+}
+
+/// Reduces the entries of a former state of `name` in `range` to what prevents a second run, and frees the rest of their capacity.
+pub(super) fn compact_former_keys(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service_id: u64,
+    range: std::ops::Range<&[u8]>,
+) -> Result<(), StateError> {
+    let successor = context.state.services.find_service(context.tree, name)?;
+    let (prefix, mut entries) = (Section::Keys.build_key(service_id, &[]), Vec::new());
+    context.tree.scan_with_expiries(range.start, range.end, |key, value, expiry| {
+        entries.push((Key::from_slice(key), Bytes::copy_from_slice(value), expiry));
+        ControlFlow::Continue(())
+    })?;
+    let mut freed_usage = ExpiringUsage::default();
+    for (key, value, expiry) in entries {
+        let Some(key_digest) = key.strip_prefix(&prefix[..]) else {
+            context.tree.delete(&key);
+            continue;
+        };
+        let mut record: KeyRecord = decode_record(&key, &value)?;
+        let (Some(outcome), Some(expiry)) = (record.get_outcome(), expiry) else { continue };
+        let copy = successor.map(|service| read_record(context.tree, &Section::Keys.build_key(service.id, key_digest)));
+        let is_imported = copy
+            .transpose()?
+            .flatten()
+            .is_some_and(|copy: KeyRecord| copy.has_effects && copy.get_outcome() == Some(outcome));
+        let mut freed_bytes = measure_outcome(outcome);
+        if is_imported || !record.may_have_effects() {
+            context.tree.delete(&key);
+            freed_bytes += RECORD_OVERHEAD_BYTES;
+        } else if freed_bytes > RECORD_OVERHEAD_BYTES {
+            record.state = KeyState::Completed { sequence: 0, outcome: CallOutcome::Replied(Bytes::new()) };
+            context.tree.put_expiring(&key, codec::encode(&record), expiry);
+        } else {
+            continue;
+        }
+        freed_usage.add_amount(freed_bytes, expiry, context.limits.idempotency_retention_ms);
+    }
+    open_key_store(context).release_key_bytes(service_id, &freed_usage)
+}
