@@ -7,3 +7,4 @@
 **Cause.** The listing is recursive, and only the last segment of each name was compared.
 
 The fix, the test and the cost are those of [known-7](bug-known-7-backup-reuses-a-damaged-file.md): a file is read by the name that a restore uses.
+That left the listing itself wrong; see [faults-2](bug-faults-2-prune-counts-index-copies.md).

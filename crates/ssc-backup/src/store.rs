@@ -138,8 +138,10 @@ impl BackupStore {
         }
     }
 
+    /// Returns the objects directly below `prefix`, which is one segment.
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
-        let objects = self.objects.list(Some(&prefix.into())).try_collect().await;
+        let is_child = |object: &ObjectMeta| std::future::ready(object.location.parts().count() == 2);
+        let objects = self.objects.list(Some(&prefix.into())).try_filter(is_child).try_collect().await;
         objects.map_err(|error| self.describe_error("list", prefix, error))
     }
 

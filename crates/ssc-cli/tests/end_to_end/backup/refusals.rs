@@ -146,6 +146,21 @@ fn last_created_backup_is_the_newest_after_lower_heights_and_times() {
 }
 
 #[test]
+fn copies_in_subdirectories_of_the_store_count_for_nothing() {
+    let cluster = start_cluster(&[1]);
+    let ids = [(); 2].map(|()| create_backup(&cluster));
+    for name in ["backups", "files"] {
+        copy_directory(&get_store_path(&cluster, name), &cluster.get_path("copy"));
+        fs::rename(cluster.get_path("copy"), get_store_path(&cluster, name).join("saved")).unwrap();
+    }
+    assert_eq!(
+        cluster.run_line("backup prune --keep 1 --store store").parse_json(0)["deleted_backups"],
+        json!([ids[0]])
+    );
+    assert_eq!(get_backup_id(&cluster.run_line("backup verify --store store").parse_json(0)), ids[1]);
+}
+
+#[test]
 fn backup_needs_a_listed_key_and_a_quorum_in_every_group() {
     let cluster = start_cluster(&[1, 4]);
     let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
