@@ -24,10 +24,16 @@ impl RejoinPool {
         Self { slots: vec![MemberRejoin::default(); member_count] }
     }
 
+    /// Returns whether a block has ordered a rejoin of the same member since it signed `rejoin`.
+    pub fn is_outdated(&self, rejoin: &Rejoin) -> bool {
+        rejoin.height < self.slots[usize::from(rejoin.member)].ordered_height
+    }
+
     /// A forwarded rejoin never replaces a pending one, because the forwarder may replay an older nonce.
     pub fn insert(&mut self, now: MonotonicTime, rejoin: Rejoin, is_forwarded: bool) {
+        let is_outdated = self.is_outdated(&rejoin);
         let slot = &mut self.slots[usize::from(rejoin.member)];
-        if rejoin.height < slot.ordered_height || (is_forwarded && slot.pending.is_some()) {
+        if is_outdated || (is_forwarded && slot.pending.is_some()) {
             return;
         }
         if slot.pending.replace(rejoin).is_none() {

@@ -35,8 +35,10 @@ pub(super) struct Recovery {
     restored_vote: Rank,
     /// The first vote after `restored_vote`. This replica has signed none between the two unless it was rolled back.
     first_vote: Option<BlockId>,
-    /// Set while the replica recovers because of a late proof (R4): the peers that have sent their own rejoin since.
-    recovering_peers: Option<BTreeSet<MemberIndex>>,
+    /// Whether the replica recovers because of a late proof (R4).
+    has_late_proof: bool,
+    /// The peers that have sent a rejoin which no block has ordered since.
+    recovering_peers: BTreeSet<MemberIndex>,
 }
 
 impl Recovery {
@@ -52,7 +54,8 @@ impl Recovery {
             survivors: None,
             restored_vote,
             first_vote: None,
-            recovering_peers: None,
+            has_late_proof: false,
+            recovering_peers: BTreeSet::new(),
         }
     }
 
@@ -117,8 +120,11 @@ impl Consensus {
         let is_forced = self.recovery.survivors.as_ref().is_some_and(|survivors| survivors.iter().all(has_answered));
         // No quorum is left for a rejoin, and a halt cannot undo what the group has certified since the rollback.
         let fault_tolerance = self.verifier.group.get_fault_tolerance();
-        let exceeds_tolerance =
-            self.recovery.recovering_peers.as_ref().is_some_and(|peers| peers.len() >= fault_tolerance);
+        let exceeds_tolerance = self.recovery.has_late_proof && self.recovery.recovering_peers.len() >= fault_tolerance;
+        if exceeds_tolerance {
+            // The other recovering members have to count this one.
+            self.send_rejoin(Recipient::AllPeers);
+        }
         if is_forced || exceeds_tolerance {
             self.finish_recovery(self.safety.view);
         }
@@ -154,7 +160,7 @@ impl Consensus {
         self.recovery.rejoin_nonce = None;
         self.recovery.has_sent_rejoin = false;
         self.recovery.survivors = None;
-        self.recovery.recovering_peers = None;
+        self.recovery.has_late_proof = false;
         self.recovery.restored_vote = self.safety.highest_vote;
         self.recovery.first_vote = None;
         self.is_safety_dirty = true;
@@ -226,7 +232,7 @@ impl Consensus {
         let certified_rank = self.highest_certificate.as_ref().map(|highest| BlockId::from(&highest.header).rank);
         let is_superseded = first_vote.is_some_and(|first| Some(first.rank.max(block.rank)) <= certified_rank);
         if is_forgotten && !self.safety.is_recovering {
-            self.recovery.recovering_peers = is_superseded.then(BTreeSet::new);
+            self.recovery.has_late_proof = is_superseded;
             self.safety.is_recovering = true;
             self.is_safety_dirty = true;
             // The probe only serves to make the flag durable at once.
@@ -248,13 +254,13 @@ impl Consensus {
     /// Followers hold a rejoin too, and suspect a leader that does not order it after they have forwarded it.
     pub(super) fn handle_rejoin(&mut self, from: MemberIndex, rejoin: Rejoin) -> Result<(), MessageError> {
         let is_forwarded = from != rejoin.member;
+        if !is_forwarded && !self.rejoins.is_outdated(&rejoin) {
+            self.recovery.recovering_peers.insert(from);
+        }
         if (is_forwarded && !self.is_leader()) || rejoin.height > self.safety.lock.get_rank().height {
             return Ok(());
         }
         self.verifier.verify_rejoin(&rejoin)?;
-        if let Some(peers) = self.recovery.recovering_peers.as_mut().filter(|_| !is_forwarded) {
-            peers.insert(from);
-        }
         self.rejoins.insert(self.now.monotonic, rejoin, is_forwarded);
         Ok(())
     }
@@ -262,6 +268,7 @@ impl Consensus {
     /// Applies the rejoins of a committed block (R3). They end its view, so that the rejoined replicas can vote.
     pub(super) fn apply_rejoins(&mut self, block: &Block) {
         for rejoin in &block.rejoins {
+            self.recovery.recovering_peers.remove(&rejoin.member);
             self.rejoins.handle_ordered(
                 rejoin.member,
                 block.height,

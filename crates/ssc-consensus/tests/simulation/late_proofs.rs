@@ -14,7 +14,16 @@ const WITNESS: MemberIndex = 3;
 
 /// Restarts `members`, certifies blocks with their votes, and then shows each a vote from before the restart.
 fn prove_rollbacks_late(members: &[usize]) -> Cluster {
-    let mut cluster = start_honest_cluster(4);
+    let mut cluster = restart_members(4, members);
+    prove_rollbacks(&mut cluster, members);
+    for &index in members {
+        assert_eq!(cluster.get_status(index).unwrap().phase, Phase::Recovering, "member {index}");
+    }
+    cluster
+}
+
+fn restart_members(member_count: usize, members: &[usize]) -> Cluster {
+    let mut cluster = start_honest_cluster(member_count);
     cluster.crash_node(WITNESS.into());
     for &index in members {
         cluster.crash_node(index);
@@ -22,6 +31,10 @@ fn prove_rollbacks_late(members: &[usize]) -> Cluster {
     }
     commit_blocks(&mut cluster, 5, TIMEOUT);
     cluster.run_for(Duration::from_millis(100));
+    cluster
+}
+
+fn prove_rollbacks(cluster: &mut Cluster, members: &[usize]) {
     let block = BlockId { rank: Rank { view: 0, height: 6 }, digest: Digest([9; 32]) };
     let statement = build_vote_statement(&cluster.registry.get_scope(GroupId(0)), &block);
     for &index in members {
@@ -36,9 +49,7 @@ fn prove_rollbacks_late(members: &[usize]) -> Cluster {
         let progress = Box::new(Progress { certificate: None, lock: Lock::Genesis, timeout_certificate: None });
         let response = Message::ProbeResponse { nonce: nonce.unwrap(), progress, vote: Some(vote) };
         consensus.handle_message(now, WITNESS, response).unwrap();
-        assert_eq!(consensus.get_status().phase, Phase::Recovering, "member {index}");
     }
-    cluster
 }
 
 #[test]
@@ -60,5 +71,20 @@ fn late_proofs_for_more_than_f_members_do_not_halt_the_group() {
         cluster.start_node(WITNESS.into());
         commit_blocks(&mut cluster, 3, TIMEOUT);
         assert!(cluster.run_until(TIMEOUT, |cluster| (0..4).all(|index| cluster.is_active(index))), "{members:?}");
+    }
+}
+
+#[test]
+fn late_proofs_at_different_times_do_not_halt_a_group_of_seven() {
+    for first_count in [1, 2] {
+        let mut cluster = restart_members(7, &[0, 1, 2]);
+        cluster.crash_node(6);
+        let (first_members, other_members) = [0, 1, 2].split_at(first_count);
+        for members in [first_members, other_members] {
+            prove_rollbacks(&mut cluster, members);
+            cluster.submit_work(1);
+            cluster.run_for(Duration::from_millis(1100));
+        }
+        commit_blocks(&mut cluster, 3, TIMEOUT);
     }
 }
