@@ -6,7 +6,8 @@
 
 **Cause.** A lower block with a later time counted as a fork, although block time decreases after a correction.
 
-**Fix.** Times are no longer compared; see [twins-1](bug-twins-1-false-fork-after-handover.md). No attempt failed.
+**Fix.** Times no longer show a fork; see [twins-1](bug-twins-1-false-fork-after-handover.md). The first attempt ignored them altogether,
+which caused [faults-1](bug-faults-1-lost-history-replaces-the-new-one.md).
 
 **Test.** `only_the_digest_or_the_view_of_a_certified_block_shows_a_fork` replaces a test that asserted the comparison of times.
 

@@ -137,6 +137,49 @@ fn a_member_that_holds_the_lost_blocks_archives_them_and_rejoins() {
 }
 
 #[test]
+fn a_longer_lost_history_with_a_trimmed_log_does_not_replace_the_new_one() {
+    let hosts = Hosts::create_with_limits("flush_log_bytes = 262144");
+    let (mut processes, cluster) = (hosts.start_all_hosts(), &hosts.cluster);
+    let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+    let restored_paths = ["h0/data/0.0", "h1/data/0.1", "h2/data/0.2"];
+    stop_all_hosts(&hosts, &mut processes, Signal::KILL);
+    restored_paths.iter().for_each(|path| save_copy(&hosts, path));
+    let list_segments = || {
+        let paths =
+            fs::read_dir(cluster.get_path(".ssc/hosts/h3/data/0.3")).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"log-")))
+    };
+    start_hosts(&hosts, &mut processes, &[0, 1, 2, 3]);
+    // A later view of the new history would show the fork.
+    let get_status = || cluster.fetch_statuses(0).swap_remove(3);
+    let min_view = get_status()["view"].as_u64().unwrap() + 3;
+    while let status = get_status()
+        && status["view"].as_u64().unwrap() < min_view
+    {
+        let leader = status["leader"].as_u64().unwrap() as usize;
+        processes[leader].take().unwrap().stop(Signal::TERM);
+        start_hosts(&hosts, &mut processes, &[leader]);
+    }
+    (0..100).for_each(|_| drop(counter.call("add", json!([1000]))));
+    for _ in 0..2 {
+        let segments = list_segments();
+        wait_until("member 3 has trimmed its log", || {
+            counter.run("query", "get_count", json!(["x".repeat(120_000)]));
+            !segments.iter().min().unwrap().exists()
+        });
+    }
+    stop_all_hosts(&hosts, &mut processes, Signal::KILL);
+    restored_paths.iter().for_each(|path| restore_copy(&hosts, path));
+    start_hosts(&hosts, &mut processes, &[0, 1, 2]);
+    assert_eq!(counter.call("add", json!([1])), 1);
+
+    start_hosts(&hosts, &mut processes, &[3]);
+    processes[0] = None;
+    assert_eq!(counter.call("add", json!([1])), 2);
+    assert!(cluster.get_path(".ssc/hosts/h3/data/0.3/abandoned-1").exists());
+}
+
+#[test]
 fn recover_reports_the_streams_that_copies_from_different_times_break() {
     let hosts = Hosts::create();
     let (mut processes, cluster) = (hosts.start_all_hosts(), &hosts.cluster);

@@ -29,6 +29,7 @@ impl Replica {
             self.consensus.handle_timeout(now);
         }
         self.run_consensus(now)?;
+        self.end_deferrals(now);
         self.follow_opened_state(now);
         self.follow_epoch(now)?;
         self.accept_proved_batches(now);

@@ -8,14 +8,18 @@
 //! Only two certificates that cannot both exist with at most f faults show a fork. Block times show none, because they
 //! decrease when clocks are corrected.
 //!
+//! The higher side cannot tell once it has trimmed the lower block. If the higher block is also the older one, it may have been lost
+//! in a rollback. The lower side then *defers* the connection until it can compare that block itself, or until f + 1 members have
+//! such tips, as the signers of any block of the group do. It ends the deferral with a second tip.
+//!
 //! No claim needs a proof: a faulty member can only end its own connections. A replica gives up its history once 2f + 1
 //! members have another one, because it can then never be part of a quorum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
-use ssc_types::{Certificate, Digest, Epoch, Header, MemberIndex, Now, ReplicaId, Timestamp};
+use ssc_types::{Certificate, Digest, Epoch, Header, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, Timestamp};
 
 use super::Replica;
 use crate::error::ReplicaError;
@@ -24,12 +28,22 @@ use crate::message::PeerMessage;
 /// The newest blocks of a member.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryTip {
-    /// Its highest certified block, and the time of that block for the log message.
+    /// Its highest certified block, and the time of that block.
     certified: Option<(BlockId, Timestamp)>,
     lock: (Epoch, Rank),
 }
 
 impl HistoryTip {
+    fn is_newer_than(&self, other: &Self) -> bool {
+        self.certified.zip(other.certified).is_some_and(|((_, time), (_, other_time))| time > other_time)
+    }
+
+    /// Returns whether the block of `other` is older than this one, and higher than any that this member can have signed.
+    fn defers_tip(&self, other: &Self) -> bool {
+        let get_height = |tip: &Self| tip.certified.map_or(0, |(block, _)| block.rank.height);
+        self.is_newer_than(other) && get_height(other) > get_height(self).max(self.lock.1.height)
+    }
+
     /// Returns whether the certified block is at most as high as the committed `header`, and is not on its chain.
     /// `logged_digest` is that chain's block at the same height.
     fn has_conflicting_block(&self, header: &Header, logged_digest: Option<Digest>) -> bool {
@@ -55,23 +69,32 @@ fn is_rank_inverted(rank: Rank, header: &Header) -> bool {
 /// The connected members whose messages are ignored.
 #[derive(Default)]
 pub(super) struct ForkGuard {
-    /// Their [`HistoryTip`] has not arrived.
-    unchecked_members: BTreeSet<MemberIndex>,
+    /// Their [`HistoryTip`] has not arrived. Each has the tip that was sent to it.
+    unchecked_members: BTreeMap<MemberIndex, HistoryTip>,
+    /// Those that this replica defers, with their tips.
+    deferred_members: BTreeMap<MemberIndex, HistoryTip>,
+    /// Those that defer this replica.
+    deferring_members: BTreeSet<MemberIndex>,
     forked_members: BTreeSet<MemberIndex>,
 }
 
 impl ForkGuard {
     pub fn is_ignored(&self, member: MemberIndex) -> bool {
-        self.unchecked_members.contains(&member) || self.forked_members.contains(&member)
+        self.unchecked_members.contains_key(&member)
+            || self.deferred_members.contains_key(&member)
+            || self.deferring_members.contains(&member)
+            || self.forked_members.contains(&member)
     }
 
-    pub fn add_member(&mut self, member: MemberIndex) {
-        self.forked_members.remove(&member);
-        self.unchecked_members.insert(member);
+    pub fn add_member(&mut self, member: MemberIndex, sent_tip: HistoryTip) {
+        self.remove_member(member);
+        self.unchecked_members.insert(member, sent_tip);
     }
 
     pub fn remove_member(&mut self, member: MemberIndex) {
         self.unchecked_members.remove(&member);
+        self.deferred_members.remove(&member);
+        self.deferring_members.remove(&member);
         self.forked_members.remove(&member);
     }
 }
@@ -84,24 +107,66 @@ impl Replica {
         header.or(self.get_applied_header())
     }
 
-    /// Starts a new connection to `member`. A joining member sends no consensus messages, so its own tip is not checked.
-    pub(super) fn send_history_tip(&mut self, member: MemberIndex) {
+    fn build_history_tip(&self) -> HistoryTip {
         let (header, safety) = (self.get_certified_header(), self.consensus.get_safety_record());
-        let tip = HistoryTip {
+        HistoryTip {
             certified: header.map(|header| (header.into(), header.time)),
             lock: (safety.epoch, safety.lock.get_rank()),
-        };
-        self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
+        }
     }
 
+    /// Starts a new connection to `member`. A joining member sends no consensus messages, so its own tip is not checked.
+    pub(super) fn send_history_tip(&mut self, member: MemberIndex) -> HistoryTip {
+        let tip = self.build_history_tip();
+        self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
+        tip
+    }
+
+    /// Both sides decide on a deferral from the same two tips.
     pub(super) fn handle_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
-        if !self.membership.fork_guard.unchecked_members.remove(&peer.member) {
+        let guard = &mut self.membership.fork_guard;
+        if guard.deferring_members.remove(&peer.member) {
+            return self.check_history_tip(now, peer, tip);
+        }
+        let Some(sent_tip) = guard.unchecked_members.remove(&peer.member) else { return };
+        let is_member = self.config.id.member < JOINING_MEMBER_OFFSET;
+        if is_member && sent_tip.defers_tip(&tip) {
+            tracing::warn!(%peer, ?tip, "a member has higher but older blocks; its messages are ignored until others confirm them");
+            guard.deferred_members.insert(peer.member, tip);
+        } else if is_member && tip.defers_tip(&sent_tip) && !self.has_conflict(&tip) {
+            self.membership.fork_guard.deferring_members.insert(peer.member);
+            self.check_abandonment();
+        } else {
+            self.check_history_tip(now, peer, tip);
+        }
+    }
+
+    pub(super) fn end_deferrals(&mut self, now: Now) {
+        let deferred_count = self.membership.fork_guard.deferred_members.len();
+        if deferred_count == 0 {
             return;
         }
+        let is_confirmed = deferred_count > self.config.get_group().get_fault_tolerance();
+        let (own_tip, height) = (self.build_history_tip(), self.log.get_certified_height());
+        let is_ended = |_: &_, tip: &mut HistoryTip| {
+            is_confirmed
+                || !own_tip.is_newer_than(tip)
+                || tip.certified.is_some_and(|(block, _)| block.rank.height <= height)
+        };
+        for (member, tip) in Vec::from_iter(self.membership.fork_guard.deferred_members.extract_if(.., is_ended)) {
+            self.send_history_tip(member);
+            self.check_history_tip(now, ReplicaId { member, ..self.config.id }, tip);
+        }
+    }
+
+    fn has_conflict(&self, tip: &HistoryTip) -> bool {
         let logged_digest = tip.certified.and_then(|(block, _)| self.log.find_certified_digest(block.rank.height));
-        if !self.get_certified_header().is_some_and(|header| tip.has_conflicting_block(header, logged_digest))
-            && !self.consensus.get_highest_certificate().is_some_and(|own| tip.has_conflicting_lock(own))
-        {
+        self.get_certified_header().is_some_and(|header| tip.has_conflicting_block(header, logged_digest))
+            || self.consensus.get_highest_certificate().is_some_and(|own| tip.has_conflicting_lock(own))
+    }
+
+    fn check_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
+        if !self.has_conflict(&tip) {
             return self.add_member_connection(now, peer);
         }
         tracing::info!(%peer, ?tip, "the newest blocks of a member are not on the own chain");
@@ -112,10 +177,38 @@ impl Replica {
     pub(super) fn handle_fork(&mut self, now: Now, peer: ReplicaId) {
         tracing::warn!(%peer, "a member has certified blocks that conflict with the own ones; its messages are ignored");
         self.handle_peer_disconnected(now, peer);
-        let forked_members = &mut self.membership.fork_guard.forked_members;
-        forked_members.insert(peer.member);
-        if forked_members.len() >= self.config.get_group().get_quorum_size() {
+        self.membership.fork_guard.forked_members.insert(peer.member);
+        self.check_abandonment();
+    }
+
+    /// With at most f faults, any 2f + 1 members include a signer of the own tip, which neither has forked nor defers it.
+    fn check_abandonment(&mut self) {
+        let ForkGuard { forked_members, deferring_members, .. } = &self.membership.fork_guard;
+        if forked_members.len() + deferring_members.len() >= self.config.get_group().get_quorum_size() {
             self.record_error(Err(ReplicaError::AbandonedHistory(self.log.get_certified_height())));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_older_block_above_the_own_lock_is_deferred() {
+        let build_tip = |height, time_ms| HistoryTip {
+            certified: Some((BlockId { rank: Rank { view: 5, height }, ..BlockId::default() }, Timestamp(time_ms))),
+            lock: (0, Rank { view: 5, height: height + 1 }),
+        };
+        for (height, time_ms, expected) in [
+            (100, 100_000, true),
+            (52, 149_999, true),
+            (100, 150_000, false),
+            (51, 100_000, false),
+            (20, 100_000, false),
+        ] {
+            assert_eq!(build_tip(50, 150_000).defers_tip(&build_tip(height, time_ms)), expected, "{height} {time_ms}");
+        }
+        assert!(!HistoryTip::default().defers_tip(&build_tip(100, 100_000)));
     }
 }

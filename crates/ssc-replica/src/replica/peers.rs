@@ -17,8 +17,8 @@ impl Replica {
             return self.add_group_peer(now, peer.member);
         }
         if peer.group == self.config.id.group {
-            self.send_history_tip(peer.member);
-            self.membership.fork_guard.add_member(peer.member);
+            let sent_tip = self.send_history_tip(peer.member);
+            self.membership.fork_guard.add_member(peer.member, sent_tip);
         } else {
             self.exchange.handle_peer_connected(now, peer);
         }
@@ -73,8 +73,8 @@ impl Replica {
             message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
             _ if peer == self.config.id => {}
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
-            _ if self.membership.fork_guard.is_ignored(member) => {}
             PeerMessage::Forked => self.handle_fork(now, peer),
+            _ if self.membership.fork_guard.is_ignored(member) => {}
             PeerMessage::OfferBatch { .. }
             | PeerMessage::KeyGeneration(_)
             | PeerMessage::ShareRequest(_)

@@ -159,7 +159,8 @@ fn is_reported_as_fork(group: &mut Group, certified: (BlockId, Timestamp), lock:
     let (now, replica) = (group.get_now(), &mut group.replicas[1]);
     replica.handle_peer_disconnected(now, build_id(TARGET));
     replica.handle_peer_connected(now, build_id(TARGET));
-    replica.handle_history_tip(now, build_id(TARGET), tip);
+    // A member that has deferred the connection repeats its tip once f + 1 members have confirmed the higher one.
+    (0..2).for_each(|_| replica.handle_history_tip(now, build_id(TARGET), tip));
     replica.membership.fork_guard.is_ignored(TARGET as MemberIndex)
 }
 
