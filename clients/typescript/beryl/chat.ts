@@ -15,6 +15,9 @@ const MAX_DELIVERY_DELAY_MS = 3000;
 export class Chat {
   private readonly channel: BroadcastChannel;
   private lastSequence = 0n;
+  /** The service to which `lastSequence` refers. */
+  private serviceId: number | undefined;
+  private clearCount = 0;
   private isSubscriber = false;
   private subscription: ssc.Subscription<Entry> | undefined;
   private expectedDelivery = { sequence: 0n, deadlineMs: 0 };
@@ -22,11 +25,11 @@ export class Chat {
   constructor(
     private readonly beryl: Beryl,
     private readonly cluster: string,
-    private readonly showMessage: (message: Message) => void,
+    private readonly view: { showMessage(message: Message): void; clearMessages(): void },
     requestPoll: () => void,
   ) {
     this.channel = new BroadcastChannel(`beryl-room ${cluster}`);
-    this.channel.onmessage = requestPoll;
+    this.channel.onmessage = ({ data }) => (data === "replaced" ? this.clearMessages() : requestPoll());
   }
 
   /** Reads new messages, or checks that the subscription has delivered them. It throws if the chat is not up to date. */
@@ -56,10 +59,11 @@ export class Chat {
     // The subscription starts first, so that each message is an event, or in the timeline, or both.
     this.subscription = await this.beryl.subscribeToRoom({});
     try {
+      this.setServiceId(this.subscription.serviceId);
       await this.readMessages(await this.readLastSequence());
       for (;;) {
         for await (const { value } of this.subscription) {
-          this.channel.postMessage(null);
+          this.channel.postMessage("message");
           this.addMessage(await this.beryl.completeMessage(value));
         }
         const { nextIndex: startIndex, serviceId }: ssc.Subscription<Entry> = this.subscription;
@@ -70,18 +74,35 @@ export class Chat {
     }
   }
 
+  /** An imported or restored room uses sequence numbers again, so its messages are read anew. */
+  private setServiceId(serviceId: number): void {
+    if ((this.serviceId ?? serviceId) !== serviceId) {
+      this.channel.postMessage("replaced");
+      this.clearMessages();
+    }
+    this.serviceId = serviceId;
+  }
+
+  private clearMessages(): void {
+    this.clearCount++;
+    this.lastSequence = this.expectedDelivery.sequence = 0n;
+    this.view.clearMessages();
+  }
+
   /** The tabs read one after another, so that an unavailable room does not take all connections. */
   private async readLastSequence(): Promise<bigint> {
     return await navigator.locks.request(`beryl-room ${this.cluster}`, () => this.beryl.readLastSequence());
   }
 
   private async readMessages(sequence: bigint): Promise<void> {
-    for (const message of await this.beryl.readMessages(this.lastSequence, sequence)) this.addMessage(message);
+    const { clearCount } = this;
+    const messages = await this.beryl.readMessages(this.lastSequence, sequence);
+    if (clearCount === this.clearCount) for (const message of messages) this.addMessage(message);
   }
 
   private addMessage(message: Message): void {
     if (message.sequence <= this.lastSequence) return;
     this.lastSequence = message.sequence;
-    this.showMessage(message);
+    this.view.showMessage(message);
   }
 }

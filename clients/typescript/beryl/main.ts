@@ -147,6 +147,10 @@ class View {
     return this.poller.pollForever(() => this.refreshPage());
   }
 
+  clearMessages(): void {
+    findElement("#messages").replaceChildren();
+  }
+
   showMessage(message: Message): void {
     const list = findElement("#messages");
     const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
@@ -241,12 +245,7 @@ async function startApp(): Promise<void> {
 
   const view = new View(beryl);
   const chatPoller = new Poller("chat");
-  const chat = new Chat(
-    beryl,
-    clusterKeys.cluster,
-    (message) => view.showMessage(message),
-    () => chatPoller.requestPoll(),
-  );
+  const chat = new Chat(beryl, clusterKeys.cluster, view, () => chatPoller.requestPoll());
   const showProgress = (text: string) => void (findElement("#transfer-form output").textContent = text);
   const reportDelay = () => showProgress("Not confirmed yet. It is being sent again, and will run at most once…");
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));

@@ -359,6 +359,18 @@ test("a transfer whose connection dies silently runs once", async (context) => {
   await waitForText(bob, "#balance", "1,011");
 });
 
+test("all tabs follow a room that is replaced with an earlier export", async (context) => {
+  const [tabs, room] = [await openTabs(context, 2), `beryl/room/${configuration.room}`];
+  await cluster.runCommand("service", "export", room, "room.state", `--key=${cluster.ready.key}`);
+  for (const [index, tab] of tabs.entries()) await sendMessage(tab, `After the export ${index}.`);
+  await cluster.runCommand("service", "import", room, "room.state", "--replace", `--key=${cluster.ready.key}`);
+  await submitField(tabs[0]!, "Message", "After the import.");
+  for (const tab of tabs) {
+    await waitForText(tab, "#messages", "After the import.");
+    assert.equal(await tab.getByText("After the export").count(), 0);
+  }
+});
+
 test("transfers and chat continue while the leaders are killed", async (context) => {
   const [alice, bob] = [await openApp(context), await openApp(context)];
   const runningPids = new Set(cluster.ready.replicas.map(({ pid }) => pid));

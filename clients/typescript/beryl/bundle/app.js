@@ -2016,18 +2016,21 @@ function describeTransfer(amount, delivery) {
 // beryl/chat.ts
 var MAX_DELIVERY_DELAY_MS2 = 3e3;
 var Chat = class {
-  constructor(beryl, cluster, showMessage, requestPoll) {
+  constructor(beryl, cluster, view, requestPoll) {
     this.beryl = beryl;
     this.cluster = cluster;
-    this.showMessage = showMessage;
+    this.view = view;
     this.channel = new BroadcastChannel(`beryl-room ${cluster}`);
-    this.channel.onmessage = requestPoll;
+    this.channel.onmessage = ({ data }) => data === "replaced" ? this.clearMessages() : requestPoll();
   }
   beryl;
   cluster;
-  showMessage;
+  view;
   channel;
   lastSequence = 0n;
+  /** The service to which `lastSequence` refers. */
+  serviceId;
+  clearCount = 0;
   isSubscriber = false;
   subscription;
   expectedDelivery = { sequence: 0n, deadlineMs: 0 };
@@ -2055,10 +2058,11 @@ var Chat = class {
   async receiveEvents() {
     this.subscription = await this.beryl.subscribeToRoom({});
     try {
+      this.setServiceId(this.subscription.serviceId);
       await this.readMessages(await this.readLastSequence());
       for (; ; ) {
         for await (const { value } of this.subscription) {
-          this.channel.postMessage(null);
+          this.channel.postMessage("message");
           this.addMessage(await this.beryl.completeMessage(value));
         }
         const { nextIndex: startIndex, serviceId } = this.subscription;
@@ -2068,17 +2072,32 @@ var Chat = class {
       this.subscription.close();
     }
   }
+  /** An imported or restored room uses sequence numbers again, so its messages are read anew. */
+  setServiceId(serviceId) {
+    if ((this.serviceId ?? serviceId) !== serviceId) {
+      this.channel.postMessage("replaced");
+      this.clearMessages();
+    }
+    this.serviceId = serviceId;
+  }
+  clearMessages() {
+    this.clearCount++;
+    this.lastSequence = this.expectedDelivery.sequence = 0n;
+    this.view.clearMessages();
+  }
   /** The tabs read one after another, so that an unavailable room does not take all connections. */
   async readLastSequence() {
     return await navigator.locks.request(`beryl-room ${this.cluster}`, () => this.beryl.readLastSequence());
   }
   async readMessages(sequence) {
-    for (const message of await this.beryl.readMessages(this.lastSequence, sequence)) this.addMessage(message);
+    const { clearCount } = this;
+    const messages = await this.beryl.readMessages(this.lastSequence, sequence);
+    if (clearCount === this.clearCount) for (const message of messages) this.addMessage(message);
   }
   addMessage(message) {
     if (message.sequence <= this.lastSequence) return;
     this.lastSequence = message.sequence;
-    this.showMessage(message);
+    this.view.showMessage(message);
   }
 };
 
@@ -2254,6 +2273,9 @@ var View = class {
   pollForever() {
     return this.poller.pollForever(() => this.refreshPage());
   }
+  clearMessages() {
+    findElement("#messages").replaceChildren();
+  }
   showMessage(message) {
     const list = findElement("#messages");
     const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
@@ -2340,12 +2362,7 @@ async function startApp() {
   };
   const view = new View(beryl);
   const chatPoller = new Poller("chat");
-  const chat = new Chat(
-    beryl,
-    clusterKeys.cluster,
-    (message) => view.showMessage(message),
-    () => chatPoller.requestPoll()
-  );
+  const chat = new Chat(beryl, clusterKeys.cluster, view, () => chatPoller.requestPoll());
   const showProgress = (text2) => void (findElement("#transfer-form output").textContent = text2);
   const reportDelay = () => showProgress("Not confirmed yet. It is being sent again, and will run at most once\u2026");
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
