@@ -8,7 +8,7 @@ use ssc_types::{
 use crate::Payload;
 use crate::abort::accept_abort;
 use crate::context::BlockContext;
-use crate::delegation::{build_caller, has_wrong_signer};
+use crate::delegation::{build_caller, has_wrong_signer, record_delegated_update, reject_expired_delegation};
 use crate::idempotency::qualify_expiry;
 use crate::management::{may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moving::{find_foreign_route, run_move_action};
@@ -47,9 +47,12 @@ impl<'a> Admission<'a> {
         origin: RequestOrigin,
         request: &'a Request,
     ) -> Result<(), StateError> {
-        // An invalid request is invalid in every block, so its rejection needs no record.
-        if let Err(error) = validate_request(request) {
-            let outcome = build_rejection(RejectionReason::InvalidRequest, error.to_string());
+        // An invalid request is invalid in every block, and a read has no effect, so these rejections need no record.
+        let rejection = match validate_request(request) {
+            Err(error) => Some(build_rejection(RejectionReason::InvalidRequest, error.to_string())),
+            Ok(()) => reject_expired_delegation(context, request).filter(|_| request.action.is_read()),
+        };
+        if let Some(outcome) = rejection {
             let outcome = match request.action {
                 // Any other outcome would be read as that of the request which the lookup names.
                 Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::NotReceived),
@@ -112,6 +115,10 @@ fn accept_request(
         context.withdraw_request(&origin);
         return Ok(());
     }
+    if let Some(rejection) = reject_expired_delegation(context, request) {
+        context.complete_request(&origin, rejection);
+        return Ok(());
+    }
     if let Some(route) = find_foreign_route(context, &request.action) {
         context.complete_moved_request(&origin, route);
         return Ok(());
@@ -158,6 +165,7 @@ fn accept_request(
     }
     let request =
         QueuedRequest { origin, caller: build_caller(request), accepted_time: context.time, operation, argument };
+    record_delegated_update(context, &origin, &request.caller, service);
     context.state.scheduler.push_task(service, Task::Request(request));
     Ok(())
 }

@@ -1,6 +1,14 @@
 //! What a device key may do for its account. Everything that is not listed here needs the account key.
 
-use ssc_types::{Action, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, Request, ServiceName, Timestamp};
+use ssc_types::{
+    Action, CallOutcome, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, RejectionReason, Request,
+    RequestId, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnknownReason, codec,
+};
+
+use crate::context::BlockContext;
+use crate::keys::{Table, read_record};
+use crate::requests::build_rejection;
+use crate::task::RequestOrigin;
 
 /// Why a delegation does not cover a request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +73,55 @@ pub fn check_delegation(request: &Request, signer: PublicKey, delegation: &Deleg
             Err(DelegationError::OutOfScope { scope: terms.scope.clone(), service: call.service.clone() })
         }
     }
+}
+
+/// Returns the rejection of `request` if its delegation has expired by the wall clocks, whose steps block time ignores.
+pub fn reject_expired_delegation(context: &BlockContext, request: &Request) -> Option<CallOutcome> {
+    let (expiry, wall_time) = (request.get_delegation()?.terms.expiry, context.state.clock.wall_time);
+    (context.time <= request.expiry && expiry < wall_time).then(|| {
+        let message =
+            format!("the delegation expired at {} ms; the clocks of the replicas show {} ms", expiry.0, wall_time.0);
+        build_rejection(RejectionReason::NotAuthorized, message)
+    })
+}
+
+/// Records the service of the update `origin` as long as an outcome of this block, if a device has signed it.
+#[inline]
+pub fn record_delegated_update(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    caller: &Caller,
+    name: &ServiceName,
+) {
+    if let Caller::Device { .. } = caller {
+        let retention_end = context.state.requests.compute_retention_end(origin.expiry);
+        let key = Table::DelegatedUpdate.build_request_key(origin.expiry, &origin.id);
+        context.tree.put_expiring(&key, codec::encode(name), retention_end);
+        context.state.requests.usage.count_outcome(name.as_str().len() as u64, retention_end);
+    }
+}
+
+/// Returns what `lookup` may learn of the `outcome` of the request `id`, which expires at `expiry`. A reference does not name
+/// the service, so a device gets a reply or a message only if the recorded service is in its scope.
+pub fn restrict_lookup(
+    context: &BlockContext,
+    lookup: &Request,
+    expiry: Timestamp,
+    id: &RequestId,
+    outcome: RequestOutcome,
+) -> Result<RequestOutcome, StateError> {
+    let (Some(delegation), RequestOutcome::Completed(completion)) = (lookup.get_delegation(), &outcome) else {
+        return Ok(outcome);
+    };
+    let name: Option<ServiceName> = read_record(context.tree, &Table::DelegatedUpdate.build_request_key(expiry, id))?;
+    Ok(match completion {
+        _ if name.is_some_and(|name| delegation.terms.scope.contains_service(&name)) => outcome,
+        CallOutcome::Rejected(rejection) => RequestOutcome::Completed(build_rejection(
+            rejection.reason,
+            format!("{:?}; the account key gets the message", rejection.reason),
+        )),
+        _ => RequestOutcome::Unknown(UnknownReason::OutcomeWithheld),
+    })
 }
 
 /// Returns who `request` starts an invocation as.

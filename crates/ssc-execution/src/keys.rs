@@ -83,6 +83,8 @@ pub enum Table {
     ErrorCounts = 0x6a,
     /// Service ID or 0 for the group, section, suffix → the idempotency keys and their accounting.
     Idempotency = 0x5c,
+    /// Expiry, request ID → the service of an update that a device has signed.
+    DelegatedUpdate = 0x5d,
     /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.
     Log = 0x68,
     /// Service ID → its controllers, previous module and storage formats.

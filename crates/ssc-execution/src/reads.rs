@@ -20,6 +20,7 @@ use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::delegation::build_caller;
+use crate::delegation::restrict_lookup;
 use crate::host::TransactionState;
 use crate::idempotency::qualify_expiry;
 use crate::invocation::Slots;
@@ -172,7 +173,7 @@ fn answer_read(
                 (RequestOutcome::Expired, Some(backup)) if reference.expiry <= backup.max_request_expiry => {
                     RequestOutcome::Unknown(UnknownReason::RetentionPassed)
                 }
-                (outcome, _) => outcome,
+                (outcome, _) => restrict_lookup(context, request, reference.expiry, &id, outcome)?,
             };
             context.output.replies.push_reply(origin, outcome);
         }

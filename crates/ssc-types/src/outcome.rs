@@ -142,11 +142,8 @@ pub enum UnknownReason {
     /// The lookup itself has expired.
     #[error("the lookup has expired; send it with a later expiry")]
     LookupExpired,
-    /// The request is a retry from a device, and nothing shows that the service admits that device. It never runs.
-    #[error(
-        "an update with this idempotency key has run, but its outcome is withheld, because the service may refuse this \
-         device; send it again with the account key"
-    )]
+    /// A device has retried or looked up an update that ran, and nothing shows that it may learn the outcome.
+    #[error("the update has run, but its outcome is withheld from this device; ask again with the account key")]
     OutcomeWithheld,
     /// The request expired and never runs, but its idempotency key is or may be in use.
     #[error("this attempt expired, but another with its idempotency key may have run; send it again with that key")]

@@ -4,7 +4,7 @@ use ssc_execution::{Payload, TimeQuality};
 use ssc_types::*;
 
 use crate::harness::*;
-use crate::identity::submit_keyed;
+use crate::identity::{build_delegated, build_terms, submit_keyed};
 
 const GROUP: GroupId = GroupId(0);
 const MINUTE_MS: i64 = 60_000;
@@ -86,6 +86,26 @@ impl Fixture {
         let id = submit_keyed(&mut self.cluster, USER, "key", &build_call(&self.service, "append", ("keyed",)));
         assert_eq!(self.cluster.wait_for_reply::<u64>(id), 2);
     }
+}
+
+#[test]
+fn delegation_expires_by_a_forward_step_that_block_time_ignores() {
+    let mut fixture = Fixture::new();
+    let terms = build_terms(&fixture.cluster, USER);
+    let longer_terms = DelegationTerms { expiry: terms.expiry.add_offset_ms(DAY_MS), ..terms.clone() };
+    let update = Action::Update(build_call(&fixture.service, "append", ("device",)));
+    let query = Action::Query(build_call(&fixture.service, "list_lines", ()));
+    let [expired_update, expired_query, valid_update] = [(&terms, &update), (&terms, &query), (&longer_terms, &update)]
+        .map(|(terms, action)| build_delegated(&mut fixture.cluster, terms, action.clone()));
+    fixture.step_clock(DAY_MS, TimeQuality::SteppedForward);
+    for request in [&expired_update, &expired_query] {
+        assert_eq!(expect_rejection(&fixture.cluster.run_request(GROUP, request)), RejectionReason::NotAuthorized);
+    }
+    decode_reply::<u64>(&fixture.cluster.run_request(GROUP, &valid_update));
+    fixture.step_clock(-DAY_MS, TimeQuality::Plausible);
+    assert_eq!(expect_rejection(&fixture.cluster.run_request(GROUP, &expired_update)), RejectionReason::NotAuthorized);
+    assert_eq!(fixture.count_lines("device"), 1);
+    fixture.cluster.finish_test();
 }
 
 #[test]

@@ -83,6 +83,32 @@ fn device_acts_as_its_account_only_within_the_terms() {
     cluster.finish_test();
 }
 
+#[test]
+fn device_looks_up_only_outcomes_that_are_known_to_be_in_its_scope() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let terms = build_terms(&cluster, USER);
+    let other_terms = DelegationTerms { scope: "dev/weather".parse().unwrap(), ..terms.clone() };
+    let withheld = RequestOutcome::Unknown(UnknownReason::OutcomeWithheld);
+    for (is_delegated, sleep_ms) in [(true, 0), (true, 1_000_000), (false, 0)] {
+        let action = Action::Update(build_call(&service, "append_after_sleep", ("x", sleep_ms)));
+        let request = if is_delegated {
+            build_delegated(&mut cluster, &terms, action)
+        } else {
+            cluster.build_request(Some(USER), action)
+        };
+        let id = cluster.submit_request(GROUP, &request);
+        cluster.run_rounds(1);
+        cluster.time = cluster.time.add_ms(sleep_ms);
+        let outcome = cluster.wait_for_outcome(id);
+        for (terms, expected) in [(&other_terms, &withheld), (&terms, if is_delegated { &outcome } else { &withheld })]
+        {
+            let lookup = build_delegated(&mut cluster, terms, Action::Lookup(request.compute_reference()));
+            assert_eq!(&cluster.run_request(GROUP, &lookup), expected);
+        }
+    }
+    cluster.finish_test();
+}
+
 /// The ID does not cover the signer, so a faulty replica can sign the ID of a delegated request with a key of its own.
 #[test]
 fn copy_with_another_signer_gets_no_outcome_under_the_id_of_a_delegated_request() {
