@@ -35,7 +35,7 @@ pub(super) struct CallAdmission {
 
 #[derive(Debug)]
 struct CallBacklog {
-    /// The size of the calls to paused services, and of held calls.
+    /// The size of the calls to paused services.
     waiting_bytes: u64,
     /// The size of the other queued calls.
     runnable_bytes: u64,
@@ -59,12 +59,14 @@ impl BlockContext<'_> {
 
     #[cold]
     fn admit_calls(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
-        let (mut waiting_bytes, mut runnable_bytes, mut forwarded_bytes) = (0, 0, 0);
+        let (mut waiting_bytes, mut runnable_bytes, mut held_bytes, mut forwarded_bytes) = (0, 0, 0, 0);
         for incoming in MessageReader::new(source, message) {
             let Incoming::Call { callee, call } = incoming else { continue };
             let bytes = u64::from(compute_task_bytes(call.payload.argument.len()));
             let host = self.state.moves.routes.route_service(&callee);
-            if self.state.scheduler.is_paused(&callee) || may_hold_calls(self, &callee) {
+            if may_hold_calls(self, source, &callee) {
+                held_bytes += bytes;
+            } else if self.state.scheduler.is_paused(&callee) {
                 waiting_bytes += bytes;
             } else if host == self.group {
                 runnable_bytes += bytes;
@@ -72,13 +74,17 @@ impl BlockContext<'_> {
                 forwarded_bytes += bytes;
             }
         }
-        if forwarded_bytes > 0 && !self.has_disk_space(DiskLevel::Files, forwarded_bytes) {
+        // Fences wait behind held and forwarded calls, so those have no share, which two moves could exhaust for each other.
+        if !self.has_disk_space(DiskLevel::Files, held_bytes + forwarded_bytes)
+            && (forwarded_bytes > 0
+                || (held_bytes > 0 && measure_held_calls(self, MIN_STREAM_BYTES)? >= MIN_STREAM_BYTES))
+        {
             return Ok(false);
         }
         if waiting_bytes + runnable_bytes == 0 {
             return Ok(true);
         }
-        let mut backlog = self.state.disk.call_admission.backlog.take().map_or_else(|| self.measure_backlog(), Ok)?;
+        let mut backlog = self.state.disk.call_admission.backlog.take().unwrap_or_else(|| self.measure_backlog());
         let source_bytes = backlog.source_bytes.entry(source).or_default();
         let is_admitted = (waiting_bytes == 0 || self.has_temporary_space(backlog.waiting_bytes, waiting_bytes))
             && (runnable_bytes == 0
@@ -93,14 +99,14 @@ impl BlockContext<'_> {
         Ok(is_admitted)
     }
 
-    fn measure_backlog(&self) -> Result<CallBacklog, StateError> {
+    fn measure_backlog(&self) -> CallBacklog {
         let scheduler = &self.state.scheduler;
         let (runnable_bytes, sources) = scheduler.measure_unpaused_calls();
-        Ok(CallBacklog {
-            waiting_bytes: scheduler.measure_calls().1 - runnable_bytes + measure_held_calls(self)?,
+        CallBacklog {
+            waiting_bytes: scheduler.measure_calls().1 - runnable_bytes,
             runnable_bytes,
             source_bytes: sources.into_iter().map(|source| (source, MIN_SOURCE_BYTES)).collect(),
-        })
+        }
     }
 
     /// Examines a deferred `slice`. If its source makes blocks and does not advance its overdue acknowledgement,

@@ -75,6 +75,11 @@ impl Hold {
         self.kind == HoldKind::Refresh || (self.kind == HoldKind::Arrival && source != self.peer)
     }
 
+    /// Returns whether it holds the calls from `source`, another group, to the callee with `callee_hash`.
+    pub fn holds_inducted_call(&self, source: GroupId, callee_hash: u64) -> bool {
+        self.holds_source(source) && self.callees.contains_hash(callee_hash)
+    }
+
     fn holds_call(&self, callee_hash: u64, routed: &RoutedCall) -> bool {
         self.callees.contains_hash(callee_hash)
             && match &self.kind {

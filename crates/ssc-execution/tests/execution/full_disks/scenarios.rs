@@ -260,3 +260,19 @@ fn tombstones_of_long_keys_wait_for_the_merges() {
         cluster.finish_test();
     }
 }
+
+#[test]
+fn held_calls_do_not_defer_the_calls_that_precede_their_fence() {
+    let (mut cluster, [local_caller, callee, caller]) = start_cluster([0, 1, 1], &[0]);
+    (0..30).for_each(|key| assert!(cluster.write_value(&local_caller, key)));
+    let status = cluster.start_move(GroupId(1), build_order(build_scope(&callee), 0));
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Installing);
+    // These calls follow the handoff in its stream, and the next ones are held until that stream has drained.
+    let parameters = Parameters { callee: &callee, call_count: 50, padding_bytes: VALUE_BYTES, ..Default::default() };
+    let first_id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+    cluster.run_checked_rounds(1);
+    let second_id = cluster.submit_guest_update(&local_caller, "send_calls", parameters);
+    [first_id, second_id].into_iter().for_each(|id| cluster.expect_all_replies(id, 50));
+    cluster.count_runs(&callee);
+    cluster.finish_test();
+}
