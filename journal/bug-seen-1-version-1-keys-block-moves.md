@@ -13,11 +13,11 @@ copied only the key range of its service. It refused instead, by a record per na
 
 ## Fix
 
-Invariant: the group of a service with `unassigned_key_time` holds all unassigned keys of each group that the service has left.
+Invariant: the group of a name holds all unassigned keys of each group that the name has left.
 A move sends them after the other pages, with their remaining lifetimes, and hands off only after their receipt. The service keeps
 its provenance. The keys of other services match nothing, because a digest covers the name.
 
-One predicate decides for moves and exports: the service has that provenance, and an unassigned key of its group has not expired.
+An export is incomplete if the service has `unassigned_key_time`, and an unassigned key of its group has not expired.
 
 ## Test
 
@@ -26,7 +26,7 @@ each of a seeded sequence of moves. It migrates directly and through version 2.
 
 ## Cost
 
-Until the keys expire, each such move copies all unassigned keys of its source once. They pass the disk check of the destination, but only the
+Until the keys expire, each move copies all unassigned keys of its source once. They pass the disk check of the destination, but only the
 service's own count against `max_idempotency_bytes` there. Their retention does not stop while a handoff is in flight.
 
 An export still needs `--allow-incomplete`, now until the last unassigned key of the group expires. A file with all of them would disclose the

@@ -257,6 +257,19 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Empties a directory in which the new version has started without data and has none yet. Returns whether it was one.
+    pub fn clear_unused_files(&self) -> Result<bool> {
+        let is_recovering =
+            |record: &Bytes| matches!(codec::decode(record), Ok(LogRecord::Safety(_, safety)) if safety.is_recovering);
+        let is_unused = self.read_version()? == DirectoryVersion::Current
+            && !self.path.join(POINTER_NAME).try_exists()?
+            && self.read_new_log()?.0.iter().all(is_recovering);
+        if is_unused {
+            list_files(&self.path)?.iter().try_for_each(|name| fs::remove_file(self.path.join(name)))?;
+        }
+        Ok(is_unused)
+    }
+
     /// Gives the directory the files that the old version left.
     pub fn restore_backup(&self) -> Result<()> {
         if self.has_frozen_pointer() || self.read_version()? != self.release.get_directory_version() {

@@ -32,7 +32,7 @@ const LINGER_DURATION: Duration = Duration::from_millis(500);
 
 struct Exchange<'a> {
     member: &'a LocalMember,
-    report_directory: PathBuf,
+    arguments: &'a MigrateArguments,
     endpoint: Endpoint,
     /// The dialed members, each with the unsent rest of the report once it is connected.
     outgoing: BTreeMap<ConnectionId, (PublicKey, Option<File>)>,
@@ -68,9 +68,7 @@ pub fn exchange_reports(
     let registry = Arc::new(load_registry(&arguments.cluster)?);
     let mut endpoint = Endpoint::new(registry, Some((member.id, &member.identity)), settings)?;
     endpoint.merge_history(&member.history);
-    let report_directory = arguments.get_report_directory();
-    let mut exchange =
-        Exchange { member, report_directory, endpoint, outgoing: BTreeMap::new(), incoming: BTreeMap::new() };
+    let mut exchange = Exchange { member, arguments, endpoint, outgoing: BTreeMap::new(), incoming: BTreeMap::new() };
     let (mut awaited, mut next_dial_time, mut end_time) = (None, Instant::now(), Instant::now());
     loop {
         let history = exchange.endpoint.get_history().clone();
@@ -115,7 +113,7 @@ pub fn exchange_reports(
 
 impl Exchange<'_> {
     fn build_report_path(&self, id: ReplicaId, key: PublicKey) -> PathBuf {
-        build_report_path(&self.report_directory, id, key, self.member.directory.release)
+        build_report_path(self.arguments, id, key, self.member.directory.release)
     }
 
     /// Returns the path of the empty file which records that the member with `key` has stored the own report.
@@ -157,7 +155,7 @@ impl Exchange<'_> {
             (EventKind::Closed(_), ..) => drop((self.outgoing.remove(&connection), self.incoming.remove(&connection))),
             (EventKind::Connected, _, Some((_, report))) => {
                 let LocalMember { id, directory, .. } = self.member;
-                let path = build_report_path(&self.report_directory, *id, self.member.get_key(), directory.release);
+                let path = build_report_path(self.arguments, *id, self.member.get_key(), directory.release);
                 *report = Some(File::open(path)?);
             }
             (EventKind::Message(_), _, Some(&mut (key, _))) => {
@@ -166,7 +164,7 @@ impl Exchange<'_> {
                 self.outgoing.remove(&connection);
             }
             (EventKind::Connected, Remote::Replica(peer), None) if peer.group == self.member.id.group => {
-                self.incoming.insert(connection, NamedTempFile::new_in(&self.report_directory)?);
+                self.incoming.insert(connection, NamedTempFile::new_in(self.arguments.get_report_directory())?);
             }
             (EventKind::Message(chunk), Remote::Replica(peer), None) => self.store_chunk(connection, peer, &chunk)?,
             (EventKind::Signal(_), ..) => {}

@@ -111,8 +111,7 @@ fn freeze_member(arguments: &MigrateArguments, member: &LocalMember, group_membe
         && !list_remote_members(arguments, &member.history, group_members).is_empty()
         && !member.directory.has_new_blocks()?;
     if is_sender {
-        let path =
-            build_report_path(&arguments.get_report_directory(), member.id, member.get_key(), member.directory.release);
+        let path = build_report_path(arguments, member.id, member.get_key(), member.directory.release);
         Report::read_member(member)?.save_file(&path)?;
     }
     Ok(is_sender)
@@ -139,13 +138,14 @@ fn collect_reports(
     loop {
         let mut missing = list_remote_members(arguments, &history, members);
         missing.retain(|(_, key)| !reports.contains_key(key));
-        let paths = missing.iter().map(|&(id, key)| (id, key, build_report_path(&report_directory, id, key, release)));
+        let paths = missing.iter().map(|&(id, key)| (id, key, build_report_path(arguments, id, key, release)));
         let Some((id, key, path)) = paths.into_iter().find(|(.., path)| path.exists()) else {
             let names = Vec::from_iter(missing.iter().map(|(id, _)| id.to_string())).join(",");
             ensure!(
                 missing.is_empty(),
                 "the reports of {names} are missing. Run this command on their hosts at the same time, or copy the \
-                 *.report files of those hosts into {}. If a replica is lost, pass it with --without on all hosts",
+                 *.report files of those hosts into {}. If a replica is lost, pass it with --without on all hosts. A host \
+                 sends none if it has another --without, has missed a --cancel, or already runs the new version",
                 report_directory.display()
             );
             return Ok((history, reports));
@@ -260,7 +260,7 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
             directory.freeze_files()?;
         }
         if !directory.has_backup() {
-            return Ok((*id, Outcome::Unchanged));
+            return Ok((*id, if directory.clear_unused_files()? { Outcome::Restored } else { Outcome::Unchanged }));
         }
         directory.restore_backup().map(|()| (*id, Outcome::Restored))
     };

@@ -1,6 +1,6 @@
 //! What one member tells the others: its last safety record and the blocks of its log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use ssc_consensus::{Block, BlockId, SafetyRecord};
 use ssc_store::ScratchFileSystem;
 use ssc_types::{Bytes, Certificate, Digest, Height, PROTOCOL_VERSION, PublicKey, RegistryRecord, ReplicaId, codec};
 
+use crate::MigrateArguments;
 use crate::member::LocalMember;
 use crate::release::Release;
 use crate::version1::{LogOwner, LogRecord, read_checkpoint, read_log, read_pointer};
@@ -37,9 +38,13 @@ pub struct Report {
 
 /// Returns the path of the report of the member with `id` and `key`. Members of different epochs can share an ID.
 ///
-/// The name has both versions, because the directory may still hold the reports of an earlier migration.
-pub fn build_report_path(report_directory: &Path, id: ReplicaId, key: PublicKey, release: Release) -> PathBuf {
-    report_directory.join(format!("{id}-{key}-{}-to-{PROTOCOL_VERSION}.report", release.get_version()))
+/// The name has both versions, because the directory may still hold the reports of an earlier migration. It also has the
+/// excluded members of the group. Another list thus needs new reports, and a member that is bound to its block sends none.
+pub fn build_report_path(arguments: &MigrateArguments, id: ReplicaId, key: PublicKey, release: Release) -> PathBuf {
+    let excluded = BTreeSet::from_iter(arguments.without.iter().filter(|other| other.group == id.group));
+    let suffix = String::from_iter(excluded.iter().map(|other| format!("-without-{}", other.member)));
+    let name = format!("{id}-{key}-{}-to-{PROTOCOL_VERSION}{suffix}.report", release.get_version());
+    arguments.get_report_directory().join(name)
 }
 
 impl Report {

@@ -1,7 +1,8 @@
 //! The completed keys of protocol version 1, which did not record their service. They are stored in the group.
 //!
-//! A service whose provenance has `unassigned_key_time` looks its keys up there too. So its group must hold all unassigned
-//! keys of each group that it has left. A key digest covers the service name, so the keys of other services match nothing.
+//! A service whose provenance has `unassigned_key_time` looks its keys up there too, and any name gets that provenance by
+//! the import of an old export. So every move carries all unassigned keys of its source. A key digest covers the service
+//! name, so the keys of other services match nothing.
 
 use ssc_types::{Bytes, ServiceName, StateError, StateWrite, Timestamp, codec};
 

@@ -115,18 +115,9 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
 }
 
 fn is_copy_complete(context: &mut BlockContext, outgoing: &OutgoingMove) -> Result<bool, StateError> {
-    let (batch, keys) = (&outgoing.batch, open_key_store(context));
-    if !batch.unsent_modules.is_empty() || batch.copied_count < batch.members.len() {
-        return Ok(false);
-    }
-    if keys.find_unassigned_key_cursor(outgoing.status.id)?.is_some() {
-        for Member { id, name } in &batch.members {
-            if keys.has_unassigned_keys(name, *id)? {
-                return Ok(false);
-            }
-        }
-    }
-    Ok(true)
+    Ok(outgoing.batch.unsent_modules.is_empty()
+        && outgoing.batch.copied_count == outgoing.batch.members.len()
+        && open_key_store(context).find_unassigned_key_cursor(outgoing.status.id)?.is_none())
 }
 
 /// As [`send_page`], for the idempotency keys that are stored in the group. They never change, so none is mirrored.

@@ -13,6 +13,7 @@ const WITHOUT: &str = "--without 0.3";
 
 test_each_release!(
     result_depends_only_on_the_last_command,
+    member_keeps_the_migration_block_on_which_its_group_has_committed,
     group_that_started_on_two_migration_blocks_can_cancel_and_repeat,
     member_that_starts_on_a_cancelled_migration_fetches_the_state
 );
@@ -31,8 +32,9 @@ impl Group {
     fn extract(release: Release) -> Self {
         let (cluster, _ports) = extract_fixture(release);
         split_into_hosts(&cluster);
-        for host in 0..4 {
-            run_migration(&cluster, &format!("{} --timeout-s 0", build_options(host))).assert_error(1, "are missing");
+        for (host, option) in [(0, WITHOUT), (1, WITHOUT), (2, WITHOUT), (0, ""), (1, ""), (2, ""), (3, "")] {
+            run_migration(&cluster, &format!("{} --timeout-s 0 {option}", build_options(host)))
+                .assert_error(1, "are missing");
         }
         run_shell(&cluster, "cp .ssc/hosts/*/data/migration/*.report .");
         Self { cluster, _ports }
@@ -123,4 +125,22 @@ fn member_that_starts_on_a_cancelled_migration_fetches_the_state(release: Releas
     group.migrate_host(3, "");
     (0..3).for_each(|host| drop(group.migrate_host(host, WITHOUT)));
     group.check_return_of_host_3(|| {});
+}
+
+fn member_keeps_the_migration_block_on_which_its_group_has_committed(release: Release) {
+    let group = Group::extract(release);
+    run_shell(&group.cluster, "find . -name '*-without-*' -delete");
+    (0..4).for_each(|host| assert_eq!(group.migrate_host(host, ""), "converted"));
+    let processes = [0, 1, 3].map(|host| group.start_host(host));
+    group.check_update(72);
+    drop(processes.map(|process| process.stop(rustix::process::Signal::KILL)));
+    (0..2).for_each(|host| assert_eq!(group.migrate_host(host, WITHOUT), "unchanged"));
+    run_shell(
+        &group.cluster,
+        "cd .ssc/hosts; for host in h0 h1; do cp $host/data/migration/*.report h2/data/migration; done",
+    );
+    run_migration(&group.cluster, &format!("{} --timeout-s 0 {WITHOUT}", build_options(2)))
+        .assert_error(1, "the reports of 0.0,0.1 are missing");
+    let _processes = [0, 1, 2].map(|host| group.start_host(host));
+    group.check_update(73);
 }

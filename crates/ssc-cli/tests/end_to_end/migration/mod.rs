@@ -166,6 +166,18 @@ fn intact_tables_that_version_2_has_renamed_are_used() {
     check_scenario(VERSION_2, &cluster);
 }
 
+#[test]
+fn cancellation_empties_a_member_that_has_started_without_data() {
+    let (cluster, _ports) = extract_fixture(VERSION_2);
+    let original_files = hash_data_files(&cluster);
+    run_migration(&cluster, "").parse_json(0);
+    let process = cluster.restart_replica("1.3");
+    wait_until("the replica has started", || cluster.fetch_statuses(1)[3].is_object());
+    process.stop(Signal::KILL);
+    assert_eq!(run_migration(&cluster, "--cancel").parse_json(0)["replicas"]["1.3"]["outcome"], "restored");
+    assert_eq!(hash_data_files(&cluster), original_files);
+}
+
 fn unsafe_migrations_are_refused(release: Release) {
     let (mut cluster, _ports) = extract_fixture(release);
     let original_files = hash_data_files(&cluster);

@@ -41,6 +41,10 @@ fn keys_follow_their_services_through_moves_and_a_growth() {
                 );
             }
         };
+        // One release moves the service before the import, and the other after it.
+        if release == VERSION_2 {
+            run_and_retry(format!("service move {} --group 0", names[2]));
+        }
         run_and_retry(format!("service import {} old.export --replace", names[2]));
         hosts
             .cluster
