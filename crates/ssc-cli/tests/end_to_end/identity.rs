@@ -181,9 +181,9 @@ fn idempotency_keys_follow_the_state_through_exports_and_imports() {
     assert_eq!([add_once(&counter, "[10]"), add_once(&counter, "[100]")], [11, 111]);
     run_json(&["service", "import", &counter, "first.state", "--replace"]);
     run_json(&["service", "import", copy, "first.state"]);
-    for name in [&counter, copy] {
-        assert_eq!([add_once(name, "[1]"), add_once(name, "[100]"), add_once(name, "[0]")], [1, 101, 101]);
-    }
+    assert_eq!([add_once(copy, "[1]"), add_once(copy, "[100]"), add_once(copy, "[0]")], [1, 101, 101]);
+    cluster.run(&["call", &counter, "add", "[100]", "--idempotency-key=[100]"]).assert_error(5, "deleted or replaced");
+    assert_eq!([add_once(&counter, "[1]"), add_once(&counter, "[0]")], [1, 1]);
     assert_eq!(add_once(copy, "[1000]"), 1101);
     run_json(&["service", "export", copy, "copy.state"]);
     let replacement = ["service", "import", &counter, "copy.state", "--replace", "--force"];

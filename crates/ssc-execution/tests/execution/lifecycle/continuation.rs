@@ -204,6 +204,26 @@ fn move_of_slots_carries_more_former_states_than_a_batch_and_those_that_lived_fo
 }
 
 #[test]
+fn former_state_keeps_keys_of_several_erasure_pages_through_a_move() {
+    let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    let submit_updates = |cluster: &mut Cluster| {
+        Vec::from_iter((0..5000).map(|index| {
+            let call = build_call(&service, "append_after_sleep", ("x", index % 2 * 600_000));
+            submit_keyed(cluster, USER, &index.to_string(), &call)
+        }))
+    };
+    submit_updates(&mut cluster);
+    let id = cluster.submit_delete(&service);
+    cluster.wait_for_reply::<()>(id);
+    cluster.move_service(&service, 1);
+    cluster.drain_work();
+    for id in submit_updates(&mut cluster) {
+        assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), DISCARDED);
+    }
+    cluster.finish_test();
+}
+
+#[test]
 fn retries_of_an_update_that_a_deletion_aborted_run_on_the_successor_only_after_the_retention() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let call = build_call(&service, "append_after_sleep", ("x", 100));
