@@ -105,6 +105,8 @@ pub enum Table {
     Controlled = 0x57,
     /// Service ID → what the events of a deleted service count against the capacity, until they are erased.
     DeletedEventBytes = 0x58,
+    /// Service ID → its last invocation ID and its module ID at the migration, if it had invocations.
+    MigratedInvocations = 0x5f,
     /// First name hash → group. It is empty until a route has changed.
     Route = 0x60,
     /// Sequence → calls that wait for a fence.

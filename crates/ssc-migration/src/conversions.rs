@@ -5,6 +5,7 @@
 
 mod counters;
 mod idempotency;
+mod invocations;
 mod requests;
 mod snapshots;
 #[cfg(test)]
@@ -28,6 +29,7 @@ const CONVERSIONS: &[(Release, Conversion)] = &[
     (Release::First, requests::mark_request_records),
     (Release::First, snapshots::convert_snapshots),
     (Release::Second, counters::convert_counters),
+    (Release::Second, invocations::mark_invocations),
     (Release::Second, idempotency::write_unassigned_key_expiry),
 ];
 

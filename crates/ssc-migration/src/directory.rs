@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use ssc_client::replace_file;
 use ssc_consensus::{BlockId, Lock};
-use ssc_node::{DirectoryVersion, build_backup_name, read_directory_version, write_version_marker};
+use ssc_node::{DirectoryVersion, build_backup_name, read_directory_version, retry_while_held, write_version_marker};
 use ssc_store::{OsFileSystem, ScratchFileSystem, read_state_file};
 use ssc_types::{Bytes, CheckpointId, Digest, PROTOCOL_VERSION, codec};
 use tempfile::TempDir;
@@ -103,7 +103,9 @@ fn find_release(path: &Path, binary_release: Option<Release>) -> Result<Release>
 impl DataDirectory {
     /// `binary_release` is that of `--old-binary`. It decides only where the files fit both releases.
     pub fn open(path: PathBuf, binary_release: Option<Release>) -> Result<Self> {
-        let file_system = OsFileSystem::open(&path).context("stop all replicas first")?;
+        // The child of a killed run holds the lock until it executes the old binary.
+        let file_system =
+            retry_while_held(ErrorKind::WouldBlock, || OsFileSystem::open(&path)).context("stop all replicas first")?;
         let directory = Self { file_system, release: find_release(&path, binary_release)?, path };
         let (owner, user) = (directory.path.metadata()?.uid(), rustix::process::geteuid().as_raw());
         ensure!(owner == user, "{} belongs to user {owner}; run the command as that user", directory.path.display());

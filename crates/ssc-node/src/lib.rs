@@ -36,7 +36,7 @@ pub use data_directory::{
 pub use error::NodeError;
 pub use host_layout::{PERMIT_FILE, build_data_path, build_key_path, create_directory, ensure_initialized};
 pub use monitoring::{BearerToken, initialize_logging, is_log_format_json};
-pub use node::{choose_listen_address, listen_at, load_replica_keys, run_replica_process};
+pub use node::{choose_listen_address, listen_at, load_replica_keys, retry_while_held, run_replica_process};
 pub use partition::PartitionControl;
 pub use ports::PortReservation;
 pub use process::{

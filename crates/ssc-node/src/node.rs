@@ -253,7 +253,7 @@ pub fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net:
     result
 }
 
-fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let (deadline, mut has_logged) = (Instant::now() + TAKEOVER_TIMEOUT, false);
     loop {
         match acquire() {

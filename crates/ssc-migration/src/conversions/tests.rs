@@ -15,7 +15,7 @@ fn convert_keys(flush_bytes: u64) -> (Vec<StateEntry>, u64) {
     let mut tree =
         StateTree::begin_migration(file_system.clone(), &registry.limits, (1, &[0]), &parent, parent.time).unwrap();
     let expiry = Timestamp(registry.limits.idempotency_retention_ms);
-    tree.put(b"\x02dev/a", codec::encode(&1u64));
+    tree.put(b"\x02dev/a", codec::encode(&(1u64, 1u64)));
     put_entry(&mut tree, b"\x0cdev/a", codec::encode(&vec![(expiry, 1u64)]), expiry);
     for index in 0..KEY_COUNT {
         let digest = Digest(blake3::hash(&index.to_le_bytes()).into());

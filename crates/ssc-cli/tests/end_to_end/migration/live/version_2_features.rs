@@ -9,7 +9,7 @@ use super::super::old_cluster::{OldCluster, VERSION_1, VERSION_2};
 use super::super::scenario::build_update;
 use super::super::{run_shell, start_migration};
 use super::{check_transfers, migrate_cluster, run_load, start_counters};
-use crate::harness::{Process, wait_until};
+use crate::harness::{Process, ROOT, wait_until};
 
 /// Creates a service in group 0 with an idempotency key and timers. Returns its name and the start of its move to group 1.
 fn prepare_move(old: &OldCluster, index: usize, max_bytes_per_second: u64) -> (String, Action) {
@@ -132,4 +132,29 @@ fn cluster_that_version_2_migrated_and_never_served_migrates_again() {
         check_transfers(&hosts.cluster, transfers);
         wait_until("the backups are deleted", || !run_shell(&hosts.cluster, "ls .ssc/data/*").contains("version-"));
     }
+}
+
+/// Version 3 would abort this invocation after an upgrade of its own, because the new module refuses the ID of its timer.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn invocation_finishes_after_an_upgrade_that_version_2_has_accepted() {
+    let (old, mut indices, mut line) = (OldCluster::create(VERSION_2), 0.., String::new());
+    let run_old = |line: String| VERSION_2.run_line(&old.hosts.cluster, &line);
+    run_old(format!("deploy dev/compiled {ROOT}/examples/modules/orders-v2.wasm"));
+    let fields = ["invoice", "account", "settings", "payments", "quantities"];
+    let options = fields.map(|field| format!(" --unchecked-field {field}")).concat();
+    wait_until("an invocation still sleeps after an upgrade", || {
+        let name = format!("dev/orders{}", indices.next().unwrap());
+        let is_suspended = || run_old(format!("service describe {name}"))["suspended_bytes"] != 0;
+        run_old(format!("deploy {name} {ROOT}/examples/modules/orders-v1.wasm"));
+        line = format!("call {name} pay_later [{{\"type\":\"Cash\"}},1,300,0] --idempotency-key once");
+        let _caller = Process::spawn(&mut VERSION_2.build_command(&old.hosts.cluster, &line));
+        let has_started = (0..20).any(|_| is_suspended());
+        run_old(format!("deploy {name} {ROOT}/examples/modules/orders-v2.wasm --force{options}"));
+        has_started && is_suspended()
+    });
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_2, &hosts, "");
+    hosts.cluster.start_dev(&[]);
+    assert_eq!(hosts.cluster.run_line(&line).parse_json(0)["outcome"], "replied");
 }
