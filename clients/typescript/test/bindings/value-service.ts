@@ -141,6 +141,17 @@ export class ValueServiceCalls {
     };
   }
 
+  /** Sets the write count as a version of the service would that stores it in a `u8`, after it has exceeded that. */
+  setNarrowCount(): ssc.Call<"update", null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "set_narrow_count",
+      argument: [],
+      reply: ssc.codec.unit,
+    };
+  }
+
   getWriteCount(): ssc.Call<"query", bigint> {
     return {
       kind: "query",
