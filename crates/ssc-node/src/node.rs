@@ -253,6 +253,7 @@ pub fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net:
     result
 }
 
+/// Repeats `acquire` for a short time while it fails with `held_kind`, because an earlier process is still exiting.
 pub fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let (deadline, mut has_logged) = (Instant::now() + TAKEOVER_TIMEOUT, false);
     loop {

@@ -101,6 +101,18 @@ fn check_transfers(cluster: &Cluster, transfers: Vec<Transfers>) {
     );
 }
 
+/// Runs `ssc migrate` of version 2. One of its children can inherit the lock that another needs, and it must then be repeated.
+fn migrate_to_version_2(cluster: &Cluster, options: &str) {
+    let line = format!("migrate --old-binary {} {options}", VERSION_1.get_binary());
+    wait_until("version 2 has migrated the cluster", || {
+        let output = Output::from(VERSION_2.build_command(cluster, line.trim_end()).output().unwrap());
+        if output.exit_code != Some(0) {
+            output.assert_error(1, "another process has locked it");
+        }
+        output.exit_code == Some(0)
+    });
+}
+
 fn migrate_cluster(release: Release, hosts: &Hosts, options: &str) -> Value {
     start_migration(&hosts.cluster, &release.get_binary(), options).wait_for_exit().parse_json(0)["replicas"].take()
 }

@@ -28,7 +28,7 @@ fn keys_follow_their_services_through_moves_and_a_growth() {
         run_old(&format!("service export {} old.export", names[2]));
         let mut hosts = old.kill_processes();
         if release == VERSION_2 {
-            VERSION_2.run_line(&hosts.cluster, &format!("migrate --old-binary {}", VERSION_1.get_binary()));
+            super::migrate_to_version_2(&hosts.cluster, "");
         }
         migrate_cluster(release, &hosts, "");
         hosts.cluster.start_dev(&[]);

@@ -115,11 +115,11 @@ fn cluster_that_version_2_migrated_and_never_served_migrates_again() {
         let old = start_counters(VERSION_1);
         let transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(200));
         let mut hosts = old.kill_processes();
-        let (cluster, line) = (&hosts.cluster, format!("migrate --old-binary {}", VERSION_1.get_binary()));
+        let cluster = &hosts.cluster;
         run_shell(cluster, "cp -a .ssc copy");
-        VERSION_2.run_line(cluster, &line);
+        super::migrate_to_version_2(cluster, "");
         if is_split {
-            VERSION_2.run_line(cluster, &format!("{line} --cluster copy/cluster.toml --without 0.3"));
+            super::migrate_to_version_2(cluster, "--cluster copy/cluster.toml --without 0.3");
             run_shell(cluster, "rm -r .ssc/data/0.[123]; mv copy/data/0.[123] .ssc/data");
             start_migration(cluster, &VERSION_2.get_binary(), "").wait_for_exit().assert_error(1, "3 members need");
             migrate_cluster(VERSION_2, &hosts, "--cancel");
