@@ -71,8 +71,9 @@ outcome, and every other byte is compared with the capacity before it is written
 
 A queue that took all space for growth would make its own calls fail when they run, so it takes half.
 
-Four attempts failed in the tests:
+Five attempts failed in the tests:
 
+- A handoff only waited for space in its destination. In seed 33 of the random test that space never came, and the service had no host. The source now reserves it first.
 - Held calls shared the bound of paused services, and deferred the calls that preceded their own fence. Only the files limit them now.
 - Queued calls counted against the allowance of responses, so a backlog made their replies fail. They have their own allowance.
 - The allowance was computed before the acknowledgements of a block, so a call started for whose reply none was left. The only response in a stream is now always kept.

@@ -13,7 +13,7 @@
 //! | Unacknowledged messages to one group | A share of `Reserve` | Its invocations wait: see [`responses`]. Moves to it fail |
 //! | Large writes of a started invocation or a timer | `Files` | It fails |
 //! | A large response | `Files` | It is replaced by a failure |
-//! | A handoff | `Files` | The source fails the move; the destination defers the message |
+//! | A handoff | `Files`, and a reservation at `Growth` | The move fails. If the disks shrink after that, the destination defers the message |
 //!
 //! What is never refused is paced instead, so that the merges keep up with its garbage: see [`pressure`].
 //!
@@ -112,6 +112,9 @@ pub struct DiskState {
     /// The size of the files, plus what the open block has added so far.
     #[serde(skip)]
     file_bytes: u64,
+    /// The part of `file_bytes` that is reserved for handoffs.
+    #[serde(skip)]
+    handoff_bytes: u64,
     #[serde(skip)]
     pressure: DiskPressure,
     /// The storage with its allowance.
@@ -146,6 +149,12 @@ impl DiskState {
     /// Counts `bytes` that the open block writes.
     pub fn add_written_bytes(&mut self, bytes: u64) {
         self.file_bytes += bytes;
+    }
+
+    /// Makes `bytes` unavailable to all writes of the open block but those of a handoff.
+    pub fn reserve_handoff_bytes(&mut self, bytes: u64) {
+        self.file_bytes += bytes;
+        self.handoff_bytes += bytes;
     }
 
     /// Returns whether the stream to one group may hold `stored_bytes` and `added_bytes` more.
@@ -211,6 +220,8 @@ impl BlockContext<'_> {
         disk.capacity_bytes = disk.capacities.compute_group_bytes(group);
         disk.size_scale = self.tree.adapt_checkpoints(self.group, disk.capacity_bytes);
         (disk.file_bytes, disk.call_admission) = (self.tree.get_file_bytes(), CallAdmission::default());
+        disk.handoff_bytes = 0;
+        disk.reserve_handoff_bytes(self.state.moves.compute_reserved_bytes());
         if self.update_exhaustion() || has_changed {
             self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
         }
@@ -304,6 +315,12 @@ impl BlockContext<'_> {
     pub fn has_temporary_space(&self, stored_bytes: u64, added_bytes: u64) -> bool {
         self.has_disk_space(DiskLevel::Growth, stored_bytes + 2 * added_bytes)
             || stored_bytes < self.state.disk.compute_allowance_bytes()
+    }
+
+    /// Returns whether the files have space for `added_bytes` of a handoff, which may use what is reserved for handoffs.
+    pub fn has_handoff_space(&self, added_bytes: u64) -> bool {
+        let DiskState { file_bytes, handoff_bytes, size_scale, capacity_bytes, .. } = self.state.disk;
+        compute_peak_bytes(self.limits, size_scale, file_bytes - handoff_bytes + added_bytes) <= capacity_bytes
     }
 
     /// Returns whether [`Self::check_disk_space`] passes.

@@ -125,7 +125,7 @@ pub enum Table {
     MovePermit = 0x67,
     /// Move ID → an unfinished move out of this group.
     OutgoingMove = 0x48,
-    /// Move ID → the services of its current batch.
+    /// Move ID → the services of its current batch. Move ID, 0 → its last reservation for a handoff.
     MoveMembers = 0x49,
     /// Move ID → its last status.
     EndedMove = 0x4a,

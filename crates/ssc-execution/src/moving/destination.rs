@@ -121,6 +121,17 @@ pub(super) fn handle_source_message(
                 refuse_batch(context, &mut batch, cause);
             }
         }
+        SourceMessage::Reservation(bytes) if bytes <= batch.offer.pending_bytes => {}
+        SourceMessage::Reservation(bytes) => {
+            let added_bytes = (bytes - batch.offer.pending_bytes).min(1 << 60);
+            match context.check_disk_space(DiskLevel::Growth, added_bytes) {
+                Ok(()) => {
+                    batch.offer.pending_bytes += added_bytes;
+                    context.state.disk.reserve_handoff_bytes(added_bytes);
+                }
+                Err(cause) => refuse_batch(context, &mut batch, cause),
+            }
+        }
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::QueueLengths(lengths) => {
             for (name, call_count) in

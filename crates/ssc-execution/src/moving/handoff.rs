@@ -13,6 +13,7 @@ use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
 use super::routes::{RoutedCall, route_call, set_routes};
 use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_destination};
+use super::space::reserve_handoff_space;
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
@@ -93,7 +94,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     }
     let module_ids = BTreeSet::from_iter(services.iter().flat_map(MovedService::iter_module_ids));
     outgoing.batch.unsent_modules = &module_ids - &outgoing.batch.sent_modules;
-    if !outgoing.batch.unsent_modules.is_empty() {
+    if !outgoing.batch.unsent_modules.is_empty() || !reserve_handoff_space(context, outgoing, bytes)? {
         outgoing.next_work_time = context.state.clock.timer_time;
         return Ok(Ok(()));
     }

@@ -9,11 +9,11 @@ use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
 use super::source::handle_destination_message;
+use super::space::MAX_UNRESERVED_HANDOFF_BYTES;
 use super::trust::{Announcement, handle_announcement};
 use super::{build_prefix_end, read_records};
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
-use crate::disk_space::{DiskLevel, SMALL_STEP_BYTES};
 use crate::keys::{Table, decode_record, scan_records};
 use crate::management::MovedModule;
 
@@ -61,6 +61,8 @@ pub enum SourceMessage {
     QueueLengths(Vec<(ServiceName, u64)>),
     /// Precedes the handoff, with the deleted and replaced services whose idempotency keys were copied.
     FormerStates(Vec<MovedFormerState>),
+    /// Raises [`Offer::pending_bytes`]. A large handoff waits for the receipt of this message.
+    Reservation(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,7 +92,7 @@ pub(super) fn send_move_message(context: &mut BlockContext, peer: GroupId, messa
 pub fn has_move_message_space(context: &BlockContext, peer: GroupId, message: &[u8]) -> Result<bool, StateError> {
     let [_, flags, fragment @ ..] = message else { return Ok(true) };
     let bytes = fragment.len() as u64;
-    if bytes <= SMALL_STEP_BYTES || context.has_disk_space(DiskLevel::Files, bytes) {
+    if bytes <= MAX_UNRESERVED_HANDOFF_BYTES || context.has_handoff_space(bytes) {
         return Ok(true);
     }
     let mut is_deferred = is_handoff(fragment);

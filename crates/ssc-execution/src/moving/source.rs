@@ -16,6 +16,7 @@ use super::former_states::add_former_members;
 use super::handoff::hand_off_batch;
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::key_expiry::convert_key_expiries;
+use super::space::build_reservation_key;
 use super::trust::{add_successor, exchange_successors};
 use crate::clock::MAX_BLOCK_INTERVAL_MS;
 use crate::context::BlockContext;
@@ -143,6 +144,7 @@ pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
     if outgoing.status.has_ended() {
         context.tree.delete(&Table::OutgoingMove.build_key(&[id]));
         context.tree.delete(&Table::MoveMembers.build_key(&[id]));
+        context.tree.delete(&build_reservation_key(id));
         let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
         let status = ssc_types::codec::encode(&outgoing.status);
         return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);

@@ -276,3 +276,27 @@ fn held_calls_do_not_defer_the_calls_that_precede_their_fence() {
     cluster.count_runs(&callee);
     cluster.finish_test();
 }
+
+#[test]
+fn handoff_has_its_space_whatever_grows_after_the_offer() {
+    for is_offer_complete in [false, true] {
+        let (mut cluster, [neighbour, local_caller, service]) = start_cluster([0, 0, 1], &[0]);
+        (0..2).for_each(|key| assert!(cluster.write_value(&service, key)));
+        let parameters = Parameters { call_count: 50, caller_delay_ms: 60_000, ..build_fan_out(&service) };
+        let id = is_offer_complete.then(|| cluster.submit_guest_update(&service, "send_calls", parameters));
+        cluster.run_checked_rounds(20);
+        let order = MoveOrder { max_bytes_per_second: 10_000, ..build_order(build_scope(&service), 0) };
+        let status = cluster.start_move(GroupId(1), order);
+        cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+        let id = id.unwrap_or_else(|| cluster.submit_guest_update(&service, "send_calls", parameters));
+        // These calls leave space for the rest of the copy, but not for the handoff.
+        cluster.call_command::<()>(&neighbour, Command::Pause);
+        let calls =
+            Parameters { call_count: 90, padding_bytes: VALUE_BYTES, is_one_way: true, ..build_fan_out(&neighbour) };
+        assert_eq!(is_replied(&cluster.run_guest_update(&local_caller, "send_calls", calls)), !is_offer_complete);
+        cluster.expect_all_replies(id, 50);
+        assert_eq!(cluster.describe_move(&status).phase == MovePhase::Finished, is_offer_complete);
+        cluster.call_command::<()>(&neighbour, Command::Resume);
+        cluster.finish_test();
+    }
+}
