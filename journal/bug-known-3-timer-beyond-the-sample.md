@@ -14,3 +14,4 @@ compatibility; see [services-18](bug-services-18-timer-check-passes-without-fuel
 `unchanged_signatures_are_accepted_with_the_maximum_number_of_timers`.
 
 **Cost.** With 65,536 distinct arguments of non-standard types, each of the two budgets allows 2.3 billion fuel in one block.
+[deploy-4](bug-deploy-4-unchanged-types-refused-with-timers.md) raised one of them.

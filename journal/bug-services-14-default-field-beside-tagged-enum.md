@@ -13,3 +13,4 @@ also no longer counts a field as lost that an alias has renamed.
 **Test.** `default_field_and_alias_beside_a_tagged_enum_are_accepted`.
 
 **Cost.** One query. If no stored value has that struct and an invocation is suspended, the upgrade still needs a pause.
+That remainder is [deploy-7](bug-deploy-7-default-field-refused.md).

@@ -7,14 +7,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use ssc_crypto::SigningKey;
 use ssc_types::{Bytes, Command, Digest, GroupId, ServiceDescription, ServiceName, Upgrade};
+use tokio::sync::Semaphore;
 
 use crate::{Client, ManagementError};
 
 /// The upgrades in progress per group. They share its blocks with the load.
 const CONCURRENCY_PER_GROUP: usize = 128;
+/// The group decodes the stored values and queued calls of a service, so its upgrade counts once more per this many bytes.
+const BYTES_PER_PERMIT: u64 = 16 << 10;
+/// The assumed size of a queued call.
+const QUEUED_CALL_BYTES: u64 = 256;
+
+/// Returns the share of [`CONCURRENCY_PER_GROUP`] that the upgrade of a service takes.
+fn count_permits(storage_bytes: u64, queued_call_count: u64) -> u32 {
+    let bytes = storage_bytes.saturating_add(queued_call_count.saturating_mul(QUEUED_CALL_BYTES));
+    (1 + bytes / BYTES_PER_PERMIT).min(CONCURRENCY_PER_GROUP as u64) as u32
+}
+
+/// Runs `tasks` in their order, while the sum of their permit counts is at most [`CONCURRENCY_PER_GROUP`].
+async fn run_with_permits<T>(tasks: Vec<(impl Future<Output = T>, u32)>) -> Vec<T> {
+    let semaphore = &Semaphore::new(CONCURRENCY_PER_GROUP);
+    let run_task = |(task, permit_count)| async move {
+        let _permits = semaphore.acquire_many(permit_count).await.expect("the semaphore is never closed");
+        task.await
+    };
+    join_all(tasks.into_iter().map(run_task)).await
+}
 
 /// What [`Client::run_rollout`] does.
 #[derive(Clone, Debug)]
@@ -116,11 +136,14 @@ impl Client {
             return Err(ManagementError::Invalid(message));
         }
         let mut report = RolloutReport { service_count: services.len(), ..RolloutReport::default() };
-        let mut changes = BTreeMap::<GroupId, Vec<Change>>::new();
-        let groups = BTreeMap::from_iter(services.iter().map(|service| (service.name.clone(), service.group)));
+        let mut changes = BTreeMap::<GroupId, Vec<(Change, u32)>>::new();
+        let groups = BTreeMap::from_iter(services.iter().map(|service| {
+            (service.name.clone(), (service.group, count_permits(service.storage_bytes, service.queued_call_count)))
+        }));
         for change in rollout.plan_changes(services)? {
             report.skipped_count += 1;
-            changes.entry(groups[&change.0]).or_default().push(change);
+            let (group, permit_count) = groups[&change.0];
+            changes.entry(group).or_default().push((change, permit_count));
         }
         let groups = changes.into_values().map(|changes| self.apply_changes(key, rollout, changes, is_forced));
         for (name, result) in join_all(groups).await.into_iter().flatten() {
@@ -134,16 +157,16 @@ impl Client {
         Ok(report)
     }
 
-    /// Applies the `changes` of one group until one has no certified outcome.
+    /// Applies the `changes` of one group, each with its [`count_permits`], until one has no certified outcome.
     async fn apply_changes(
         &self,
         key: &SigningKey,
         rollout: &Rollout,
-        changes: Vec<Change>,
+        changes: Vec<(Change, u32)>,
         is_forced: bool,
     ) -> Vec<(ServiceName, Result<(), ManagementError>)> {
         if let RolloutDirection::Upgrade { wasm, .. } = &rollout.direction {
-            let name = changes[0].0.clone();
+            let name = changes[0].0.0.clone();
             if let Err(error) = self.require_success(key, name.clone(), Command::UploadModule(wasm.clone())).await {
                 return vec![(name, Err(error))];
             }
@@ -166,7 +189,34 @@ impl Client {
             is_stopped.fetch_or(matches!(result, Err(ManagementError::Client(_))), Ordering::Relaxed);
             (name, result)
         };
-        let changes = changes.into_iter().take_while(|_| !is_stopped.load(Ordering::Relaxed));
-        stream::iter(changes.map(apply_change)).buffer_unordered(CONCURRENCY_PER_GROUP).collect().await
+        let try_change = |change| async move {
+            if is_stopped.load(Ordering::Relaxed) { None } else { Some(Box::pin(apply_change(change)).await) }
+        };
+        let tasks = changes.into_iter().map(|(change, permit_count)| (try_change(change), permit_count)).collect();
+        run_with_permits(tasks).await.into_iter().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fewer_upgrades_of_large_services_are_in_progress() {
+        for (storage_bytes, queued_call_count, expected) in
+            [(0, 0, 128), (500_000, 0, 4), (1 << 40, 0, 1), (0, 10_000, 1)]
+        {
+            let running_count = &Cell::new(0);
+            let run_upgrade = || async move {
+                running_count.set(running_count.get() + 1);
+                tokio::task::yield_now().await;
+                running_count.replace(running_count.get() - 1)
+            };
+            let tasks = (0..200).map(|_| (run_upgrade(), count_permits(storage_bytes, queued_call_count))).collect();
+            let counts = tokio::task::unconstrained(run_with_permits(tasks)).await;
+            assert_eq!((counts.len(), counts.into_iter().max()), (200, Some(expected)));
+        }
     }
 }

@@ -20,8 +20,13 @@ impl BlockContext<'_> {
         let last_old_handle = transaction.slots.last_handle;
         let (service_states, mut ledgers, _) = self.state.split_for_guest();
         service_states.activate_service(self.tree, transaction.service.id)?;
+        let is_earlier_module = module_id != transaction.service.module_id;
+        transaction.effects.read_values = is_earlier_module.then(Default::default);
         if let Some(speculation) = service_states.take_speculation() {
-            if let Some(result) = speculation.adopt_result(module_id, entry, transaction, &mut ledgers) {
+            // A worker does not record the values that it reads.
+            if !is_earlier_module
+                && let Some(result) = speculation.adopt_result(module_id, entry, transaction, &mut ledgers)
+            {
                 self.output.speculation_counts.adopted_count += 1;
                 self.observe_transaction(transaction, last_old_handle);
                 return Ok(result);

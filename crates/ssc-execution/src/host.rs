@@ -54,6 +54,8 @@ pub struct Effects {
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub device_reads: Cell<DeviceReads>,
+    /// The first value that it has read under each key. Only a transaction of an earlier module records them.
+    pub read_values: Option<BTreeMap<Vec<u8>, Bytes>>,
     /// Whether an answer has depended on the counters in the record of the service.
     pub has_read_record: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
@@ -107,6 +109,11 @@ impl Effects {
         self.sequence_count += 1;
         self.sequence_count
     }
+}
+
+#[cold]
+fn record_read(values: &mut BTreeMap<Vec<u8>, Bytes>, key: &[u8], value: &[u8]) {
+    values.entry(key.into()).or_insert_with(|| Bytes::copy_from_slice(value));
 }
 
 /// What the waits for credit of an invocation reserved for one callee. Calls within it are accepted in any case.
@@ -428,6 +435,9 @@ impl Host for TransactionHost<'_, '_> {
         let result = self.storage.get_value(key).map_err(HostError::State);
         let reads = self.transaction.effects.device_reads.get_mut();
         reads.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
+        if let (Some(values), Ok(Some(value))) = (&mut self.transaction.effects.read_values, &result) {
+            record_read(values, key, value);
+        }
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
 
@@ -448,11 +458,14 @@ impl Host for TransactionHost<'_, '_> {
     ) -> Result<(), HostError> {
         self.transaction.effects.device_reads.get_mut().observe_storage_read(self.transaction.caller, start, false);
         let range = KeyRange { start, end, direction };
-        convert_read_error(
-            self.storage.scan_values(range, visit),
-            self.ledgers.is_none(),
-            &mut self.transaction.effects,
-        )
+        let result = match &mut self.transaction.effects.read_values {
+            None => self.storage.scan_values(range, visit),
+            Some(values) => self.storage.scan_values(range, &mut |key, value| {
+                record_read(values, key, value);
+                visit(key, value)
+            }),
+        };
+        convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
 
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {

@@ -23,6 +23,7 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
     let exports = methods.iter().map(|method| generate_export(&service, method));
     let timer_check = generate_timer_check(&methods);
     let parameters_export = generate_parameters_export(&methods);
+    let argument_export = generate_argument_export(&methods);
     let resume_export = (methods.iter().any(|method| method.is_async))
         .then(|| wrap_export("ssc_resume", quote!(::ssc_sdk::macro_support::resume_task();)));
     let marker_traits = methods.iter().filter(|method| method.kind.is_callable()).map(Method::build_marker_trait);
@@ -40,6 +41,7 @@ pub fn expand_service(arguments: TokenStream, mut item: ItemImpl) -> Result<Toke
         };
         #resume_export
         #parameters_export
+        #argument_export
         #(#[allow(clippy::unused_unit)] impl #marker_traits for #service {})*
         #(#interface_checks)*
         #description
@@ -139,6 +141,26 @@ fn generate_parameters_export(methods: &[Method]) -> TokenStream {
         quote! {
             ::ssc_sdk::macro_support::begin_invocation();
             ::ssc_sdk::schema::describe_parameters(|method, schema| { #(#branches)* });
+        },
+    )
+}
+
+/// Returns the query with which a group tests whether the parameters of a method read an argument unchanged.
+fn generate_argument_export(methods: &[Method]) -> TokenStream {
+    let arms = methods.iter().filter(|method| method.kind.is_callable()).map(|method| {
+        let (name, parameter_types) = (method.get_name(), &method.parameter_types);
+        quote!(#name => &[#(|item| ::ssc_sdk::schema::reencode_argument::<#parameter_types>(
+            item,
+            ::ssc_sdk::macro_support::TypeProbe::<#parameter_types>::reencode_parameter,
+        )),*],)
+    });
+    wrap_export(
+        "ssc_query___check_argument",
+        quote! {
+            use ::ssc_sdk::macro_support::OneDirection as _;
+            ::ssc_sdk::macro_support::begin_invocation();
+            #[allow(clippy::match_single_binding)]
+            ::ssc_sdk::schema::check_parameter_values(|method| match method { #(#arms)* _ => &[] });
         },
     )
 }

@@ -1,9 +1,13 @@
 //! A service for the tests of timers, discarded calls and refused upgrades. It has no authorization.
 
+mod transfers;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
+
+use self::transfers::{Payee, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -55,6 +59,8 @@ pub struct Orders {
     expired_ids: Log<u64>,
     invoice: Cell<Invoice>,
     account: Cell<Account>,
+    transfers: Map<u64, Transfer>,
+    payees: Map<u64, Payee>,
 }
 
 #[ssc_sdk::service]
@@ -92,6 +98,55 @@ impl Orders {
     #[update]
     fn set_account(&mut self, account: Account) {
         self.account.set(&account);
+    }
+
+    #[update]
+    fn set_payees(&mut self, start_id: u64, end_id: u64, payee: Payee) {
+        (start_id..end_id).for_each(|id| self.payees.overwrite(&id, &payee));
+    }
+
+    /// A test renames `transfer_index` by patching the module.
+    #[update]
+    fn set_transfer(&mut self, transfer_index: u64, transfer: Transfer) {
+        self.transfers.overwrite(&transfer_index, &transfer);
+    }
+
+    #[update]
+    fn time_out_transfer(&mut self, transfer_index: u64) {
+        self.expired_ids.append(&transfer_index);
+    }
+
+    /// Sets a timer for `set_transfer`, or without a `transfer` for `time_out_transfer`.
+    #[update]
+    fn start_transfer(&self, id: u64, transfer: Option<Transfer>, is_named: bool) -> Result<(), Refusal> {
+        #[derive(Serialize, Deserialize)]
+        struct NamedArgument {
+            transfer_index: u64,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            transfer: Option<Transfer>,
+        }
+        let method = if transfer.is_some() { "set_transfer" } else { "time_out_transfer" };
+        match transfer {
+            _ if is_named => ssc_sdk::set_timer(method, NamedArgument { transfer_index: id, transfer }, 20_000),
+            Some(transfer) => ssc_sdk::set_timer(method, (id, transfer), 20_000),
+            None => ssc_sdk::set_timer(method, (id,), 20_000),
+        }
+    }
+
+    /// Reads a transfer after an await, by its key or in a scan, and stores it under `target_id`.
+    #[update]
+    async fn copy_transfer(&mut self, source_id: u64, target_id: u64, is_scan: bool) {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        let transfer = match is_scan {
+            true => self.transfers.iter_range(source_id..=source_id).next().map(|(_, transfer)| transfer),
+            false => self.transfers.get(&source_id),
+        };
+        self.transfers.overwrite(&target_id, &transfer.expect("the transfer exists"));
+    }
+
+    #[query]
+    fn get_transfer(&self, id: u64) -> Option<Transfer> {
+        self.transfers.get(&id)
     }
 
     /// Writes two values and sets a timer after an await, during which the service may be upgraded.

@@ -1,15 +1,17 @@
-//! Keeps an invocation that resumes after an upgrade from committing a value or a timer that the deployed module loses.
+//! Keeps an invocation that resumes after an upgrade from committing a value or a timer that the deployed module loses,
+//! and from committing after it has misread a value of that module.
 //!
 //! The upgrade was refused if the formats showed that risk. They do not show the inside of an opaque type, or what a
-//! `Deserialize` validates.
+//! `Deserialize` validates. A failure skips the rest of the invocation, so it needs an observed loss: a check that runs
+//! out of fuel lets the transaction commit.
 
 use ssc_types::{CallOutcome, FailureReason};
 use ssc_value::schema::CHECK_VALUES_METHOD;
 
 use super::deployment_checks::find_method;
-use super::schema::field_check::find_unread_write;
+use super::schema::field_check::{Access, find_unsafe_access};
 use super::schema::{TypeChange, find_schema};
-use super::signatures::MethodComparison;
+use super::signatures::{ARGUMENT_TOO_LARGE, MethodComparison};
 use super::{CommandError, CommandResult};
 use crate::ExecutionError;
 use crate::context::BlockContext;
@@ -44,13 +46,17 @@ fn find_lost_effect(
     TransactionState { name, service, effects, .. }: &TransactionState,
 ) -> CommandResult<Option<String>> {
     let max_fuel = context.output.statistics.fuel_used + CHECK_FUEL;
-    if effects.storage.has_writes() && find_method(context, service.module_id, CHECK_VALUES_METHOD)?.is_some() {
+    let reads = effects.read_values.as_ref().filter(|values| !values.is_empty()).map(|values| (Access::Read, values));
+    if (reads.is_some() || effects.storage.has_writes())
+        && find_method(context, service.module_id, CHECK_VALUES_METHOD)?.is_some()
+    {
         let writes = context.state.service_states.copy_written_values(&effects.storage);
         let formats = find_schema(context, service.module_id)?.unwrap_or_default().formats;
-        if let Some(cause) =
-            find_unread_write(context, name, [module_id, service.module_id], &formats, &writes, max_fuel)?
-        {
-            return Ok(Some(cause));
+        for accesses in reads.into_iter().chain([(Access::Write, &writes)]) {
+            let module_ids = [module_id, service.module_id];
+            if let Some(cause) = find_unsafe_access(context, name, module_ids, &formats, accesses, max_fuel)? {
+                return Ok(Some(cause));
+            }
         }
     }
     let mut timers = effects.timers.iter_new_timers().peekable();
@@ -58,12 +64,13 @@ fn find_lost_effect(
         let comparison = MethodComparison::new(context, name, module_id, service.module_id)?;
         for timer in timers {
             if context.output.statistics.fuel_used >= max_fuel {
-                return Ok(Some("the transaction sets too many timers to decode each".into()));
+                break;
             }
             // Only a forced upgrade can have removed the method.
             if find_method(context, service.module_id, timer.method.as_str())?.is_some()
                 && let Some(cause) =
                     comparison.find_argument_error(context, &timer.method, &timer.argument, TypeChange::Opaque)?
+                && cause != ARGUMENT_TOO_LARGE
             {
                 return Ok(Some(format!("the timer for `{}` could not run: {cause}", timer.method)));
             }

@@ -5,6 +5,7 @@
 //! few enough and no suspended invocation can write another one.
 
 mod compatibility;
+mod defaults;
 pub(super) mod field_check;
 mod named_fields;
 mod positions;
@@ -21,7 +22,7 @@ use ssc_value::cbor;
 use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, SCHEMA_METHOD, Schema};
 
 pub(super) use self::compatibility::find_moved_name;
-use self::compatibility::{Mismatch, find_mismatch, may_skip_field};
+use self::compatibility::{Mismatch, find_mismatch, may_rename_field, may_skip_field};
 use super::deployment_checks::ModuleChange;
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
@@ -172,16 +173,14 @@ pub(super) fn compare_parameters(context: &mut BlockContext, old: &[FieldSchema]
     }
 }
 
-/// Returns whether each element of the array `argument` has the structure of its parameter. A decoder accepts more: it
-/// rounds a float, and reads any variant as one with `#[serde(other)]`.
-pub(super) fn has_parameter_structure(context: &mut BlockContext, types: &[FieldSchema], argument: &[u8]) -> bool {
-    let (budget, mut reader) = (&mut Budget(CHECK_FUEL), cbor::Reader::new(argument));
-    let Ok(cbor::Head::Array(Some(length))) = reader.read_head() else { return false };
-    let has_structure = types.iter().take(length).all(|format| {
-        reader
-            .read_item()
-            .is_ok_and(|item| values::check_value(&format.nodes, &Mismatch::default(), item, budget).is_some())
-    });
+/// Returns whether each of `values` has the structure of its parameter. A decoder accepts more: it rounds a float, and
+/// reads any variant as one with `#[serde(other)]`.
+pub(super) fn has_parameter_structure(context: &mut BlockContext, types: &[FieldSchema], values: &[Bytes]) -> bool {
+    let budget = &mut Budget(CHECK_FUEL);
+    let has_structure = types
+        .iter()
+        .zip(values)
+        .all(|(format, value)| values::check_value(&format.nodes, &Mismatch::default(), value, budget).is_some());
     context.charge_fuel(CHECK_FUEL - budget.0);
     has_structure
 }
@@ -240,19 +239,26 @@ pub(super) fn add_formats(
     let mut budget = Budget(CHECK_FUEL);
     let result = new_formats.iter().try_for_each(|new| add_format(context, change, history, new, &mut budget));
     if result.is_ok() && check_size(history).is_err() {
-        history.retain(|old| !new_formats.iter().any(|new| is_superseded(old, new, &mut budget)));
+        new_formats.iter().for_each(|new| remove_superseded_formats(history, new, &mut budget));
     }
     context.charge_fuel(CHECK_FUEL - budget.0);
     result?;
     check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
 }
 
-/// Returns whether the accepted format `new` describes every field of the other format `old`.
-fn is_superseded(old: &FieldFormat, new: &FieldFormat, budget: &mut Budget) -> bool {
-    old.prefix == new.prefix
-        && old != new
-        && budget.take_steps(old.schema.len() + new.schema.len())
-        && decode_format(old).zip(decode_format(new)).is_some_and(|(old, new)| !may_skip_field(&new, &old, budget))
+/// Removes the other formats of which the accepted format `new` describes every field. One with other field names stays
+/// unless `new` becomes the oldest format, because only the aliases of that count as stored names.
+fn remove_superseded_formats(history: &mut Vec<FieldFormat>, new: &FieldFormat, budget: &mut Budget) {
+    let is_other = |old: &FieldFormat| old.prefix == new.prefix && old != new;
+    let mut has_difference = |old: &FieldFormat, compare: fn(&FieldSchema, &FieldSchema, &mut Budget) -> bool| {
+        !budget.take_steps(old.schema.len() + new.schema.len())
+            || decode_format(old).zip(decode_format(new)).is_none_or(|(old, new)| compare(&new, &old, budget))
+    };
+    let skips_field = Vec::from_iter(history.iter().map(|old| is_other(old) && has_difference(old, may_skip_field)));
+    let (is_oldest, mut skips_field) = (!skips_field.contains(&true), skips_field.into_iter());
+    history.retain(|old| {
+        skips_field.next() == Some(true) || !is_other(old) || (!is_oldest && has_difference(old, may_rename_field))
+    });
 }
 
 fn add_format(

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use ssc_runtime::{End, Method, MethodKind};
-use ssc_types::{Caller, FailureReason, MethodName, ServiceName};
-use ssc_value::cbor;
-use ssc_value::schema::{FieldSchema, PARAMETERS_METHOD};
+use ssc_types::{Bytes, Caller, FailureReason, MethodName, ServiceName};
+use ssc_value::cbor::{self, Head, Reader};
+use ssc_value::schema::{CHECK_ARGUMENT_METHOD, FieldSchema, LossMetric, PARAMETERS_METHOD, UNDECODABLE_VALUE};
 
 use super::CommandResult;
 use super::deployment_checks::{find_method, run_without_effects};
@@ -14,6 +14,8 @@ use super::schema::{TypeChange, compare_parameters, find_moved_name, has_paramet
 use crate::context::BlockContext;
 use crate::cost::SCHEMA_STEP_FUEL;
 
+/// The cause for an argument on which the check cannot decide.
+pub const ARGUMENT_TOO_LARGE: &str = "the check of its argument has run out of fuel";
 /// The start of the message with which a guest aborts if it cannot decode its argument.
 const INVALID_ARGUMENT_PREFIX: &str = "invalid argument";
 /// The message with which every version of the SDK aborts after it has decoded the result of [`build_probe`].
@@ -26,7 +28,6 @@ const TYPE_FUEL: u64 = 500_000_000;
 const STANDARD_TYPES: &str = "u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool char String Option Vec Box \
                               BTreeMap BTreeSet ssc_sdk Bytes PublicKey ServiceName";
 const CBOR_ARRAY: u8 = 0x80;
-const CBOR_NULL: u8 = 0xf6;
 /// The longest CBOR array whose length is in its first byte.
 const MAX_SHORT_LENGTH: u8 = 23;
 
@@ -110,6 +111,51 @@ impl<'a> ModuleMethods<'a> {
         })
     }
 
+    /// Returns the value of each parameter in `argument`, which has them by position or by name. An omitted one is null.
+    fn split_argument(&self, method: &MethodName, argument: &[u8]) -> Option<Vec<Bytes>> {
+        let parameters = self.parameters.get(method.as_str());
+        let mut reader = Reader::new(if argument.is_empty() { cbor::NULL } else { argument });
+        let mut values = BTreeMap::new();
+        match reader.read_head().ok()? {
+            Head::Null => {}
+            Head::Array(Some(count)) if count <= parameters.map_or(MAX_SHORT_LENGTH.into(), Vec::len) => {
+                for index in 0..count {
+                    values.insert(index, reader.read_item().ok()?);
+                }
+            }
+            Head::Map(mut remaining_count) => {
+                while reader.has_next(&mut remaining_count) {
+                    let name: &str = reader.read_value().ok()?;
+                    let index = parameters?.iter().position(|parameter| parameter.name == name)?;
+                    values.insert(index, reader.read_item().ok()?).is_none().then_some(())?;
+                }
+            }
+            _ => return None,
+        }
+        let copy_value = |index| Bytes::copy_from_slice(values.get(&index).unwrap_or(&cbor::NULL));
+        reader.is_at_end().then(|| (0..parameters.map_or(values.len(), Vec::len)).map(copy_value).collect())
+    }
+
+    /// Returns the reply of [`CHECK_ARGUMENT_METHOD`], or `None` if the module lacks that query or it fails.
+    fn measure_losses(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+        metric: LossMetric,
+    ) -> CommandResult<Option<Vec<u32>>> {
+        let Some(query) = find_method(context, self.module_id, CHECK_ARGUMENT_METHOD)? else { return Ok(None) };
+        let Some(values) = self.split_argument(method, argument) else { return Ok(None) };
+        let argument = cbor::encode(&(method.as_str(), &values, metric as u8));
+        let fuel_limit = context.limits.max_transaction_fuel.saturating_mul(PROBE_FUEL_FACTOR);
+        Ok(match self.run_method(context, &Caller::Service(self.name.clone()), query, &argument, fuel_limit)? {
+            End::Replied { value, .. } => {
+                cbor::decode::<Vec<u32>>(&value).ok().filter(|losses| losses.len() == values.len())
+            }
+            _ => None,
+        })
+    }
+
     fn run_method(
         &self,
         context: &mut BlockContext,
@@ -130,13 +176,14 @@ impl<'a> ModuleMethods<'a> {
         is_strict: bool,
     ) -> CommandResult<Decoding> {
         let parameters = self.parameters.get(method.as_str());
+        let probe = parameters.and_then(|_| build_probe(&self.split_argument(method, argument)?));
         let Some(method) = find_method(context, self.module_id, method.as_str())? else {
             return Ok(Decoding::Rejected("the module has no such method".into()));
         };
         let caller =
             if is_strict && parameters.is_some() { Caller::Anonymous } else { Caller::Service(self.name.clone()) };
         let (fuel_limit, mut probe_message) = (context.limits.max_transaction_fuel, None);
-        if let Some(probe) = parameters.and_then(|parameters| build_probe(argument, parameters.len())) {
+        if let Some(probe) = probe {
             match self.run_method(context, &caller, method, &probe, fuel_limit.saturating_mul(PROBE_FUEL_FACTOR))? {
                 End::Failed { message, .. } if message == SURPLUS_BYTE_MESSAGE => return Ok(Decoding::Accepted),
                 End::Failed { message, .. } => probe_message = Some(message),
@@ -156,16 +203,11 @@ impl<'a> ModuleMethods<'a> {
     }
 }
 
-/// Returns the positional `argument` with a null per omitted parameter, and one surplus byte. The SDK decodes all
-/// parameters of it, and aborts before the method runs.
-fn build_probe(argument: &[u8], parameter_count: usize) -> Option<Vec<u8>> {
-    let (length, elements) = match argument {
-        [] | [CBOR_NULL] => (0, &[][..]),
-        [head, elements @ ..] => (head.checked_sub(CBOR_ARRAY)?, elements),
-    };
-    let parameter_count = u8::try_from(parameter_count).ok().filter(|count| *count <= MAX_SHORT_LENGTH)?;
-    let nulls = vec![CBOR_NULL; usize::from(parameter_count.checked_sub(length)?) + 1];
-    Some([&[CBOR_ARRAY + parameter_count], elements, &nulls].concat())
+/// Returns the array of `values`, and one surplus byte. The SDK decodes all parameters of it, and aborts before the method
+/// runs.
+fn build_probe(values: &[Bytes]) -> Option<Vec<u8>> {
+    let length = u8::try_from(values.len()).ok().filter(|length| *length <= MAX_SHORT_LENGTH)?;
+    Some([&[CBOR_ARRAY + length], &values.concat()[..], cbor::NULL].concat())
 }
 
 /// Compares the methods of two modules of a service.
@@ -203,7 +245,7 @@ impl<'a> MethodComparison<'a> {
         if !new_method.is_some_and(|new_method| [MethodKind::Update, old_method.kind].contains(&new_method.kind)) {
             return Ok(MethodChange::Incompatible("the module has no such update method".into()));
         }
-        let mut change = TypeChange::Opaque;
+        let (mut change, mut is_renamed) = (TypeChange::Opaque, false);
         if let (Some(old), Some(new)) =
             (self.old.parameters.get(method.as_str()), self.new.parameters.get(method.as_str()))
         {
@@ -218,7 +260,9 @@ impl<'a> MethodComparison<'a> {
             let has_same_types = old.len() <= new.len()
                 && old.iter().zip(new).all(|(old, new)| old.type_text == new.type_text)
                 && new[old.len()..].iter().all(|added| added.type_text.starts_with("Option<"));
-            if !has_same_types {
+            // An argument may be a map by parameter name.
+            is_renamed = old.iter().zip(new).any(|(old, new)| old.name != new.name);
+            if !has_same_types || is_renamed {
                 change = TypeChange::Changed;
             } else if old.iter().all(Parameter::has_standard_type) {
                 return Ok(MethodChange::Unchanged);
@@ -228,10 +272,27 @@ impl<'a> MethodComparison<'a> {
             && let Some(old) = self.old.query_types(context, method, self.remaining_fuel)?
             && let Some(new) = self.new.query_types(context, method, self.remaining_fuel)?
         {
-            change = compare_parameters(context, &old, &new);
+            change = if is_renamed { TypeChange::Changed } else { compare_parameters(context, &old, &new) };
             self.changed_types.extend((change == TypeChange::Changed).then(|| (method.clone(), [old, new])));
         }
         Ok(MethodChange::Parameters(change))
+    }
+
+    /// Returns whether the new module, if it decodes `argument`, reads it as another value than the old one does.
+    fn is_converted(&self, context: &mut BlockContext, method: &MethodName, argument: &[u8]) -> CommandResult<bool> {
+        if let Some([old, new]) = self.changed_types.get(method)
+            && let Some(values) = self.old.split_argument(method, argument)
+            && !has_parameter_structure(context, new, &values)
+            && has_parameter_structure(context, old, &values)
+        {
+            return Ok(true);
+        }
+        let Some(counts) = self.new.measure_losses(context, method, argument, LossMetric::Misread)? else {
+            return Ok(false);
+        };
+        let old_counts = self.old.measure_losses(context, method, argument, LossMetric::Misread)?;
+        let mut pairs = old_counts.unwrap_or_else(|| vec![0; counts.len()]).into_iter().zip(counts);
+        Ok(pairs.any(|(old_count, count)| count > old_count && count != UNDECODABLE_VALUE))
     }
 
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
@@ -242,17 +303,21 @@ impl<'a> MethodComparison<'a> {
         argument: &[u8],
         change: TypeChange,
     ) -> CommandResult<Option<String>> {
-        let is_converted = self.changed_types.get(method).is_some_and(|[old, new]| {
-            !has_parameter_structure(context, new, argument) && has_parameter_structure(context, old, argument)
-        });
-        let mut decode =
-            |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
         // Compatible types skip no further field, so only their validation remains to be checked.
         let is_strict = change != TypeChange::Compatible;
+        if is_strict
+            && let Some(losses) = self.new.measure_losses(context, method, argument, LossMetric::Lost)?
+            && losses.iter().all(|loss| *loss == 0)
+        {
+            return Ok(None);
+        }
+        let is_converted = is_strict && self.is_converted(context, method, argument)?;
+        let mut decode =
+            |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
         let result = decode(&self.new, is_strict)?;
         let cause = match &result {
             Decoding::Rejected(message) => message.clone(),
-            Decoding::OutOfFuel if is_strict => "the check of its argument has run out of fuel".into(),
+            Decoding::OutOfFuel if is_strict => ARGUMENT_TOO_LARGE.into(),
             Decoding::Accepted | Decoding::OutOfFuel => {
                 return Ok(is_converted.then(|| "the module would read its argument as another value".into()));
             }

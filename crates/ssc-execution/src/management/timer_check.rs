@@ -21,14 +21,21 @@ use crate::timers::MethodTimer;
 
 /// The fuel with which an upgrade reads and decodes arguments. Those of compatible types have a second budget of this size.
 const SCAN_FUEL: u64 = 300_000_000;
-/// What each timer or call adds to both budgets, so that they cover any number of small arguments.
-const ARGUMENT_FUEL: u64 = 30_000;
+/// What each timer or call adds to the budget of compatible types.
+const VALIDATION_FUEL: u64 = 30_000;
+/// What each timer or call, and each byte of its argument, adds to the other budget. It exceeds the cost of a derived decoder.
+const ARGUMENT_FUEL: u64 = 200_000;
+const ARGUMENT_BYTE_FUEL: u64 = 10_000;
+/// The maximum sum of these additions, which bounds the duration of the block.
+const MAX_ADDED_FUEL: u64 = 10_000_000_000;
 const MAX_REPORTED_METHOD_COUNT: usize = 8;
 
 struct ArgumentScan<'a> {
     comparison: MethodComparison<'a>,
     /// The fuel of the block at which the scan is abandoned.
     max_fuel: u64,
+    /// The unused part of [`MAX_ADDED_FUEL`].
+    reserve_fuel: u64,
     /// The remaining fuel for the arguments of compatible types.
     validation_fuel: i64,
     /// The argument of each method that was decoded last.
@@ -45,6 +52,7 @@ pub(super) fn list_timer_objections(context: &mut BlockContext, change: &ModuleC
     let mut scan = ArgumentScan {
         comparison: MethodComparison::new(context, name, service.module_id, module_id)?,
         max_fuel: context.output.statistics.fuel_used + SCAN_FUEL,
+        reserve_fuel: MAX_ADDED_FUEL,
         validation_fuel: SCAN_FUEL as i64,
         last_arguments: BTreeMap::new(),
         objections: BTreeMap::new(),
@@ -93,8 +101,10 @@ impl ArgumentScan<'_> {
         method: MethodName,
         argument: Bytes,
     ) -> CommandResult<bool> {
-        self.max_fuel += ARGUMENT_FUEL;
-        self.validation_fuel += ARGUMENT_FUEL as i64;
+        let added_fuel = self.reserve_fuel.min(ARGUMENT_FUEL + argument.len() as u64 * ARGUMENT_BYTE_FUEL);
+        self.reserve_fuel -= added_fuel;
+        self.max_fuel += added_fuel;
+        self.validation_fuel += VALIDATION_FUEL as i64;
         if context.output.statistics.fuel_used > self.max_fuel {
             return Ok(false);
         }

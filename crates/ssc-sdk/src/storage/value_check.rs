@@ -1,15 +1,21 @@
 //! The query [`CHECK_VALUES_METHOD`](crate::schema::CHECK_VALUES_METHOD), with which a group tests before an upgrade
-//! whether this module reads the stored values.
+//! whether this module reads the stored values, and its counterpart for the arguments of timers and queued calls.
 
 use std::cell::RefCell;
 
+use serde::de::DeserializeOwned;
+
 use super::Value;
 use super::reencode_stored;
-use crate::cbor::{Error, Head, Reader};
+use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
-use crate::schema::{Schema, UNDECODABLE_VALUE};
+use crate::schema::{LossMetric, Schema, UNDECODABLE_VALUE};
 use crate::{Bytes, host};
 
+const INDEFINITE_MAP: u8 = 0xbf;
+const BREAK: u8 = 0xff;
+
+/// Returns the encoding of what a type reads of an item.
 type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
 
 thread_local! {
@@ -28,54 +34,181 @@ fn register_field(prefix: &str, reencode: Reencode) -> bool {
     FIELDS.with_borrow_mut(|fields| fields.as_mut().map(|fields| fields.push((prefix.into(), reencode))).is_some())
 }
 
-/// Answers the query for the service whose fields `describe_fields` visits.
-pub fn check_values(describe_fields: fn(&mut Schema)) {
+/// Returns the prefix or method name, the values and the metric.
+fn read_check_parameters() -> (String, Vec<Bytes>, LossMetric) {
     let mut buffer = host::InputBuffer::uninit();
     let argument = get_argument(&mut buffer);
-    let mut reader = ArgumentReader::new(&argument, &["prefix", "values"]);
-    let (prefix, values): (String, Vec<Bytes>) = (reader.read_parameter(|_| None), reader.read_parameter(|_| None));
+    let mut reader = ArgumentReader::new(&argument, &["prefix", "values", "metric"]);
+    let (name, values) = (reader.read_parameter(|_| None), reader.read_parameter(|_| None));
+    let number = reader.read_parameter::<Option<u8>>(|_| None).unwrap_or_default();
+    (name, values, [LossMetric::Lost, LossMetric::LostOrRenamed, LossMetric::Misread][usize::from(number)])
+}
+
+/// Answers the query for the service whose fields `describe_fields` visits.
+pub fn check_values(describe_fields: fn(&mut Schema)) {
+    let (prefix, values, metric) = read_check_parameters();
     FIELDS.set(Some(Vec::new()));
     describe_fields(&mut Schema::default());
     let Some((_, reencode)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {
         host::abort("no storage field has that prefix")
     };
-    let measure_loss = |value: &Bytes| reencode(value).map_or(UNDECODABLE_VALUE, |read| count_lost_parts(value, &read));
-    send_reply(Vec::from_iter(values.iter().map(measure_loss)), false);
+    let mut counter = LossCounter::new(reencode, metric);
+    send_reply(Vec::from_iter(values.iter().map(|value| counter.measure_loss(value))), false);
 }
 
-/// Returns the number of parts of `stored` that `read` lacks or has changed. The elements of a set may move, and so may
-/// the value of a field, to a name that only `read` has.
-fn count_lost_parts(stored: &[u8], read: &[u8]) -> u32 {
-    if stored == read {
-        return 0;
+/// Answers [`CHECK_ARGUMENT_METHOD`](crate::schema::CHECK_ARGUMENT_METHOD). `list_codecs` takes the name of a method.
+pub fn check_parameter_values(list_codecs: fn(&str) -> &'static [Reencode]) {
+    let (method, values, metric) = read_check_parameters();
+    let measure_loss = |(reencode, value): (&Reencode, &Bytes)| LossCounter::new(*reencode, metric).measure_loss(value);
+    send_reply(Vec::from_iter(list_codecs(&method).iter().zip(&values).map(measure_loss)), false);
+}
+
+/// Returns the encoding of what a parameter of type `T` reads of `item` in a timer or a call from a service.
+pub fn reencode_argument<T: DeserializeOwned>(item: &[u8], reencode: cbor::Reencode<T>) -> Result<Vec<u8>, Error> {
+    let value = Reader::new(item).read_value_strictly(reencode, || false)?;
+    reencode(&value).and_then(Encodable::encode_value).ok_or_else(|| Error::new(format_args!("it has no encoding")))
+}
+
+/// Compares values with what one type reads of them.
+struct LossCounter<'a> {
+    reencode: Reencode,
+    metric: LossMetric,
+    /// The value that is being compared.
+    value: &'a [u8],
+    /// The results of [`Self::is_alias`], by the hash of the depth and both keys.
+    aliases: Vec<(u64, bool)>,
+}
+
+impl<'a> LossCounter<'a> {
+    fn new(reencode: Reencode, metric: LossMetric) -> Self {
+        Self { reencode, metric, value: &[], aliases: Vec::new() }
     }
-    match (split_item(stored), split_item(read)) {
-        (Ok(Item::Map(stored)), Ok(Item::Map(read))) => {
-            let mut renamed_keys = Vec::new();
-            let count_entry = |[key, value]: &[&[u8]; 2]| {
-                let mut entries = read.as_chunks().0.iter();
-                if let Some([_, other_value]) = entries.clone().find(|[other_key, _]| other_key == key) {
-                    return count_lost_parts(value, other_value);
+
+    #[inline(never)]
+    fn measure_loss(&mut self, value: &'a [u8]) -> u32 {
+        self.value = value;
+        (self.reencode)(value).map_or(UNDECODABLE_VALUE, |read| self.count_lost_parts(value, &read, 0))
+    }
+
+    /// Returns the number of parts of `stored`, an item within the value, that `read` lacks or has changed. The elements
+    /// of a set may move.
+    fn count_lost_parts(&mut self, stored: &[u8], read: &[u8], depth: u64) -> u32 {
+        if stored == read {
+            return 0;
+        }
+        match (split_item(stored), split_item(read)) {
+            (Ok(Item::Map(entries)), Ok(Item::Map(read))) => {
+                self.count_lost_entries(stored, entries.as_chunks().0, read.as_chunks().0, depth + 1)
+            }
+            (Ok(Item::Array(stored)), Ok(Item::Array(read))) => self.count_lost_elements(&stored, &read, depth + 1),
+            _ => u32::from(self.metric != LossMetric::Misread || !is_same_number(stored, read)),
+        }
+    }
+
+    fn count_lost_elements(&mut self, stored: &[&[u8]], read: &[&[u8]], depth: u64) -> u32 {
+        let (mut index, mut total_count) = (None, 0);
+        for (position, element) in stored.iter().enumerate() {
+            let count = read.get(position).map_or(1, |other| self.count_lost_parts(element, other, depth));
+            // Only an element that has both moved and gained a field needs the linear search.
+            let has_moved = count > 0
+                && (index.get_or_insert_with(|| ItemIndex::new(read.into())).find_item(element).is_some()
+                    || (total_count == 0
+                        && read.iter().any(|other| self.count_lost_parts(element, other, depth) == 0)));
+            total_count += if has_moved { 0 } else { count };
+        }
+        total_count
+    }
+
+    /// `stored` has the entries of the item `map`.
+    fn count_lost_entries(&mut self, map: &[u8], stored: &[Entry], read: &[Entry], depth: u64) -> u32 {
+        let index = ItemIndex::new(read.iter().map(|[key, _]| *key).collect());
+        let (mut added, mut removed, mut count) = (Vec::from_iter(read.iter().map(Some)), Vec::new(), 0);
+        for entry @ [key, value] in stored {
+            match index.find_item(key) {
+                Some(position) => {
+                    added[position] = None;
+                    count += self.count_lost_parts(value, read[position][1], depth);
                 }
-                let renamed = entries.find(|[other_key, other_value]| {
-                    !stored.iter().step_by(2).chain(&renamed_keys).any(|key| key == other_key)
-                        && count_lost_parts(value, other_value) == 0
-                });
-                renamed_keys.extend(renamed.map(|[other_key, _]| *other_key));
-                renamed.is_none().into()
-            };
-            stored.as_chunks().0.iter().map(count_entry).sum()
+                None => removed.push(entry),
+            }
         }
-        (Ok(Item::Array(stored)), Ok(Item::Array(read))) => {
-            let count_element = |(index, element): (usize, &&[u8])| {
-                let count = read.get(index).map_or(1, |other| count_lost_parts(element, other));
-                if count > 0 && read.contains(element) { 0 } else { count }
-            };
-            stored.iter().enumerate().map(count_element).sum()
+        let mut ignored_count = removed.len() as u32;
+        if self.metric != LossMetric::LostOrRenamed {
+            for [key, value] in removed {
+                let mut is_renamed = |other: &mut &Entry| {
+                    self.count_lost_parts(value, other[1], depth) == 0 && self.is_alias(map, stored, key, other, depth)
+                };
+                ignored_count -= u32::from(added.iter_mut().any(|other| other.take_if(&mut is_renamed).is_some()));
+            }
         }
-        _ => 1,
+        let is_only_skipped = self.metric == LossMetric::Misread && added.iter().all(Option::is_none);
+        if is_only_skipped { count } else { count + ignored_count }
+    }
+
+    /// Returns whether `key` of `map`, which has `entries`, names the same field or variant as the key of `other`. A
+    /// struct or enum then refuses `map` with both keys, and a collection whose keys have changed accepts it.
+    fn is_alias(&mut self, map: &[u8], entries: &[Entry], key: &[u8], other: &Entry, depth: u64) -> bool {
+        let hash = hash_bytes(hash_bytes(depth, key), other[0]);
+        if let Some((_, is_alias)) = self.aliases.iter().find(|known| known.0 == hash) {
+            return *is_alias;
+        }
+        let start = map.as_ptr().addr() - self.value.as_ptr().addr();
+        let mut parts = vec![&self.value[..start], &[INDEFINITE_MAP]];
+        parts.extend_from_slice(entries.as_flattened());
+        parts.extend_from_slice(&[other[0], other[1], &[BREAK], &self.value[start + map.len()..]]);
+        let is_alias = (self.reencode)(&parts.concat()).is_err_and(|error| {
+            let message = error.into_message();
+            let has_text = |text: &[u8]| message.as_bytes().windows(text.len()).any(|window| window == text);
+            entries.len() == 1 || has_text(b"duplicate field") || has_text(b"untagged enum")
+        });
+        self.aliases.push((hash, is_alias));
+        is_alias
     }
 }
+
+/// Returns whether `read` is a float with exactly the value of the number `stored`.
+fn is_same_number(stored: &[u8], read: &[u8]) -> bool {
+    match (Reader::new(stored).read_head(), Reader::new(read).read_head()) {
+        (Ok(Head::Float(stored)), Ok(Head::Float(read))) => stored == read,
+        (Ok(Head::Unsigned(stored)), Ok(Head::Float(read))) => {
+            stored <= 1 << f64::MANTISSA_DIGITS && stored as f64 == read
+        }
+        (Ok(Head::Negative(stored)), Ok(Head::Float(read))) => {
+            stored < 1 << f64::MANTISSA_DIGITS && -1.0 - stored as f64 == read
+        }
+        _ => false,
+    }
+}
+
+/// Finds encoded items in logarithmic time.
+struct ItemIndex<'a> {
+    items: Vec<&'a [u8]>,
+    hashes: Vec<(u64, usize)>,
+}
+
+impl<'a> ItemIndex<'a> {
+    /// Up to this many items are searched linearly.
+    const MAX_UNHASHED_COUNT: usize = 16;
+
+    #[inline(never)]
+    fn new(items: Vec<&'a [u8]>) -> Self {
+        let hashed_items = if items.len() > Self::MAX_UNHASHED_COUNT { &items[..] } else { &[] };
+        Self { hashes: sort_hashes(hashed_items.iter().map(|item| hash_bytes(0, item)).collect()), items }
+    }
+
+    #[inline(never)]
+    fn find_item(&self, item: &[u8]) -> Option<usize> {
+        if self.hashes.is_empty() {
+            return self.items.iter().position(|other| *other == item);
+        }
+        let hash = hash_bytes(0, item);
+        let candidates = self.hashes[self.hashes.partition_point(|entry| entry.0 < hash)..].iter();
+        candidates.take_while(|entry| entry.0 == hash).map(|entry| entry.1).find(|index| self.items[*index] == item)
+    }
+}
+
+/// The encoded key and value of a map entry.
+type Entry<'a> = [&'a [u8]; 2];
 
 enum Item<'a> {
     Array(Vec<&'a [u8]>),
@@ -102,17 +235,57 @@ fn split_item(encoded: &[u8]) -> Result<Item<'_>, Error> {
 mod tests {
     use std::collections::BTreeMap;
 
+    use serde::{Deserialize, Serialize};
+
     use super::*;
     use crate::cbor::encode;
+
+    /// Compares the items as values of a type that is a map.
+    fn count_lost_parts(stored: &[u8], read: &[u8]) -> u32 {
+        let counter = LossCounter::new(reencode_stored::<BTreeMap<String, Vec<u32>>>, LossMetric::Lost);
+        LossCounter { value: stored, ..counter }.count_lost_parts(stored, read, 0)
+    }
 
     #[test]
     fn removed_and_changed_parts_are_lost_but_added_and_moved_ones_are_not() {
         let encode_map = |entries: &[(&str, &[u8])]| encode(&BTreeMap::from_iter(entries.iter().copied()));
         let stored = encode_map(&[("a", &[1, 2]), ("b", &[3])]);
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[2, 1]), ("b", &[3]), ("c", &[])])), 0);
-        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[3])])), 0);
+        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[3])])), 1);
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[])])), 1);
-        assert_eq!(count_lost_parts(&encode_map(&[("a", &[3]), ("b", &[3])]), &encode_map(&[("c", &[3])])), 1);
+        assert_eq!(count_lost_parts(&encode_map(&[("a", &[3]), ("b", &[3])]), &encode_map(&[("c", &[3])])), 2);
+        assert_eq!(count_lost_parts(&encode_map(&[("b", &[3])]), &encode_map(&[("c", &[3])])), 1);
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1]), ("b", &[4])])), 2);
+    }
+
+    #[test]
+    fn element_may_both_move_and_gain_a_field() {
+        let stored = encode(&[1, 2].map(|id| BTreeMap::from([("id", id)])));
+        for (ids, expected) in [([2, 1], 0), ([3, 1], 1)] {
+            let read = encode(&ids.map(|id| BTreeMap::from([("id", id), ("rank", 0)])));
+            assert_eq!(count_lost_parts(&stored, &read), expected);
+        }
+    }
+
+    #[test]
+    fn each_metric_counts_its_own_kind_of_difference() {
+        #[derive(Serialize, Deserialize)]
+        struct Order {
+            #[serde(default, alias = "amount")]
+            cents: u64,
+            rate: f32,
+        }
+        for (entries, expected) in [
+            (vec![("cents", 5), ("rate", 1u64)], [1, 1, 0]),
+            (vec![("cents", 5), ("rate", (1 << 24) + 1)], [1, 1, 1]),
+            (vec![("amount", 5), ("rate", 1)], [1, 2, 0]),
+            (vec![("cents", 5), ("fee", 7), ("rate", 1)], [2, 2, 0]),
+            (vec![("total", 0), ("rate", 1)], [2, 2, 1]),
+        ] {
+            let value = encode(&BTreeMap::from_iter(entries.iter().copied()));
+            let losses = [LossMetric::Lost, LossMetric::LostOrRenamed, LossMetric::Misread]
+                .map(|metric| LossCounter::new(reencode_stored::<Order>, metric).measure_loss(&value));
+            assert_eq!(losses, expected, "{entries:?}");
+        }
     }
 }

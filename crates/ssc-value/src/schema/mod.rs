@@ -13,13 +13,28 @@ use serde::{Deserialize, Serialize};
 pub const SCHEMA_METHOD: &str = "__schema";
 /// The query that takes the prefix of a storage field and a list of its values as byte strings. For each value, it
 /// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
+/// An optional third parameter is the number of a [`LossMetric`].
 pub const CHECK_VALUES_METHOD: &str = "__check_values";
+/// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
+/// result [`UNDECODABLE_VALUE`].
+pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
 /// The query that takes the name of a method, and returns a [`Schema`] with one field per parameter.
 pub const PARAMETERS_METHOD: &str = "__parameters";
 /// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.
 pub const UNDECODABLE_VALUE: u32 = u32::MAX;
 /// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
 pub const LOG_KEY_LAYOUT: &str = "log index";
+
+/// The parts of a value that [`CHECK_VALUES_METHOD`] counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossMetric {
+    /// Those that the type ignores or changes.
+    Lost = 0,
+    /// Also the fields that it reads through an alias.
+    LostOrRenamed = 1,
+    /// Those that it changes, and the fields that it ignores in a struct in which it also fills in a default.
+    Misread = 2,
+}
 
 /// An index into [`FieldSchema::nodes`].
 pub type NodeIndex = usize;

@@ -95,8 +95,14 @@ fn list_name_conflicts<'a>(
 ) -> Option<BTreeMap<NameConflict<'a>, String>> {
     let mut conflicts = BTreeMap::new();
     for (StructField { names, .. }, versions) in match_fields(reader, writers, budget)? {
+        // The aliases of the oldest format stand for the writers that are no longer recorded.
+        let stored_names = BTreeSet::from_iter(
+            versions
+                .iter()
+                .flat_map(|(index, version)| if *index == 0 { &version.names[..] } else { &version.names[..1] }),
+        );
         for &(format_index, version) in &versions {
-            for name in version.names.iter().filter(|name| !names.contains(name)) {
+            for name in version.names.iter().filter(|name| !names.contains(name) && stored_names.contains(name)) {
                 let description = format!("has the field `{}`, which was stored as `{name}`", names[0]);
                 budget.take_steps(description.len()).then_some(())?;
                 conflicts.insert(NameConflict::MissingAlias(format_index, name), description);
@@ -147,6 +153,14 @@ pub fn find_renamed_field(reader: &FieldSchema, writer: &FieldSchema, budget: &m
 pub fn may_skip_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
     let skips_field = |position: &Position| iter_unknown_fields(&position.reader, &position.writers).next().is_some();
     list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(skips_field))
+}
+
+/// Returns whether `reader` writes a field of `writer` under another name, or has other aliases for it.
+pub fn may_rename_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    let renames_field = |position: &Position| {
+        position.fields.iter().any(|(field, versions)| versions.iter().any(|(_, old)| old.names != field.names))
+    };
+    list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(renames_field))
 }
 
 /// Describes the first difference that is safe only if `old` runs no longer: `old` would read a part that `new` writes as
@@ -231,7 +245,10 @@ fn find_missing_field(position: &Position, writer: &Part) -> Option<String> {
         match field.names.iter().filter_map(|name| written.get(name)).max() {
             Some(true) => None,
             Some(false) => Some(format!("requires the field `{}`, which was optional", field.names[0])),
-            None => Some(format!("has the new field `{}` without a default", field.names[0])),
+            None => Some(format!(
+                "has the new field `{}` without a default that the schema shows (beside a validated field, use an Option)",
+                field.names[0]
+            )),
         }
     })
 }

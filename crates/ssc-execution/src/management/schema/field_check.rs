@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
-use ssc_value::schema::{CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, Node, UNDECODABLE_VALUE};
+use ssc_value::schema::{CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, UNDECODABLE_VALUE};
 
 use super::compatibility::{find_concurrent_conflict, find_renamed_field};
+use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
 use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name};
 use crate::context::BlockContext;
@@ -24,6 +25,7 @@ use crate::management::deployment_checks::{
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
+const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
 
 /// Compares how two modules read the values of one storage field.
 struct FieldCheck<'a> {
@@ -33,7 +35,18 @@ struct FieldCheck<'a> {
     prefix: &'a str,
     is_opaque: bool,
     is_log: bool,
+    metric: LossMetric,
     named_fields: NamedFieldSearch,
+    defaults: DefaultSearch,
+    /// Whether the new module requires a field that is optional for the old one. It must then decode every value.
+    has_removed_default: bool,
+}
+
+/// What a transaction of an earlier module has done with a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::management) enum Access {
+    Read,
+    Write,
 }
 
 /// Why [`CHECK_VALUES_METHOD`] has no result.
@@ -69,7 +82,10 @@ pub(in crate::management) fn list_field_objections(
             causes.extend(usage.map(|usage| (prefix, format!("{usage}, and the module has no field of that name"))));
             continue;
         };
-        let check = FieldCheck::new(change.name, [change.service.module_id, change.module_id], prefix, &reader);
+        let mut check = FieldCheck::new(change.name, [change.service.module_id, change.module_id], prefix, &reader);
+        if suspended_formats.contains_key(prefix) {
+            check.metric = LossMetric::LostOrRenamed;
+        }
         let is_unverifiable = check.is_opaque
             && suspended_formats.contains_key(prefix)
             && find_method(context, change.module_id, CHECK_VALUES_METHOD)?.is_none();
@@ -122,6 +138,7 @@ fn list_unread_fields<'a>(
     let start_scan = |check: FieldCheck<'a>| (Some(build_field_range(&change.service, check.prefix).0), check);
     let mut scans = VecDeque::from_iter(checks.into_iter().map(start_scan));
     let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
+    let mut probe_budget = Budget(CHECK_FUEL);
     while let Some((mut cursor, mut check)) = scans.pop_front() {
         let used_fuel = if check.is_opaque { &mut opaque_fuel } else { &mut other_fuel };
         let ((start, end), start_fuel) =
@@ -131,6 +148,8 @@ fn list_unread_fields<'a>(
             let cause = "has a type that the schema check cannot see into, and too many values to decode each (if that \
                          type is unchanged, use --unchecked-field)";
             causes.extend(check.is_opaque.then(|| (check.prefix, cause.into())));
+            let cause = "has a struct field that loses its default, and too many values to decode each";
+            causes.extend(check.has_removed_default.then(|| (check.prefix, cause.into())));
             continue;
         }
         let values = page.into_iter().filter(|(key, _)| !check.is_log || *key != start).map(|(_, value)| value);
@@ -145,38 +164,45 @@ fn list_unread_fields<'a>(
                 "holds a struct field that the module reads as a map entry (add a serde alias)".into(),
             ));
         } else {
+            check.search_removed_default(context, &values, &mut probe_budget)?;
             scans.push_back((cursor, check));
         }
     }
     Ok(causes)
 }
 
-/// Describes one of the `writes` of the first of `module_ids` that the second, which has `formats`, does not read.
-pub(in crate::management) fn find_unread_write(
+/// Describes one of `values` that the first of `module_ids` has misread, or has written although the second, which has
+/// `formats`, does not read it.
+pub(in crate::management) fn find_unsafe_access(
     context: &mut BlockContext,
     name: &ServiceName,
     module_ids: [u64; 2],
     formats: &[FieldFormat],
-    writes: &BTreeMap<Vec<u8>, Bytes>,
+    (access, values): (Access, &BTreeMap<Vec<u8>, Bytes>),
     max_fuel: u64,
 ) -> CommandResult<Option<String>> {
     for format in formats {
         let prefix = format.prefix.as_bytes();
-        let mut entries = writes.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
+        let mut entries = values.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
         let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
         context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
         let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
+        if access == Access::Read && !check.is_opaque {
+            continue;
+        }
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
         for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes)) {
-            let cause = match context.output.statistics.fuel_used < max_fuel {
-                true => check.find_unread_value(context, page)?,
-                false => check.is_opaque.then_some("too many values to decode each"),
+            let cause = match access {
+                _ if context.output.statistics.fuel_used >= max_fuel => return Ok(None),
+                Access::Read => check.find_misread_value(context, page)?,
+                Access::Write => check.find_unread_value(context, page)?.filter(|cause| *cause != VALUE_TOO_LARGE),
             };
             if let Some(cause) = cause {
                 let field = get_field_name(&format.prefix).escape_debug();
-                return Ok(Some(format!("the storage field `{field}` would hold {cause}")));
+                let verb = if access == Access::Read { "holds" } else { "would hold" };
+                return Ok(Some(format!("the storage field `{field}` {verb} {cause}")));
             }
         }
     }
@@ -206,14 +232,58 @@ fn decode_value(
 ) -> CommandResult<(Option<bool>, u64)> {
     let start_fuel = context.output.statistics.fuel_used;
     context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
-    let losses = measure_losses(context, name, module_id, prefix, std::slice::from_ref(value))?;
+    let losses = measure_losses(context, name, module_id, prefix, std::slice::from_ref(value), LossMetric::Lost)?;
     Ok((losses.ok().map(|losses| losses != [UNDECODABLE_VALUE]), context.output.statistics.fuel_used - start_fuel))
 }
 
 impl<'a> FieldCheck<'a> {
     fn new(name: &'a ServiceName, module_ids: [u64; 2], prefix: &'a str, reader: &FieldSchema) -> Self {
         let (is_opaque, is_log) = (reader.nodes.contains(&Node::Any), reader.key_layout == LOG_KEY_LAYOUT);
-        Self { name, module_ids, prefix, is_opaque, is_log, named_fields: NamedFieldSearch::default() }
+        let (named_fields, defaults) = (NamedFieldSearch::default(), DefaultSearch::new(reader.nodes.clone()));
+        let metric = LossMetric::Lost;
+        Self { name, module_ids, prefix, is_opaque, is_log, metric, named_fields, defaults, has_removed_default: false }
+    }
+
+    /// Updates `has_removed_default` from the structs in `values`, until `budget` is used up.
+    fn search_removed_default(
+        &mut self,
+        context: &mut BlockContext,
+        values: &[Bytes],
+        budget: &mut Budget,
+    ) -> CommandResult<()> {
+        for value in values.iter().filter(|_| !self.is_opaque) {
+            let start_fuel = budget.0;
+            let mut probes = self.defaults.iter_probes(value, budget);
+            context.charge_fuel(start_fuel - budget.0);
+            while budget.0 > 0
+                && !self.has_removed_default
+                && let Some(probe) = probes.next()
+            {
+                let mut is_decodable = |module_id| {
+                    let (result, fuel) = decode_value(context, self.name, module_id, self.prefix, &probe)?;
+                    budget.take_fuel(fuel);
+                    CommandResult::Ok(result)
+                };
+                let [old_id, new_id] = self.module_ids;
+                self.has_removed_default = is_decodable(old_id)? == Some(true) && is_decodable(new_id)? == Some(false);
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks
+    /// [`LossMetric::Misread`] cannot tell a renamed field from an added one, and passes.
+    fn find_misread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
+        let mut count_misreads =
+            |module_id| measure_losses(context, self.name, module_id, self.prefix, values, LossMetric::Misread);
+        let counts = match count_misreads(self.module_ids[0])? {
+            Ok(counts) if counts.iter().any(|count| *count > 0) => counts,
+            _ => return Ok(None),
+        };
+        let new_counts = count_misreads(self.module_ids[1])?.unwrap_or_else(|_| vec![0; values.len()]);
+        // A transaction that has decoded an undecodable value has failed.
+        let is_misread = |(count, new_count)| count > new_count && count != UNDECODABLE_VALUE;
+        Ok(counts.into_iter().zip(new_counts).any(is_misread).then_some("a value that the earlier module misreads"))
     }
 
     /// Returns whether a field name in `values` is one for the old module only. It adds to `used_fuel`, and stops at its limit.
@@ -242,17 +312,18 @@ impl<'a> FieldCheck<'a> {
 
     /// Describes one of `values` that the new module reads worse than the old one.
     fn find_unread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
-        let (&Self { name, prefix, is_opaque, .. }, [old_id, new_id]) = (self, self.module_ids);
-        let losses = match measure_losses(context, name, new_id, prefix, values)? {
+        let (&Self { name, prefix, is_opaque, metric, .. }, [old_id, new_id]) = (self, self.module_ids);
+        let losses = match measure_losses(context, name, new_id, prefix, values, metric)? {
             Ok(losses) => losses,
+            Err(QueryError::OutOfFuel) if is_opaque => return Ok(Some(VALUE_TOO_LARGE)),
             Err(_) if is_opaque => {
                 return Ok(Some(
                     "a type that the schema check cannot see into, and the module cannot check its values",
                 ));
             }
             Err(error) => {
-                let is_new =
-                    error == QueryError::Failed && measure_losses(context, name, old_id, prefix, values)? != Err(error);
+                let is_new = error == QueryError::Failed
+                    && measure_losses(context, name, old_id, prefix, values, metric)? != Err(error);
                 return Ok(is_new.then_some("a value on which the module panics"));
             }
         };
@@ -260,10 +331,17 @@ impl<'a> FieldCheck<'a> {
         if losses.iter().all(|loss| *loss < min_loss) {
             return Ok(None);
         }
-        let old_losses = measure_losses(context, name, old_id, prefix, values)?;
+        let old_losses = measure_losses(context, name, old_id, prefix, values, metric)?;
+        if old_losses == Err(QueryError::OutOfFuel) && !losses.contains(&UNDECODABLE_VALUE) {
+            return Ok(Some(VALUE_TOO_LARGE));
+        }
         let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|_| vec![0; values.len()]));
         Ok(pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max().map(|(loss, _)| match loss {
             UNDECODABLE_VALUE => "a value that the module cannot decode",
+            _ if metric == LossMetric::LostOrRenamed => {
+                "a value of which the module ignores, changes or renames a part (for a rename, pause the service until \
+                 suspended_bytes is 0)"
+            }
             _ => "a value of which the module ignores or changes a part",
         }))
     }
@@ -276,16 +354,25 @@ fn measure_losses(
     module_id: u64,
     prefix: &str,
     values: &[Bytes],
+    metric: LossMetric,
 ) -> CommandResult<Result<Vec<u32>, QueryError>> {
     let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else {
         return Ok(Err(QueryError::Missing));
     };
-    let (argument, caller) = (cbor::encode(&(prefix, values)), Caller::Service(name.clone()));
+    let argument = match metric {
+        LossMetric::Lost => cbor::encode(&(prefix, values)),
+        _ => cbor::encode(&(prefix, values, metric as u8)),
+    };
+    let caller = Caller::Service(name.clone());
     Ok(match run_without_effects(context, name, &caller, module_id, method, &argument, DECODING_FUEL)? {
         End::Replied { value, .. } => {
             cbor::decode::<Vec<u32>>(&value).ok().filter(|list| list.len() == values.len()).ok_or(QueryError::Failed)
         }
         End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),
+        // The SDK of version 2 takes no metric, and counts renamed fields.
+        _ if metric == LossMetric::LostOrRenamed => {
+            measure_losses(context, name, module_id, prefix, values, LossMetric::Lost)?
+        }
         _ => Err(QueryError::Failed),
     })
 }

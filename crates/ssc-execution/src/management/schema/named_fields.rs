@@ -11,9 +11,9 @@ use ssc_value::cbor::{Error, Head, Reader};
 use crate::management::CommandResult;
 
 const SINGLE_ENTRY_MAP: u8 = 0xa1;
-const INDEFINITE_MAP: u8 = 0xbf;
+pub const INDEFINITE_MAP: u8 = 0xbf;
 const INDEFINITE_ARRAY: u8 = 0x9f;
-const BREAK: u8 = 0xff;
+pub const BREAK: u8 = 0xff;
 
 /// The depth and the encoding of a map key.
 type MapKey = (usize, Vec<u8>);

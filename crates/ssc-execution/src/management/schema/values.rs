@@ -1,5 +1,8 @@
 //! Decides whether a type reads one stored value.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use minicbor::Decoder;
 use minicbor::data::Type;
 use ssc_value::schema::{Node, NodeIndex, StructField};
@@ -18,6 +21,15 @@ pub struct Findings {
     pub has_unknown_field: bool,
     /// The node and the index of each absent field that the format calls required.
     pub missing_fields: Vec<(NodeIndex, usize)>,
+    /// The first instance of each struct node.
+    pub structs: BTreeMap<NodeIndex, StructLayout>,
+}
+
+/// The byte ranges of a struct within a value.
+pub struct StructLayout {
+    pub range: Range<usize>,
+    /// Each entry, and whether the format calls its field required.
+    pub entries: Vec<(Range<usize>, bool)>,
 }
 
 struct Checker<'a> {
@@ -123,21 +135,32 @@ impl Checker<'_> {
         depth: u32,
     ) -> Option<()> {
         check_condition(self.budget.take_steps(name_count))?;
+        let start = self.decoder.position();
+        let mut entries = (!self.findings.structs.contains_key(&node_index)).then(Vec::new);
         let (count, mut is_present, mut has_unknown_field) =
             (self.decoder.map().ok()?, vec![false; fields.len()], false);
         self.check_each(count, |this| {
             check_condition(this.budget.take_steps(name_count))?;
+            let entry_start = this.decoder.position();
             let name = this.decoder.str().ok()?;
             check_condition(!this.mismatch.misread_names.get(&node_index).is_some_and(|names| names.contains(name)))?;
-            match fields.iter().position(|field| field.names.iter().any(|known| known == name)) {
+            let index = fields.iter().position(|field| field.names.iter().any(|known| known == name));
+            match index {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,
                 Some(index) => this.check_item(fields[index].node, depth),
                 None => {
                     has_unknown_field = true;
                     check_condition(!denies_unknown).and_then(|()| this.skip_item())
                 }
+            }?;
+            if let Some(entries) = &mut entries {
+                entries
+                    .push((entry_start..this.decoder.position(), index.is_some_and(|index| fields[index].is_required)));
             }
+            Some(())
         })?;
+        let range = start..self.decoder.position();
+        self.findings.structs.extend(entries.map(|entries| (node_index, StructLayout { range, entries })));
         self.findings.has_unknown_field |= has_unknown_field;
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);
         self.findings.missing_fields.extend(missing_indices.map(|index| (node_index, index)));

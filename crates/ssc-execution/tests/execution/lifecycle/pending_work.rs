@@ -7,11 +7,13 @@ use super::*;
 
 const DELAY_MS: u64 = 3_600_000;
 
-/// Returns `wasm` without the query `__parameters`, as the SDK of version 2 builds it.
+/// Returns `wasm` without the queries `__parameters` and `__check_argument`, as the SDK of version 2 builds it.
 fn remove_parameter_types(wasm: &[u8]) -> Vec<u8> {
     let mut wasm = wasm.to_vec();
-    let offset = wasm.windows(13).position(|window| window == b"___parameters").unwrap();
-    wasm[offset + 3] = b'x';
+    for name in [&b"___parameters"[..], b"___check_argument"] {
+        let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
+        wasm[offset + 3] = b'x';
+    }
     wasm
 }
 
@@ -67,10 +69,21 @@ fn unchanged_signatures_are_accepted_with_the_maximum_number_of_timers() {
 }
 
 #[test]
+fn unchanged_opaque_parameter_is_accepted_with_many_timers() {
+    let (mut cluster, _) = start_orders();
+    cluster.is_recording = false;
+    for start_id in (0..20_000).step_by(100) {
+        cluster.call_update::<()>(SERVICE, "schedule_mails", (["address"; 20], start_id, start_id + 100));
+    }
+    let unchanged = upload_copy(&mut cluster, ORDERS_V1);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+}
+
+#[test]
 fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
     let (mut cluster, _) = start_orders();
     cluster.is_recording = false;
-    (0..200).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
+    (0..1000).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
     let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
     assert_conflict(cluster.run_deploy(SERVICE, without_types), "too large to decode each");
     let unchanged = upload_copy(&mut cluster, ORDERS_V1);

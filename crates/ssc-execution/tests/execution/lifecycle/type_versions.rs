@@ -2,6 +2,8 @@
 //!
 //! Each field has an identity that the group does not see, and each stored leaf has a unique marker. The oracle is a model
 //! of serde's derived decoder: after an accepted upgrade, every marker is read by the field that owns it.
+//!
+//! Tagged enums, validated fields and named arguments need real decoders, so their versions are those of a module.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +11,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
+use serde_json::{Value, json};
 use ssc_sdk::schema::{FieldSchema, Node, Schema, StructField};
 
+use super::deployment_checks::assert_conflict;
 use super::schema::upload_schema;
 use super::*;
 
@@ -112,7 +116,7 @@ impl Generator {
         {
             return self.edit_struct(fields);
         }
-        match self.random.random_range(0..11) {
+        match self.random.random_range(0..13) {
             0 => {
                 fields.push(Field { is_required: false, ..self.generate_field(1) });
                 return Promise::Accepted;
@@ -131,6 +135,11 @@ impl Generator {
                     self.add_removed_name(fields);
                 }
             }
+            11 => {
+                field.names.push(new_name);
+                return Promise::Accepted;
+            }
+            12 => field.names.rotate_right(1),
             _ => self.add_removed_name(fields),
         }
         Promise::None
@@ -255,5 +264,153 @@ fn new_optional_fields_are_accepted_beyond_the_size_limit_of_the_recorded_format
     for field_count in 500..520 {
         decode_reply::<()>(&deploy_version(&mut cluster, &Vec::from_iter((0..field_count).map(build_field))));
         cluster.call_update::<()>(SERVICE, "put", Record::new());
+    }
+}
+
+#[test]
+fn alias_that_no_version_has_written_is_removed_without_a_scan() {
+    let mut cluster = Cluster::new(1, build_limits());
+    for names in [&["text"][..], &["text", "body"], &["text"]] {
+        let names = names.iter().map(|name| name.to_string()).collect();
+        let field = Field { identity: 1, names, is_required: true, content: Content::Unsigned(8) };
+        decode_reply::<()>(&deploy_version(&mut cluster, &[field]));
+        // During a suspension, the stored values cannot decide.
+        cluster.submit_update(SERVICE, "sleep", ());
+    }
+}
+
+/// The patches that give [`ORDERS_V1`] the second version of its types, and another parameter name.
+const TYPE_PATCH: [&[u8]; 2] = [b"transfer type version 1", b"transfer type version 2"];
+const NAME_PATCH: [&[u8]; 2] = [b"transfer_index", b"transfer_count"];
+
+fn upload_patched_module(cluster: &mut Cluster, [old, new]: [&[u8]; 2]) -> Digest {
+    let mut wasm = ORDERS_V1.to_vec();
+    for offset in (0..wasm.len()).filter(|offset| ORDERS_V1[*offset..].starts_with(old)) {
+        wasm[offset..][..new.len()].copy_from_slice(new);
+    }
+    assert!(wasm != ORDERS_V1);
+    cluster.upload_module(wasm.leak())
+}
+
+fn start_transfers() -> Cluster {
+    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
+    cluster.deploy_services(&[SERVICE.into()], ORDERS_V1, ());
+    cluster
+}
+
+fn build_batch(ids: std::ops::Range<u64>) -> Value {
+    json!({"type": "Batch", "items": BTreeMap::from_iter(ids.map(|id| (id, json!({"id": id}))))})
+}
+
+/// Returns a transfer with `marker` as each version of its type encodes it. The second version may not represent it.
+fn generate_transfer(random: &mut ChaCha8Rng, marker: u64) -> [Option<Value>; 2] {
+    let build_split = |currency: &str| Some(json!({"type": "Split", "shares": {currency: marker}}));
+    match random.random_range(0..7) {
+        0 => [build_split("Pound"), None],
+        1 => [Some(json!({"type": "Rate", "value": marker as f64 + 0.1})), None],
+        2 => ["Euro"; 2].map(build_split),
+        3 | 4 => ["amount", "cents"].map(|name| Some(json!({"type": "Open", name: marker}))),
+        _ => {
+            let old = build_batch(marker..marker + random.random_range(1..40));
+            let mut new = old.clone();
+            new["items"].as_object_mut().unwrap().values_mut().for_each(|item| item["comment"] = Value::Null);
+            [Some(old), Some(new)]
+        }
+    }
+}
+
+/// Returns whether the upgrade is accepted, and whether the suspended invocation is aborted.
+fn run_opaque_seed(cluster: &mut Cluster, [original, retyped, renamed]: [Digest; 3], seed: u64) -> (bool, bool) {
+    let [stored_id, timer_id, source_id, target_id, timeout_id] = [1u64, 2, 3, 4, 5];
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    cluster.submit_delete(SERVICE);
+    cluster.force_deploy(SERVICE, original);
+    let [is_stored, has_timer, is_named, is_suspended, is_scan]: [bool; 5] = random.random();
+    let (changes_types, mut expected) = (random.random_bool(0.8), BTreeMap::new());
+    let mut start_transfer = |id: u64, transfer: &Option<Value>| {
+        cluster.call_update::<Result<(), Value>>(SERVICE, "start_transfer", (id, transfer, is_named)).unwrap()
+    };
+    start_transfer(timeout_id, &None);
+    if has_timer {
+        start_transfer(timer_id, &expected.entry(timer_id).or_insert(generate_transfer(random, 100))[0]);
+    }
+    if is_stored {
+        let transfer = &expected.entry(stored_id).or_insert(generate_transfer(random, 200))[0];
+        cluster.call_update::<()>(SERVICE, "set_transfer", (stored_id, transfer));
+    }
+    let suspended =
+        is_suspended.then(|| cluster.submit_update(SERVICE, "copy_transfer", (source_id, target_id, is_scan)));
+    let outcome = cluster.run_deploy(SERVICE, if changes_types { retyped } else { renamed });
+    let is_accepted = matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_)));
+    let is_renamed = |transfer: &[Option<Value>; 2]| transfer[0].as_ref().unwrap()["type"] == "Open";
+    let is_type_change_unsafe = expected.values().any(|transfer| transfer[1].is_none())
+        || (is_suspended && expected.get(&stored_id).is_some_and(is_renamed));
+    assert_eq!(
+        !is_accepted,
+        if changes_types { is_type_change_unsafe } else { is_named || is_suspended },
+        "seed {seed}: {outcome:?}"
+    );
+    let (version, mut is_aborted) = (usize::from(is_accepted && changes_types), false);
+    if let Some(suspended) = suspended {
+        let mut transfers = std::iter::repeat_with(|| generate_transfer(random, 300));
+        let transfer = transfers.find(|transfer| transfer[1].is_some()).unwrap();
+        cluster.call_update::<()>(SERVICE, "set_transfer", (source_id, &transfer[version]));
+        cluster.time = cluster.time.add_ms(10_000);
+        is_aborted = version == 1 && is_renamed(&transfer);
+        match cluster.wait_for_outcome(suspended) {
+            outcome if is_aborted => assert!(format!("{outcome:?}").contains("misreads"), "seed {seed}: {outcome:?}"),
+            _ => drop(expected.insert(target_id, transfer)),
+        }
+    }
+    cluster.time = cluster.time.add_ms(20_000);
+    cluster.drain_work();
+    assert_eq!(cluster.call_query::<Vec<u64>>(SERVICE, "list_expired_ids", ()), [timeout_id], "seed {seed}");
+    for id in [stored_id, timer_id, target_id] {
+        let actual: Option<Value> = cluster.call_query(SERVICE, "get_transfer", (id,));
+        assert_eq!(actual, expected.get(&id).and_then(|transfer| transfer[version].clone()), "seed {seed}, ID {id}");
+    }
+    (is_accepted, is_aborted)
+}
+
+#[test]
+fn opaque_value_or_named_argument_arrives_unchanged_unless_its_upgrade_or_transaction_fails() {
+    let mut cluster = start_transfers();
+    let [retyped, renamed] = [TYPE_PATCH, NAME_PATCH].map(|patch| upload_patched_module(&mut cluster, patch));
+    let modules = [cluster.upload_module(ORDERS_V1), retyped, renamed];
+    let results = Vec::from_iter((0..SEED_COUNT).map(|seed| run_opaque_seed(&mut cluster, modules, seed)));
+    cluster.verify_replay(0);
+    assert!([(false, false), (true, false), (true, true)].iter().all(|result| results.contains(result)));
+}
+
+#[test]
+fn optional_field_is_added_to_thousands_of_structs_in_one_opaque_value() {
+    let mut cluster = Cluster::new(1, Limits { max_transaction_fuel: 1 << 30, ..build_limits() });
+    cluster.deploy_services(&[SERVICE.into()], ORDERS_V1, ());
+    cluster.call_update::<()>(SERVICE, "set_transfer", (0, build_batch(0..5000)));
+    let suspended = cluster.submit_update(SERVICE, "copy_transfer", (0, 1, false));
+    let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+    cluster.time = cluster.time.add_ms(10_000);
+    cluster.wait_for_reply::<()>(suspended);
+}
+
+#[test]
+fn removed_default_beside_a_validated_field_needs_every_value_to_decode() {
+    for page_count in [1, 100] {
+        let mut cluster = start_transfers();
+        cluster.is_recording = false;
+        let payee = json!({"name": "a", "account_ids": vec![1; 1000]});
+        for page in 0..page_count {
+            cluster.call_update::<()>(SERVICE, "set_payees", (page * 50, (page + 1) * 50, &payee));
+        }
+        if page_count > 1 {
+            cluster.call_update::<()>(SERVICE, "set_payees", (9000, 9001, json!({"name": "a"})));
+        }
+        let [unchanged, changed] = [NAME_PATCH, TYPE_PATCH].map(|patch| upload_patched_module(&mut cluster, patch));
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+        match cluster.run_deploy(SERVICE, changed) {
+            outcome if page_count > 1 => assert_conflict(outcome, "loses its default"),
+            outcome => decode_reply(&outcome),
+        }
     }
 }

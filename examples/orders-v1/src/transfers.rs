@@ -1,0 +1,113 @@
+//! Types whose changes no format shows. A test derives the module of their second version by patching [`VERSION`].
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+static VERSION: [u8; 23] = *b"transfer type version 1";
+
+/// Has the format and the encoding of the type that [`VERSION`] selects.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Versioned<Old, New> {
+    Old(Old),
+    New(New),
+}
+
+impl<'de, Old: Deserialize<'de>, New: Deserialize<'de>> Deserialize<'de> for Versioned<Old, New> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match std::hint::black_box(&VERSION).ends_with(b"1") {
+            true => Old::deserialize(deserializer).map(Self::Old),
+            false => New::deserialize(deserializer).map(Self::New),
+        }
+    }
+}
+
+pub type Transfer = Versioned<OldTransfer, NewTransfer>;
+pub type Payee = Versioned<OldPayee, NewPayee>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub enum OldTransfer {
+    Open {
+        #[serde(default)]
+        amount: u64,
+    },
+    Split {
+        shares: BTreeMap<OldCurrency, u64>,
+    },
+    Rate {
+        value: f64,
+    },
+    Batch {
+        items: BTreeMap<String, OldItem>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub enum NewTransfer {
+    Open {
+        #[serde(default, alias = "amount")]
+        cents: u64,
+    },
+    Split {
+        shares: BTreeMap<NewCurrency, u64>,
+    },
+    Rate {
+        value: f32,
+    },
+    Batch {
+        items: BTreeMap<String, NewItem>,
+    },
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OldCurrency {
+    Euro,
+    Pound,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NewCurrency {
+    Euro,
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OldItem {
+    id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewItem {
+    id: u64,
+    comment: Option<String>,
+}
+
+/// It rejects the sample of the tracer, so both versions of [`Payee`] have one format.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct PayeeName(String);
+
+impl TryFrom<String> for PayeeName {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.is_empty() { Err("the name is empty") } else { Ok(Self(text)) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OldPayee {
+    name: PayeeName,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    account_ids: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewPayee {
+    name: PayeeName,
+    account_ids: Vec<u64>,
+}
