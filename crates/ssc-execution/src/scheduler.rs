@@ -227,6 +227,19 @@ impl Scheduler {
         (records.map(|record| record.call_bytes).sum(), groups.collect())
     }
 
+    /// Iterates over the services that are not paused and have a blocked lane, each with the size of its queued calls.
+    pub fn iter_blocked_services(
+        &self,
+        is_blocked: impl Fn(LaneId) -> bool,
+    ) -> impl Iterator<Item = (&ServiceName, u64)> {
+        let has_blocked_lane =
+            move |record: &QueueRecord| !record.is_paused && record.lanes.iter().any(|lane| is_blocked(lane.id));
+        self.queues
+            .iter()
+            .filter(move |queue| has_blocked_lane(&queue.record))
+            .map(|queue| (&queue.service, queue.record.call_bytes))
+    }
+
     /// Returns the number of queued calls to `service`.
     pub fn get_call_count(&self, service: &ServiceName) -> u64 {
         self.find_record(service).map_or(0, |record| record.call_count)

@@ -9,14 +9,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_messaging::{MAX_MESSAGE_BYTES, Slice};
-use ssc_types::{Bytes, Digest, GroupId, StateError, StateWrite, codec};
+use ssc_types::{Bytes, Digest, GroupId, ServiceName, StateError, StateWrite, codec};
 
 use super::DiskLevel;
 use super::responses::MIN_STREAM_BYTES;
 use crate::context::BlockContext;
+use crate::group_state::is_lane_blocked;
 use crate::keys::{Table, read_record};
 use crate::moving::{MOVE_MESSAGE_TAG, has_move_message_space, may_hold_calls, measure_held_calls};
-use crate::task::compute_task_bytes;
+use crate::task::{LaneId, compute_task_bytes};
 use crate::wire::{Incoming, MessageReader};
 
 /// What a group without queued calls may add in one block, however large the queues of other groups are.
@@ -39,6 +40,9 @@ struct CallBacklog {
     waiting_bytes: u64,
     /// The size of the other queued calls.
     runnable_bytes: u64,
+    /// The services with calls that wait for an acknowledgement, and their part of `runnable_bytes`.
+    blocked_services: BTreeSet<ServiceName>,
+    blocked_bytes: u64,
     /// How much of [`MIN_SOURCE_BYTES`] each group has used.
     source_bytes: BTreeMap<GroupId, u64>,
 }
@@ -60,6 +64,7 @@ impl BlockContext<'_> {
     #[cold]
     fn admit_calls(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
         let (mut waiting_bytes, mut runnable_bytes, mut held_bytes, mut forwarded_bytes) = (0, 0, 0, 0);
+        let mut runnable_callees = Vec::new();
         for incoming in MessageReader::new(source, message) {
             let Incoming::Call { callee, call } = incoming else { continue };
             let bytes = u64::from(compute_task_bytes(call.payload.argument.len()));
@@ -70,6 +75,7 @@ impl BlockContext<'_> {
                 waiting_bytes += bytes;
             } else if host == self.group {
                 runnable_bytes += bytes;
+                runnable_callees.push(callee);
             } else if self.state.streams.get_unacknowledged_bytes(host) >= MIN_STREAM_BYTES {
                 forwarded_bytes += bytes;
             }
@@ -85,9 +91,16 @@ impl BlockContext<'_> {
             return Ok(true);
         }
         let mut backlog = self.state.disk.call_admission.backlog.take().unwrap_or_else(|| self.measure_backlog());
+        // The blocked calls of one group do not count against the share of the others. A queue has one size for all its lanes,
+        // so no share covers the other calls of a blocked service, and they need space for growth instead.
+        let has_unblocked_share = !self.is_call_lane_blocked(LaneId::Calls(source))
+            && self.has_temporary_space(backlog.runnable_bytes - backlog.blocked_bytes, runnable_bytes)
+            && (self.has_disk_space(DiskLevel::Growth, runnable_bytes + self.state.disk.compute_allowance_bytes())
+                || !runnable_callees.iter().any(|callee| backlog.blocked_services.contains(callee)));
         let source_bytes = backlog.source_bytes.entry(source).or_default();
         let is_admitted = (waiting_bytes == 0 || self.has_temporary_space(backlog.waiting_bytes, waiting_bytes))
             && (runnable_bytes == 0
+                || has_unblocked_share
                 || self.has_temporary_space(backlog.runnable_bytes, runnable_bytes)
                 || (*source_bytes < MIN_SOURCE_BYTES && self.has_disk_space(DiskLevel::Files, runnable_bytes)));
         if is_admitted {
@@ -99,10 +112,17 @@ impl BlockContext<'_> {
         Ok(is_admitted)
     }
 
+    fn is_call_lane_blocked(&self, id: LaneId) -> bool {
+        is_lane_blocked(&self.state.streams, &self.state.disk, self.limits, self.group, id)
+    }
+
     fn measure_backlog(&self) -> CallBacklog {
         let scheduler = &self.state.scheduler;
         let (runnable_bytes, sources) = scheduler.measure_unpaused_calls();
+        let blocked_services = Vec::from_iter(scheduler.iter_blocked_services(|id| self.is_call_lane_blocked(id)));
         CallBacklog {
+            blocked_bytes: blocked_services.iter().map(|(_, bytes)| bytes).sum(),
+            blocked_services: blocked_services.into_iter().map(|(name, _)| name.clone()).collect(),
             waiting_bytes: scheduler.measure_calls().1 - runnable_bytes,
             runnable_bytes,
             source_bytes: sources.into_iter().map(|source| (source, MIN_SOURCE_BYTES)).collect(),

@@ -300,3 +300,30 @@ fn handoff_has_its_space_whatever_grows_after_the_offer() {
         cluster.finish_test();
     }
 }
+
+#[test]
+fn blocked_calls_of_a_group_without_quorum_take_no_share_from_other_groups() {
+    for is_same_callee in [false, true] {
+        let (mut cluster, [callee, neighbour, caller, stopped_caller]) = start_cluster([0, 0, 1, 2], &[0]);
+        cluster.call_command::<()>(&callee, Command::Pause);
+        let parameters = Parameters { call_count: 45, padding_bytes: VALUE_BYTES, ..build_fan_out(&callee) };
+        let id = cluster.submit_guest_update(&stopped_caller, "send_calls", parameters);
+        cluster.run_checked_rounds(30);
+        cluster.groups[2].is_down = true;
+        cluster.call_command::<()>(&callee, Command::Resume);
+        cluster.run_checked_rounds(30);
+        // Each block runs only one of these calls, so the second fan-out arrives behind a backlog.
+        let parameters =
+            Parameters { call_count: 20, ..build_fan_out(if is_same_callee { &callee } else { &neighbour }) };
+        let ids = [(); 2].map(|()| {
+            let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+            cluster.run_checked_rounds(3);
+            assert!(cluster.pull_slices(GroupId(0)).iter().all(|slice| slice.messages.0.is_empty()));
+            id
+        });
+        ids.into_iter().for_each(|id| cluster.expect_all_replies(id, 20));
+        cluster.groups[2].is_down = false;
+        cluster.expect_all_replies(id, 45);
+        cluster.finish_test();
+    }
+}
