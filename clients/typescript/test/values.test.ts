@@ -37,7 +37,7 @@ function generateValue(depth: number): Value {
     () => ({ Long: [chooseOne(0n, 2n ** 53n + 1n, 2n ** 64n - 1n), chooseOne(-(2n ** 53n), -(2n ** 63n))] }),
     () => ({ Wide: [chooseOne(1n, 2n ** 64n, 2n ** 128n - 1n), chooseOne(-(2n ** 64n), -(2n ** 127n))] }),
     () => ({ Float: [generateFloat(), generateFloat()] }),
-    () => ({ Char: chooseOne(0n, 0x10ffffn) }),
+    () => ({ Char: chooseOne("\0", "\u{10ffff}") }),
     () => ({ Text: generateText() }),
     () => ({ Bytes: new Uint8Array(chooseOne(0, 300)).fill(255) }),
     () => ({ Units: [chooseOne(null, some), chooseOne(null, some)] }),

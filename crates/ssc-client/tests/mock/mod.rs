@@ -93,6 +93,29 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
     (registry, groups)
 }
 
+fn build_status(replica: ReplicaId) -> ReplicaStatus {
+    ReplicaStatus {
+        replica,
+        phase: ReplicaPhase::Serving,
+        epoch: 0,
+        awaited_members: Vec::new(),
+        view: 0,
+        leader: 0,
+        height: 0,
+        block_time: Timestamp(0),
+        time: Timestamp(0),
+        clock: ClockStatus::default(),
+        checkpoint_height: 0,
+        connected_peers: Vec::new(),
+        broken_streams: Vec::new(),
+        state_bytes: 0,
+        sync: None,
+        registry_version: 1,
+        protocol_version: PROTOCOL_VERSION,
+        supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
+    }
+}
+
 struct Answer {
     destination: (usize, ConnectionId),
     reply: Reply,
@@ -118,9 +141,13 @@ impl Server {
         for member in 0..self.endpoints.len() {
             self.endpoints[member].wait(Some(Duration::ZERO)).unwrap();
             while let Some(event) = self.endpoints[member].poll_event() {
-                if let EventKind::Message(message) = event.kind
-                    && let ClientMessage::Submit { tag, request } = codec::decode(&message).unwrap()
-                {
+                let EventKind::Message(message) = event.kind else { continue };
+                let message = codec::decode(&message).unwrap();
+                if matches!(message, ClientMessage::GetStatus) {
+                    let status = build_status(ReplicaId { group: self.scope.group, member: member as MemberIndex });
+                    let answer = codec::encode(&ServerMessage::Status(status.into()));
+                    self.endpoints[member].send(event.connection, answer, Priority::Bulk);
+                } else if let ClientMessage::Submit { tag, request } = message {
                     let behaviour = script.next_behaviours.pop().unwrap_or_else(|| script.behaviours[member].clone());
                     self.handle_request((member, event.connection), tag, &request, behaviour);
                     script.attempts.iter_mut().for_each(|attempts| attempts.push((member, request.clone())));
