@@ -38,9 +38,11 @@ fn a_rolling_restart_of_all_replicas_under_load_fails_no_request() {
     wait_until("the load starts", || fs::read_to_string(&log_path).unwrap().lines().any(|line| line == "running"));
 
     // The first round uses the command, and the second only SIGTERM.
+    // A round starts at a leader, so that a view changes during the load however long a restart takes.
+    let first_host = hosts.cluster.fetch_statuses(0)[0]["leader"].as_u64().unwrap() as usize;
     let mut restart_count = 0;
     while restart_count < 8 || !report.is_finished() {
-        let host = restart_count % 4;
+        let host = (first_host + restart_count) % 4;
         if restart_count / 4 % 2 == 0 {
             let result = hosts.run_on_host(host, &["node", "drain"]).parse_json(0);
             assert_eq!(result["replicas"], json!({ format!("0.{host}"): "drained", format!("1.{host}"): "drained" }));
