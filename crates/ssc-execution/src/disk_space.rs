@@ -128,6 +128,8 @@ pub struct DiskState {
     reply_allowance_bytes: u64,
     #[serde(skip)]
     call_admission: CallAdmission,
+    #[serde(skip)]
+    deadlocks: calls::Deadlocks,
     /// The groups with an entry in [`Table::DeferredResume`].
     #[serde(skip)]
     deferred_groups: BTreeSet<GroupId>,
@@ -138,7 +140,8 @@ impl DiskState {
         let state: Self = read_record(tree, &Table::Disk.build_key(&[]))?.unwrap_or_default();
         let deferred_groups = responses::list_deferred_groups(tree)?;
         let pressure = read_record(tree, &Table::DiskPressure.build_key(&[]))?.unwrap_or_default();
-        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, pressure, deferred_groups, ..state })
+        let deadlocks = read_record(tree, &calls::build_deadlocks_key())?.unwrap_or_default();
+        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, deadlocks, pressure, deferred_groups, ..state })
     }
 
     /// Returns the size of the files, plus what the open block has added so far.
@@ -226,6 +229,7 @@ impl BlockContext<'_> {
             self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
         }
         self.update_disk_pressure();
+        self.end_stream_deadlocks(None);
     }
 
     /// Computes the allowances of the open block, and returns whether the [`Exhaustion`] has changed.

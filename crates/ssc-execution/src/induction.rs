@@ -46,6 +46,7 @@ impl BlockContext<'_> {
                 break;
             }
             message_count += 1;
+            self.end_stream_deadlocks(Some(source));
             if message.first() == Some(&MOVE_MESSAGE_TAG) {
                 induct_move_message(self, source, &message)?;
                 continue;

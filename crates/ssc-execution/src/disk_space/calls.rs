@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_messaging::{MAX_MESSAGE_BYTES, Slice};
-use ssc_types::{Bytes, Digest, GroupId, ServiceName, StateError, StateWrite, codec};
+use ssc_types::{Bytes, Digest, GroupId, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use super::DiskLevel;
 use super::responses::MIN_STREAM_BYTES;
 use crate::context::BlockContext;
 use crate::group_state::is_lane_blocked;
-use crate::keys::{Table, read_record};
+use crate::keys::{Key, Table, read_record};
 use crate::moving::{MOVE_MESSAGE_TAG, has_move_message_space, may_hold_calls, measure_held_calls};
 use crate::task::{LaneId, compute_task_bytes};
 use crate::wire::{Incoming, MessageReader};
@@ -24,14 +24,21 @@ use crate::wire::{Incoming, MessageReader};
 const MIN_SOURCE_BYTES: u64 = 1 << 20;
 /// How long the header of a deferred slice is remembered. It exceeds the longest interval at which a puller repeats a slice.
 const DEFERRED_HEADER_LIFETIME_MS: u64 = 120_000;
+/// How long a detected deadlock lasts without an induction. It exceeds that interval too.
+const DEADLOCK_DURATION_MS: u64 = 10_000;
+
+/// The groups whose calls start although their responses are unacknowledged, each with the timer time at which that ends.
+pub(super) type Deadlocks = BTreeMap<GroupId, Timestamp>;
+
+pub(super) fn build_deadlocks_key() -> Key {
+    Table::DiskPressure.build_key(&[0])
+}
 
 /// The state of the admission of calls during one block.
 #[derive(Debug, Default)]
 pub(super) struct CallAdmission {
     /// It is measured only if the disks cannot hold all calls that the credits allow.
     backlog: Option<CallBacklog>,
-    /// The groups whose calls start although their responses are unacknowledged.
-    pub deadlocked_groups: BTreeSet<GroupId>,
 }
 
 #[derive(Debug)]
@@ -129,8 +136,21 @@ impl BlockContext<'_> {
         }
     }
 
+    /// Ends the deadlocks that have expired, and that with `inducted_source`.
+    #[inline]
+    pub fn end_stream_deadlocks(&mut self, inducted_source: Option<GroupId>) {
+        let (deadlocks, time) = (&mut self.state.disk.deadlocks, self.state.clock.timer_time);
+        let previous_count = deadlocks.len();
+        deadlocks.retain(|group, end_time| Some(*group) != inducted_source && time < *end_time);
+        match deadlocks.len() {
+            count if count == previous_count => {}
+            0 => self.tree.delete(&build_deadlocks_key()),
+            _ => self.tree.put_record(&build_deadlocks_key(), deadlocks, false),
+        }
+    }
+
     /// Examines a deferred `slice`. If its source makes blocks and does not advance its overdue acknowledgement,
-    /// then it defers the messages of this group too, and its queued calls start in this block.
+    /// then it defers the messages of this group too, and its queued calls start until its next message is inducted.
     #[cold]
     pub fn detect_stream_deadlock(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
@@ -141,7 +161,8 @@ impl BlockContext<'_> {
         }
         let key = Table::Disk.build_key(&[source.0.into()]);
         if read_record::<Digest>(self.tree, &key)?.is_some_and(|digest| digest != slice.body_digest) {
-            self.state.disk.call_admission.deadlocked_groups.insert(source);
+            self.state.disk.deadlocks.insert(source, self.state.clock.timer_time.add_ms(DEADLOCK_DURATION_MS));
+            self.tree.put_record(&build_deadlocks_key(), &self.state.disk.deadlocks, false);
         }
         let expiry = self.state.clock.served_time.add_ms(DEFERRED_HEADER_LIFETIME_MS);
         self.tree.put_expiring(&key, codec::encode(&slice.body_digest), expiry);

@@ -59,7 +59,7 @@ impl DiskState {
     /// Returns whether this group and `group` defer each other's messages.
     #[inline]
     pub fn is_deadlocked(&self, group: GroupId) -> bool {
-        self.call_admission.deadlocked_groups.contains(&group)
+        self.deadlocks.contains_key(&group)
     }
 
     /// Returns whether the next block can run a deferred resumption.

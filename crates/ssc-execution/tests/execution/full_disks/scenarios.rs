@@ -141,6 +141,16 @@ fn groups_that_defer_the_calls_of_each_other_finish_them() {
             Parameters { call_count: 90, padding_bytes: VALUE_BYTES, ..build_fan_out(&services[1 - index]) };
         cluster.submit_guest_update(&services[index], "send_calls", parameters)
     });
+    // A puller repeats a deferred slice only after seconds, so the queue must also drain in blocks without one.
+    cluster.run_checked_rounds(100);
+    let blocked_count = cluster.groups[0].count_queue_entries("inducted_calls");
+    assert!(blocked_count > 1, "{blocked_count} calls are queued");
+    let has_started = (0..200).any(|_| {
+        cluster.run_checked_rounds(1);
+        cluster.groups[0].count_queue_entries("inducted_calls") < blocked_count
+    });
+    (0..1000).for_each(|_| cluster.run_block(0, Some(Default::default())));
+    assert_eq!((has_started, cluster.groups[0].count_queue_entries("inducted_calls")), (true, 0));
     for id in ids {
         let counts = CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id));
         assert_eq!(counts.replied + counts.failed_after_commit, 90, "{counts:?}");
@@ -312,6 +322,8 @@ fn blocked_calls_of_a_group_without_quorum_take_no_share_from_other_groups() {
         cluster.groups[2].is_down = true;
         cluster.call_command::<()>(&callee, Command::Resume);
         cluster.run_checked_rounds(30);
+        // The blocked calls then exceed the remaining space for growth.
+        (0..20).for_each(|key| assert!(cluster.write_value(&neighbour, key)));
         // Each block runs only one of these calls, so the second fan-out arrives behind a backlog.
         let parameters =
             Parameters { call_count: 20, ..build_fan_out(if is_same_callee { &callee } else { &neighbour }) };
