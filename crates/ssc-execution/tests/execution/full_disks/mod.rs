@@ -11,9 +11,8 @@ use crate::harness::*;
 const CAPACITY_BYTES: u64 = 32 << 20;
 /// The space for the log, which these tests do not write.
 const LOG_BYTES: u64 = CAPACITY_BYTES / 16;
-/// With their log and merges, files of 22.7 MiB need [`CAPACITY_BYTES`]. A refused move may add 2 MiB on disks of any size, and
-/// the rest is for the allowances.
-const MAX_FILE_BYTES: u64 = 26 << 20;
+/// With their log and merges, files of 22.7 MiB need [`CAPACITY_BYTES`]. The rest is for the allowances.
+const MAX_FILE_BYTES: u64 = 25 << 20;
 const VALUE_BYTES: u32 = 200_000;
 
 /// The argument of each method of `guest.wat`.

@@ -323,7 +323,7 @@ fn blocked_calls_of_a_group_without_quorum_take_no_share_from_other_groups() {
         cluster.call_command::<()>(&callee, Command::Resume);
         cluster.run_checked_rounds(30);
         // The blocked calls then exceed the remaining space for growth.
-        (0..20).for_each(|key| assert!(cluster.write_value(&neighbour, key)));
+        (0..35).for_each(|key| assert!(cluster.write_value(&neighbour, key)));
         // Each block runs only one of these calls, so the second fan-out arrives behind a backlog.
         let parameters =
             Parameters { call_count: 20, ..build_fan_out(if is_same_callee { &callee } else { &neighbour }) };
