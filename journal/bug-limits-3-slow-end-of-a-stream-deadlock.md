@@ -11,4 +11,4 @@ deadlock. A puller repeats a slice every 8 s, while the test delivered one in ea
 
 **Test.** `groups_that_defer_the_calls_of_each_other_finish_them` in `ssc-execution`.
 
-**Cost.** None.
+**Cost.** Ending the deadlock loses the replies that do not fit. In one run with disks of 600 MiB, all 1,200 calls ran within 28 s, and 255 got `Failed` with `has_committed`.

@@ -94,3 +94,6 @@ deletions write without a request of that size, and a flush then exceeded the st
 | A write budget per block, and no task while the memtable has twice its planned size | Timers with rows of 20 kB peak near 560 of 1,024 MiB, and the removal of long keys at 525 of 600 MiB. In process, transactions of four flushes still reached 32.2 MB of 32 MiB |
 | A debt for the writes after the reserve, repaid by blocks that take checkpoints | No better there, because several merges with the largest step ran before the reserve. It also stalled a group without garbage, so a checkpoint without a merge cancels the debt |
 | **Also a debt for the excess over the budget** | 26.4 MB |
+
+The pages of a move are paced in the same way. Seed 18 of the random test exceeded its bound of 25 MiB, which was first blamed on a refused batch and answered with a
+higher bound. A trace then showed the garbage of acknowledged pages in a full source, so the bound is 25 MiB again.

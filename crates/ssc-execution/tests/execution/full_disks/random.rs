@@ -126,7 +126,8 @@ impl Workload {
 
 #[test]
 fn random_workloads_fit_small_disks_and_lose_no_call() {
-    for seed in read_seeds(6) {
+    // In seed 18, a group whose files exceed its disks is the source of a move.
+    for seed in read_seeds(6).chain([18]) {
         println!("seed {seed}");
         let (mut cluster, services) = start_cluster([0, 0, 1, 1, 2, 2], &[0, 1, 2][..1 + seed as usize % GROUP_COUNT]);
         let previous_counts = services.each_ref().map(|service| cluster.count_runs(service));
