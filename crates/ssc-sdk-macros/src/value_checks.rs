@@ -20,6 +20,9 @@ const FUNCTIONS: [(&str, usize, usize); 8] = [
     ("force_upgrade_service", 3, 2),
 ];
 
+/// The longest tuple with references that implements `Arguments`.
+const MAX_TUPLE_LENGTH: usize = 8;
+
 fn is_punctuation(token: &TokenTree, expected: char) -> bool {
     matches!(token, TokenTree::Punct(punctuation) if punctuation.as_char() == expected)
 }
@@ -39,23 +42,29 @@ fn strip_type_arguments(tokens: &[TokenTree]) -> Option<&[TokenTree]> {
     strip_path_separator(&tokens[..start]).filter(|_| is_punctuation(&tokens[start], '<'))
 }
 
-/// Returns the parameter count and index from [`FUNCTIONS`] if `tokens` end with `NAME` or `ssc_sdk::NAME`.
-fn find_function(tokens: &[TokenTree]) -> Option<(usize, usize)> {
+/// Returns the entry of [`FUNCTIONS`] if `tokens` end with `NAME` or `ssc_sdk::NAME`.
+fn find_function(tokens: &[TokenTree]) -> Option<(&'static str, usize, usize)> {
     let [prefix @ .., TokenTree::Ident(name)] = strip_type_arguments(tokens).unwrap_or(tokens) else { return None };
     let is_sdk_path = match (strip_path_separator(prefix), prefix.last()) {
         (Some(path), _) => path.last().is_some_and(|parent| parent.to_string() == "ssc_sdk"),
         (None, previous) => previous.is_none_or(|token| !is_punctuation(token, '.') && token.to_string() != "fn"),
     };
-    FUNCTIONS.iter().find(|function| name == function.0 && is_sdk_path).map(|&(_, count, index)| (count, index))
+    FUNCTIONS.into_iter().find(|function| name == function.0 && is_sdk_path)
 }
 
-/// Wraps each element of a tuple expression.
-fn wrap_value(value: &mut Expr, is_element: bool) {
+/// Wraps each element of a tuple expression. With `accepts_references`, a reference directly in it keeps its type.
+fn wrap_value(value: &mut Expr, is_element: bool, accepts_references: bool) {
     match value {
-        Expr::Tuple(tuple) => tuple.elems.iter_mut().for_each(|element| wrap_value(element, true)),
-        Expr::Reference(reference) if !is_element => wrap_value(&mut reference.expr, false),
+        Expr::Tuple(tuple) => {
+            let accepts_references = accepts_references && !is_element && tuple.elems.len() <= MAX_TUPLE_LENGTH;
+            tuple.elems.iter_mut().for_each(|element| wrap_value(element, true, accepts_references));
+        }
+        Expr::Reference(reference) if !is_element => wrap_value(&mut reference.expr, false, false),
         Expr::Lit(_) | Expr::Closure(_) => {}
-        _ if is_element => *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#value))),
+        _ if is_element && accepts_references => {
+            *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#value, Slice)))
+        }
+        _ if is_element => *value = Expr::Verbatim(quote!(::ssc_sdk::check_value!(#value, Slice, Reference))),
         _ => {}
     }
 }
@@ -67,11 +76,11 @@ pub fn insert_value_checks(tokens: TokenStream) -> TokenStream {
         if let TokenTree::Group(group) = &mut token {
             let (mut content, span) = (insert_value_checks(group.stream()), group.span());
             if group.delimiter() == Delimiter::Parenthesis
-                && let Some((parameter_count, index)) = find_function(&output)
+                && let Some((name, parameter_count, index)) = find_function(&output)
                 && let Ok(mut arguments) = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(content.clone())
                 && arguments.len() == parameter_count
             {
-                wrap_value(&mut arguments[index], false);
+                wrap_value(&mut arguments[index], false, !matches!(name, "call" | "emit_event"));
                 content = arguments.into_token_stream();
             }
             *group = Group::new(group.delimiter(), content);
@@ -85,6 +94,15 @@ pub fn insert_value_checks(tokens: TokenStream) -> TokenStream {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reference_is_wrapped_only_where_the_function_needs_it() {
+        for (source, expected) in
+            [("send(a, b, (&c, 1))", false), ("send(a, b, ((&c,),))", true), ("call(a, b, (&c,))", true)]
+        {
+            assert_eq!(insert_value_checks(source.parse().unwrap()).to_string().contains("Reference"), expected);
+        }
+    }
 
     #[test]
     fn only_calls_of_the_function_are_checked() {

@@ -89,6 +89,6 @@ pub mod macro_support {
     pub use crate::timer::set_timer_check;
     pub use crate::type_identity::*;
     pub use crate::type_probe::{OneDirection, TypeProbe};
-    pub use crate::value_probe::{BorrowedValue, OtherValue, Reference, ValueProbe};
+    pub use crate::value_probe::{BorrowedValue, OtherValue, Reference, Slice, ValueProbe};
     pub use ssc_sdk_macros::Describe;
 }

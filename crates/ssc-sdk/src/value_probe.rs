@@ -1,7 +1,7 @@
 //! The round-trip check of an untyped argument or an event.
 //!
 //! A reference cannot be decoded, so `#[service]` wraps each one in a tuple expression in a [`BorrowedValue`]. Method resolution
-//! selects the wrapper: it tries the inherent method of [`ValueProbe`], then [`Reference`], and then [`OtherValue`].
+//! selects the wrapper: it tries the inherent method of [`ValueProbe`], then [`Reference`] or [`Slice`], and then [`OtherValue`].
 
 use std::borrow::Borrow;
 
@@ -55,7 +55,7 @@ impl<T: RoundTrip> ValueProbe<T> {
     }
 }
 
-/// A reference to a decodable value, or a slice of such values.
+/// A reference to a decodable value.
 pub trait Reference {
     /// A [`BorrowedValue`].
     type Decodable;
@@ -72,7 +72,16 @@ impl<'a, T: RoundTrip> Reference for ValueProbe<&'a T> {
     }
 }
 
-impl<'a, T: RoundTrip> Reference for ValueProbe<&'a [T]> {
+/// Like [`Reference`], for a slice of decodable values.
+pub trait Slice {
+    /// A [`BorrowedValue`].
+    type Decodable;
+
+    /// Returns a value with the same encoding that can be decoded.
+    fn make_decodable(self) -> Self::Decodable;
+}
+
+impl<'a, T: RoundTrip> Slice for ValueProbe<&'a [T]> {
     type Decodable = BorrowedValue<'a, [T], Vec<T>>;
 
     fn make_decodable(mut self) -> Self::Decodable {
@@ -92,17 +101,17 @@ impl<T> OtherValue<T> for ValueProbe<T> {
     }
 }
 
-/// Returns `value` in a form whose round trip can be checked.
+/// Returns `value` in a form whose round trip can be checked. It wraps the types that implement a `wrapped` trait.
 #[doc(hidden)]
 #[macro_export]
 macro_rules! check_value {
-    ($value:expr) => {
+    ($value:expr, $($wrapped:ident),*) => {
         // Unlike a block, a match keeps the temporary values of the expression alive.
         match $crate::macro_support::ValueProbe(::core::option::Option::Some($value)) {
             #[allow(unused_mut)]
             mut probe => {
                 #[allow(unused_imports)]
-                use $crate::macro_support::{OtherValue as _, Reference as _};
+                use $crate::macro_support::{OtherValue as _, $($wrapped as _),*};
                 probe.make_decodable()
             }
         }

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use ssc_value::Bytes;
 use ssc_value::cbor::{
-    Error, MAX_DEPTH, Reader, Writer, check_decoding, decode, decode_unambiguously, encode, encode_checked, try_encode,
+    Error, MAX_DEPTH, Reader, Writer, check_decoding, decode, decode_unambiguously, encode, encode_checked,
+    encode_for_client, try_encode,
 };
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +53,9 @@ enum Contact {
 
 #[track_caller]
 fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+    let reply = encode_for_client(&value).unwrap();
+    assert_eq!(reply, Writer::for_client().write_value(&value).unwrap().bytes);
+    assert_eq!(decode::<T>(&reply).as_ref(), Ok(&value));
     assert_eq!(decode_unambiguously::<T>(&encode(&value)).as_ref(), Ok(&value));
     assert_eq!(read_parameter::<T>(&encode(&value)).as_ref(), Ok(&value));
     assert_eq!(decode(&encode_checked(&value, MAX_DEPTH).unwrap().into_bytes()), Ok(value));
@@ -61,6 +65,7 @@ fn assert_round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(value:
 fn assert_refusal<T: Serialize + DeserializeOwned>(value: T, expected: &str) {
     let message = encode_checked(&value, MAX_DEPTH).map(drop).unwrap_err().into_message();
     assert!(message.contains(expected), "{message}");
+    assert_eq!(encode_for_client(&value).unwrap_err().into_message(), message);
 }
 
 fn read_parameter<T: Serialize + DeserializeOwned>(encoded: &[u8]) -> Result<T, Error> {
@@ -273,7 +278,11 @@ fn value_that_would_not_decode_is_refused() {
     assert_refusal(Tagged::Only { content: 1u128 }, "u128 is not supported");
     assert_refusal([Untagged::<bool, _>::Second(i128::MIN)], "did not match any variant");
     assert_refusal(Flattened { id: 1, others: [("a".into(), -1i128)].into() }, "i128 is not supported");
-    assert_refusal(Tagged::Only { content: 'a' }, "expected a character");
+    // Only a client gets a `char` as text, which serde's buffer reads.
+    let character = Tagged::Only { content: 'a' };
+    let message = encode_checked(&character, MAX_DEPTH).map(drop).unwrap_err().into_message();
+    assert!(message.contains("expected a character"), "{message}");
+    assert_eq!(decode(&encode_for_client(&character).unwrap()), Ok(character));
     assert_refusal(Tagged::Only { content: Ipv4Addr::LOCALHOST }, "expected IPv4 address");
     assert_refusal(Flattened { id: 1, others: [("id".into(), 2)].into() }, "duplicate field `id`");
     assert_refusal(Required { tags: Vec::new() }, "missing field `tags`");
@@ -461,4 +470,21 @@ proptest! {
         prop_assert_eq!(encode(&value), serializer.into_encoder().into_writer());
         assert_round_trip(value);
     }
+}
+
+#[test]
+fn untagged_tuple_variants_are_ambiguous_only_at_one_length() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Position {
+        Planar(i32, i32),
+        Spatial(i32, i32, i32),
+        Rectangle(i32, i32, i32, i32),
+        Line(i32, i32, i32, i32),
+    }
+    assert_round_trip(Position::Planar(1, 2));
+    assert_round_trip(vec![Some(Position::Spatial(1, 2, 3)), Some(Position::Planar(1, 2))]);
+    assert_refusal(Some(Position::Line(1, 2, 3, 4)), "two variants");
+    assert_refusal([Some(Position::Planar(1, 2)), Some(Position::Line(1, 2, 3, 4))], "two variants");
+    assert_receiver_refusal([Position::Planar(1, 2), Position::Line(1, 2, 3, 4)], false);
 }

@@ -59,9 +59,9 @@ impl Source {
     }
 }
 
-/// A call site outside the `#[service]` block.
+/// Sends the encoding of a `Contact::Phone` as text, which passes the check of the sender.
 fn call_with_phone() -> ssc_sdk::Call<bool> {
-    ssc_sdk::call(get_service_name(), "is_phone", (Contact::Phone("1".into()),))
+    ssc_sdk::call(get_service_name(), "is_phone", ("1",))
 }
 
 fn send_from_helper(value: &Value) {

@@ -186,9 +186,9 @@ fn unreadable_value_fails_its_write_with_the_cause() {
 fn callee_refuses_an_ambiguous_argument() {
     let cluster = Cluster::start(1, 1);
     let service = cluster.deploy("values", 0, VALUE_MODULE);
-    for outcome in
-        [service.run("call", "send_unchecked_phone", json!([])), service.run("query", "is_phone", json!(["1"]))]
-    {
+    let call_outcome = service.run("call", "send_unchecked_phone", json!([]));
+    assert!(!call_outcome.stdout.contains("cannot send the argument"), "the sender refused: {call_outcome:?}");
+    for outcome in [call_outcome, service.run("query", "is_phone", json!(["1"]))] {
         assert!(outcome.stdout.contains("two variants of the untagged enum"), "{outcome:?}");
     }
 }

@@ -11,16 +11,18 @@
 //! 5. Anything else fails, and so does a result that does not decode to `new`.
 
 mod loss;
+#[cfg(test)]
+mod ownership_tests;
 mod probe;
 #[cfg(test)]
 mod properties;
 mod tree;
 
-use self::loss::{Loss, Parts, find_loss};
-use self::probe::Prober;
+use self::loss::{Loss, Parts, find_loss, hash_keys};
+use self::probe::{Outcome, Prober};
 use self::tree::{Index, Node};
 use super::{Value, try_decode_value};
-use crate::cbor::{self, Error, Fingerprint, ItemKind, hash_integer};
+use crate::cbor::{self, Error, Fingerprint, ItemKind, NULL, hash_integer};
 
 const ARRAY_START: u8 = 0x9f;
 const MAP_START: u8 = 0xbf;
@@ -46,13 +48,17 @@ pub fn keep_unknown_fields(
 #[cold]
 #[inline(never)]
 fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
-    if cbor::is_contained(stored, known) {
+    // A hash table decodes in another order, which loses nothing.
+    if cbor::is_contained(stored, known)
+        || (stored.len() == known.len() && cbor::compute_digest(stored)? == cbor::compute_digest(known)?)
+    {
         return Ok(None);
     }
     let known = reencode(stored, true)?;
     let (stored_tree, known_tree) =
         (Node::parse_item(stored, &[])?, Node::parse_item(&known.encoded, &known.annotations)?);
-    let Some(loss) = find_loss(&mut Prober::new(stored, known.digest, reencode), 0, &stored_tree, &known_tree) else {
+    let mut prober = Prober::new(stored, known.digest, reencode);
+    let Some(loss) = find_loss(&mut prober, 0, &stored_tree, &known_tree) else {
         return Ok(None);
     };
     let new = reencode(new, true)?;
@@ -61,6 +67,7 @@ fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) ->
     for keeps_read_fields in [true, false] {
         let mut merger = Merger { keeps_read_fields, ..Merger::default() };
         merger.merge_items(Some(&loss), &known_tree, &new_tree)?;
+        merger.check_omitted_fields(&mut prober)?;
         merger.check_moves(&known_tree, &new_tree)?;
         if reencode(&merger.output, false).is_ok_and(|merged| merged.digest == new.digest) {
             return Ok(Some(merger.output));
@@ -87,8 +94,10 @@ struct Merger<'a> {
     output: Vec<u8>,
     /// Whether to copy the lost fields that have no unknown data.
     keeps_read_fields: bool,
-    /// The known items with unknown data that the write removes.
+    /// The known items with unknown data that the write removes, and each such item within them.
     removed_items: Vec<&'a Node<'a>>,
+    /// The probe context and the stored value of each struct, tuple or variant with unknown data whose field the write omits.
+    omitted_fields: Vec<(u64, &'a Node<'a>)>,
     /// The new or changed items that got no unknown data.
     added_items: Vec<&'a Node<'a>>,
     /// The known and the new form of each changed struct that kept unknown data.
@@ -96,7 +105,7 @@ struct Merger<'a> {
 }
 
 impl<'a> Merger<'a> {
-    fn merge_items(&mut self, loss: Option<&Loss>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
+    fn merge_items(&mut self, loss: Option<&Loss<'a>>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
         let is_changed = known.digest != new.digest;
         match loss {
             Some(Loss { parts: Some(parts), has_unknown_data, .. })
@@ -108,11 +117,11 @@ impl<'a> Merger<'a> {
                 return self.merge_containers(parts, known, new);
             }
             Some(loss) if !is_changed => self.append_bytes(loss.stored.bytes),
-            Some(loss) if loss.has_unknown_data && loss.stored.is_container() => {
+            Some(loss) if loss.has_unknown_data && (loss.stored.is_container() || new.bytes == NULL) => {
                 if !is_removal(known, new) {
                     return Err(describe_lost_owner());
                 }
-                self.removed_items.push(known);
+                self.remove_item(loss, known);
                 self.append_bytes(new.bytes);
             }
             _ if is_changed => self.add_item(new),
@@ -132,7 +141,17 @@ impl<'a> Merger<'a> {
         self.append_bytes(new.bytes);
     }
 
-    fn merge_containers(&mut self, parts: &Parts, known: &'a Node, new: &'a Node) -> Result<(), Error> {
+    fn remove_item(&mut self, loss: &Loss, known: &'a Node) {
+        let Some(parts) = &loss.parts else { return known.visit_nodes(&mut |node| self.removed_items.push(node)) };
+        self.removed_items.push(known);
+        for (loss, child) in parts.children.iter().zip(&known.children) {
+            if let Some(loss) = loss.as_ref().filter(|loss| loss.has_unknown_data) {
+                self.remove_item(loss, child);
+            }
+        }
+    }
+
+    fn merge_containers(&mut self, parts: &Parts<'a>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
         let (stride, head_offset) = (new.get_stride(), self.output.len());
         let origins = self.find_origins(parts, known, new)?;
         self.append_bytes(&[if new.is_map() { MAP_START } else { ARRAY_START }]);
@@ -149,6 +168,10 @@ impl<'a> Merger<'a> {
                 if field.has_unknown_data && (value.is_container() || !field.is_read) {
                     return Err(describe_conflict("the write sets a field that the type omitted or ignored"));
                 }
+            } else if field.is_hidden {
+                return Err(describe_conflict(
+                    "the write does not show whether a `skip_serializing` field was changed",
+                ));
             } else if field.has_unknown_data || self.keeps_read_fields {
                 self.append_bytes(key.bytes);
                 self.append_bytes(value.bytes);
@@ -165,7 +188,7 @@ impl<'a> Merger<'a> {
 
     /// Returns for each element or entry of `new` the index of the known one that it continues, and records the removed ones.
     #[inline(never)]
-    fn find_origins(&mut self, parts: &Parts, known: &'a Node, new: &Node) -> Result<Vec<Option<usize>>, Error> {
+    fn find_origins(&mut self, parts: &Parts<'a>, known: &'a Node, new: &Node) -> Result<Vec<Option<usize>>, Error> {
         let stride = new.get_stride();
         let mut pairs = known.children.iter().zip(&new.children).step_by(stride);
         if known.children.len() == new.children.len()
@@ -177,19 +200,27 @@ impl<'a> Merger<'a> {
         let origins =
             Vec::from_iter(new.children.iter().step_by(stride).map(|child| known_index.take_index(child.digest)));
         let has_added_child = origins.contains(&None);
+        let has_added_container =
+            new.get_entries().iter().zip(&origins).any(|([_, value], origin)| origin.is_none() && value.is_container());
         let get_stored_digest = |index: usize| parts.children[index].as_ref().map(|loss| loss.stored.digest);
         let mut is_checked = vec![false; known.children.len()];
         for (index, loss) in parts.children.iter().enumerate() {
-            if is_checked[index] || !loss.as_ref().is_some_and(|loss| loss.has_unknown_data) {
-                continue;
-            }
+            let Some(loss) = loss.as_ref().filter(|loss| loss.has_unknown_data && !is_checked[index]) else { continue };
             let digest = known.children[index - index % stride].digest;
             let (sources, targets) = (known_index.find_entries(digest), new_index.find_entries(digest));
             if targets.is_empty() {
-                if has_added_child {
+                let (key, child) = (&known.children[index - index % stride], &known.children[index]);
+                let is_container_field = known.kind == ItemKind::Struct && child.is_container();
+                if has_added_container || (has_added_child && !is_container_field) {
                     return Err(describe_lost_owner());
                 }
-                self.removed_items.push(&known.children[index]);
+                if is_container_field
+                    && matches!(child.kind, ItemKind::Struct | ItemKind::Tuple | ItemKind::Variant)
+                    && (key.kind == ItemKind::Tag || new.is_skipped_field(key))
+                {
+                    self.omitted_fields.push((hash_integer(known.type_digest, digest), loss.stored));
+                }
+                self.remove_item(loss, child);
             } else if !new.is_map() {
                 sources.iter().for_each(|source| is_checked[source.1] = true);
                 let is_uniform = sources.iter().all(|source| get_stored_digest(source.1) == get_stored_digest(index));
@@ -201,15 +232,49 @@ impl<'a> Merger<'a> {
         Ok(origins)
     }
 
-    /// Fails if a struct may have moved to another key or container, away from its unknown data or into that of another.
+    /// Fails if an omitted field is no `Option`: it then decodes as its default, so the write has changed it and not removed it.
+    fn check_omitted_fields(&self, prober: &mut Prober) -> Result<(), Error> {
+        let is_optional =
+            |(context, stored): &(u64, &Node)| prober.replace_item(*context, stored, &[NULL]) != Outcome::Undecodable;
+        if self.omitted_fields.iter().all(is_optional) {
+            Ok(())
+        } else {
+            Err(describe_conflict("`skip_serializing_if` omits its new value"))
+        }
+    }
+
+    /// Returns whether an added item has the content of a removed one, the type of a removed struct or tuple, or all entries of
+    /// a removed struct, as a flattened struct and a tagged variant do.
+    fn is_removed_item_added(&self) -> bool {
+        let (mut digests, mut struct_types) = (Vec::new(), Vec::<&Node>::new());
+        for item in &self.removed_items {
+            digests.push(item.digest);
+            if matches!(item.kind, ItemKind::Struct | ItemKind::Tuple) {
+                digests.push(item.type_digest);
+            }
+            if item.kind == ItemKind::Struct
+                && struct_types.iter().all(|other| hash_keys(0, other) != hash_keys(0, item))
+            {
+                struct_types.push(item);
+            }
+        }
+        let (removed, mut has_move) = (Index::new(digests), false);
+        let is_removed = |digest: u64| !removed.find_entries(digest).is_empty();
+        for item in &self.added_items {
+            item.visit_nodes(&mut |node| {
+                has_move |= is_removed(node.digest)
+                    || is_removed(node.type_digest)
+                    || (node.is_map() && struct_types.iter().any(|fields| is_removed(hash_projection(node, fields))));
+            });
+        }
+        has_move
+    }
+
+    /// Fails if an item may have moved to another key or container, away from its unknown data or into that of another.
     #[inline(never)]
     fn check_moves(&self, known: &Node, new: &Node) -> Result<(), Error> {
-        let removed_types = index_structs(&self.removed_items, |node| node.type_digest);
-        let mut has_move = false;
-        for item in &self.added_items {
-            item.visit_nodes(&mut |node| has_move |= !removed_types.find_entries(node.type_digest).is_empty());
-        }
-        let (known_structs, new_structs) = (index_structs(&[known], hash_struct), index_structs(&[new], hash_struct));
+        let mut has_move = !self.removed_items.is_empty() && self.is_removed_item_added();
+        let (known_structs, new_structs) = (index_structs(known), index_structs(new));
         let compare_counts = |node: &Node| {
             let digest = hash_struct(node);
             new_structs.find_entries(digest).len().cmp(&known_structs.find_entries(digest).len())
@@ -238,13 +303,19 @@ fn hash_struct(node: &Node) -> u64 {
     hash_integer(node.type_digest, node.digest)
 }
 
-/// Indexes each struct within `items` by `compute_digest`.
+/// Returns the digest of the entries of `map` whose keys are in `fields`.
+fn hash_projection(map: &Node, fields: &Node) -> u64 {
+    map.hash_children(&mut |index| {
+        let digest = map.children[index].digest;
+        (index % 2 == 1 || fields.get_entries().iter().any(|[key, _]| key.digest == digest)).then_some(digest)
+    })
+}
+
+/// Indexes each struct within `item` by [`hash_struct`].
 #[inline(never)]
-fn index_structs(items: &[&Node], compute_digest: fn(&Node) -> u64) -> Index {
+fn index_structs(item: &Node) -> Index {
     let mut digests = Vec::new();
-    for item in items {
-        item.visit_nodes(&mut |node| digests.extend((node.kind == ItemKind::Struct).then(|| compute_digest(node))));
-    }
+    item.visit_nodes(&mut |node| digests.extend((node.kind == ItemKind::Struct).then(|| hash_struct(node))));
     Index::new(digests)
 }
 
@@ -293,8 +364,13 @@ mod tests {
     #[test]
     fn value_that_only_newer_code_decodes_is_not_replaced() {
         let stored = cbor::encode(&BTreeMap::from([("extra", 9), ("id", 256)]));
-        let error = crate::storage::reencode_stored::<Old>(&stored).unwrap_err();
-        assert!(error.to_string().contains("does not decode"), "{error}");
+        let results = [
+            crate::storage::merge_stored::<Old>(&stored, &cbor::encode(&Old { id: 1 })),
+            crate::storage::merge_stored::<u8>(&cbor::encode(&256), &cbor::encode(&1)),
+        ];
+        for error in results.map(Result::unwrap_err) {
+            assert!(error.to_string().contains("does not decode"), "{error}");
+        }
     }
 
     #[test]

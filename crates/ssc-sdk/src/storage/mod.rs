@@ -73,6 +73,14 @@ fn reencode_stored<T: Value>(stored: &[u8]) -> Result<Vec<u8>, cbor::Error> {
     encode_known(&value)
 }
 
+/// Returns `encoded` with the data of `stored` that `T` does not know, or `None` if there is none.
+fn merge_stored<T: Value>(stored: &[u8], encoded: &[u8]) -> Result<Option<Vec<u8>>, cbor::Error> {
+    if cbor::always_round_trips::<T>() {
+        return try_decode_value::<T>(stored).map(|_| None).map_err(describe_undecodable);
+    }
+    merge::keep_unknown_fields(stored, &reencode_stored::<T>(stored)?, encoded, merge::reencode::<T>)
+}
+
 #[cold]
 fn describe_undecodable(cause: cbor::Error) -> cbor::Error {
     cbor::Error::new(format_args!("the stored value does not decode ({cause}); use overwrite to replace it"))
@@ -104,11 +112,7 @@ fn read_value<T: DeserializeOwned>(key: &[u8]) -> Option<T> {
 fn write_value<T: Value>(key: &[u8], value: &T) {
     let encoded = encode_value(key, value).into_bytes();
     match host::get_value(key, &mut host::InputBuffer::uninit()) {
-        Some(stored) if cbor::always_round_trips::<T>() => match try_decode_value::<T>(&stored) {
-            Ok(_) => host::put_value(key, &encoded),
-            Err(error) => abort_merge(key, describe_undecodable(error)),
-        },
-        Some(stored) => write_merged(key, &stored, reencode_stored::<T>(&stored), &encoded, merge::reencode::<T>),
+        Some(stored) => write_merged(key, &encoded, merge_stored::<T>(&stored, &encoded)),
         None => host::put_value(key, &encoded),
     }
 }
@@ -134,21 +138,19 @@ fn write_changed<T: Value, R>(key: &[u8], stored: Option<&[u8]>, mut value: T, c
     let result = change(&mut value);
     let encoded = encode_value(key, &value).into_bytes();
     match stored {
-        Some((stored, known)) => write_merged(key, stored, known, &encoded, merge::reencode::<T>),
+        Some((stored, known)) => {
+            let merged =
+                known.and_then(|known| merge::keep_unknown_fields(stored, &known, &encoded, merge::reencode::<T>));
+            write_merged(key, &encoded, merged);
+        }
         None => host::put_value(key, &encoded),
     }
     result
 }
 
 #[inline(never)]
-fn write_merged(
-    key: &[u8],
-    stored: &[u8],
-    known: Result<Vec<u8>, cbor::Error>,
-    encoded: &[u8],
-    reencode: merge::Reencode,
-) {
-    match known.and_then(|known| merge::keep_unknown_fields(stored, &known, encoded, reencode)) {
+fn write_merged(key: &[u8], encoded: &[u8], merged: Result<Option<Vec<u8>>, cbor::Error>) {
+    match merged {
         Ok(merged) => host::put_value(key, merged.as_deref().unwrap_or(encoded)),
         Err(error) => abort_merge(key, error),
     }

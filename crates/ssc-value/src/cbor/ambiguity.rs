@@ -20,6 +20,7 @@ const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum
 /// The levels of `Some` around the null that no variant accepts.
 const REJECTED_ITEM_DEPTH: usize = 3;
 const MAX_PROBED_CHILD_COUNT: usize = 32;
+const MAX_SAMPLED_TUPLE_LENGTH: u8 = 6;
 
 thread_local! {
     /// The messages of the errors that a probe has created so far.
@@ -148,7 +149,9 @@ impl Samples {
         if type_name.len() <= "u128".len() || type_name == "alloc::string::String" {
             return;
         }
-        let get_kind = |start: usize| output.get(start).map(|byte| (byte >> 5, byte & 0x1f == 0));
+        // Tuple variants of different lengths are different kinds.
+        let max_length = |byte: u8| if byte & 0xe0 == ARRAY { MAX_SAMPLED_TUPLE_LENGTH } else { 1 };
+        let get_kind = |start: usize| output.get(start).map(|byte| (byte >> 5, max_length(*byte).min(byte & 0x1f)));
         if !self.items.iter().any(|(name, range)| *name == type_name && get_kind(range.start) == get_kind(start)) {
             self.items.push((type_name, start..output.len()));
         }
@@ -302,7 +305,8 @@ impl<'a> Probe<'a> {
                 list_duplicates(&self.reject_item(child)).any(|message| !contains_text(message, " field `"))
             };
             let children = self.list_children(range, is_struct || message.ends_with("a map"));
-            return children.is_some_and(|children| children.iter().all(has_duplicate));
+            return children.is_some_and(|children| children.iter().all(has_duplicate))
+                && !(message.ends_with("tuple variant") && self.has_unique_length(range));
         }
         // Validated strings, and enums with different variants, refuse an empty string in different ways.
         let is_string = message.ends_with("expected a string");
@@ -311,6 +315,19 @@ impl<'a> Probe<'a> {
             return (is_string && is_decoded) || list_duplicates(&messages).next().is_some();
         }
         true
+    }
+
+    /// Returns whether only one variant reads as many elements as the array at `range` has.
+    fn has_unique_length(&self, range: &Range<usize>) -> bool {
+        let mut array = Reader::new(&self.encoded[range.clone()]);
+        let Ok(Head::Array(Some(count))) = array.read_head() else { return false };
+        // One sample represents all longer arrays.
+        if count >= MAX_SAMPLED_TUPLE_LENGTH.into() {
+            return false;
+        }
+        let messages = self.collect_rejections(range, &[&[ARRAY | 31], array.input, INVALID_ITEM, &[BREAK]].concat());
+        let expectation = format!("expected {count} element");
+        messages.iter().filter(|message| contains_text(message, &expectation)).count() == 1
     }
 
     /// Returns the first items within the item at `range`, if it is the specified kind of container.
@@ -330,9 +347,13 @@ impl<'a> Probe<'a> {
     }
 
     fn reject_item(&self, range: &Range<usize>) -> Vec<String> {
-        let item = [[SOME_HEAD; REJECTED_ITEM_DEPTH].as_flattened(), NULL].concat();
+        self.collect_rejections(range, &[[SOME_HEAD; REJECTED_ITEM_DEPTH].as_flattened(), NULL].concat())
+    }
+
+    /// Returns the errors that the undecodable `item` causes at `range`.
+    fn collect_rejections(&self, range: &Range<usize>, item: &[u8]) -> Vec<String> {
         REJECTED_POSITION.set(item.len() + self.encoded.len() - range.end);
-        let messages = self.replace_item(range, &item).1;
+        let messages = self.replace_item(range, item).1;
         REJECTED_POSITION.set(0);
         messages
     }

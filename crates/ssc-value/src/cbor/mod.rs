@@ -26,7 +26,7 @@ pub use annotation::{Annotation, ItemKind};
 pub use arguments::Arguments;
 pub use containment::is_contained;
 pub use deserializer::deserialize_content;
-use digest::compute_digest;
+pub use digest::compute_digest;
 pub use digest::{hash_bytes, hash_integer, sort_hashes};
 pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;

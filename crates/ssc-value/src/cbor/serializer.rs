@@ -37,9 +37,9 @@ impl<const R: bool> Container<'_, R> {
     }
 
     #[inline]
-    fn declare_field(&mut self, name: &str) {
+    fn declare_field(&mut self, name: &'static str, is_skipped: bool) {
         if R {
-            self.writer.annotate_field(self.annotation_index, name);
+            self.writer.annotate_field(self.annotation_index, name, is_skipped);
         }
     }
 }
@@ -314,7 +314,7 @@ macro_rules! implement_container {
 
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
-                $(self.declare_field($field_name);
+                $(self.declare_field($field_name, false);
                 self.writer.write_string(TEXT, $field_name.as_bytes());)?
                 self.writer.write_item(item)?;
                 $(self.$end_entry();)?
@@ -323,7 +323,7 @@ macro_rules! implement_container {
 
             $(#[inline]
             fn skip_field(&mut self, $field_name: &'static str) -> Status {
-                self.declare_field($field_name);
+                self.declare_field($field_name, true);
                 Ok(())
             })?)*
 

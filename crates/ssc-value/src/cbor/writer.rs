@@ -233,16 +233,17 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
         let (annotations, offset) = (self.annotations.as_mut()?, self.output.len());
         if annotations.last().is_none_or(|last| last.offset != offset) {
             let type_digest = hash_bytes(hash_bytes(0, strip_pointers(self.item_type)), name.as_bytes());
-            annotations.push(Annotation { offset, kind, type_digest });
+            annotations.push(Annotation { offset, kind, type_digest, skipped_fields: Vec::new() });
         }
         Some(annotations.len() - 1)
     }
 
     /// Adds the field `name` to the type of the struct with the annotation `index`.
     #[inline(never)]
-    pub(super) fn annotate_field(&mut self, index: Option<usize>, name: &str) {
+    pub(super) fn annotate_field(&mut self, index: Option<usize>, name: &'static str, is_skipped: bool) {
         if let Some((annotations, index)) = self.annotations.as_mut().zip(index) {
             annotations[index].type_digest = hash_bytes(annotations[index].type_digest, name.as_bytes());
+            annotations[index].skipped_fields.extend(is_skipped.then_some(name));
         }
     }
 

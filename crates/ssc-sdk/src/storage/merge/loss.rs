@@ -1,8 +1,11 @@
 //! Finds the stored data that decoding loses, and the known item that owns it.
 
+use super::MAP_START;
 use super::probe::{Outcome, Prober};
 use super::tree::{Index, Node};
 use crate::cbor::{Head, ItemKind, NULL, Reader, are_bytes_equal, hash_integer};
+
+const FALSE: &[u8] = &[0xf4];
 
 /// What a stored item has and the corresponding known item lacks.
 pub struct Loss<'a> {
@@ -24,6 +27,8 @@ pub struct LostField<'a> {
     pub entry: &'a [Node<'a>; 2],
     /// Whether the type reads the field, and omits it as `skip_serializing_if` does.
     pub is_read: bool,
+    /// Whether the type holds the value and no encoding shows it, as with `#[serde(skip_serializing)]`.
+    pub is_hidden: bool,
     pub has_unknown_data: bool,
 }
 
@@ -108,19 +113,29 @@ fn pair_by_content<'a>(
             continue;
         }
         let Some(entry) = source.first_chunk().filter(|[key, _]| key.is_text()) else {
-            unpaired.extend(source);
+            let is_same_variant = |target: &usize| {
+                let variant = &known.children[target * stride];
+                sources[*target].is_none()
+                    && variant.kind == ItemKind::UnitVariant
+                    && prober.is_equivalent_name(context, &source[0], variant)
+            };
+            match source[0].is_text().then(|| (0..sources.len()).find(is_same_variant)).flatten() {
+                Some(target) => sources[target] = Some(source),
+                None => unpaired.extend(source),
+            }
             continue;
         };
         if prober.is_unknown_field(context, entry) {
-            fields.push(LostField { entry, is_read: false, has_unknown_data: true });
+            fields.push(LostField { entry, is_read: false, is_hidden: false, has_unknown_data: true });
         } else if let Some(target) = (0..sources.len())
-            .find(|target| sources[*target].is_none() && is_key_alias(prober, &entry[0], known, *target))
+            .find(|target| sources[*target].is_none() && is_key_alias(prober, stored, &entry[0], known, *target))
         {
             sources[target] = Some(source);
         } else if known.kind == ItemKind::Struct {
             let is_complete =
                 is_read_completely(prober, hash_integer(context, entry[0].digest), &entry[1], &mut is_read_exactly);
-            fields.push(LostField { entry, is_read: true, has_unknown_data: !is_complete });
+            let is_hidden = is_hidden_field(prober, stored, entry, known);
+            fields.push(LostField { entry, is_read: true, is_hidden, has_unknown_data: !is_complete });
         } else {
             unpaired.extend(source);
         }
@@ -131,17 +146,50 @@ fn pair_by_content<'a>(
 }
 
 /// Returns whether `stored_key` is another name for the key of the entry `index` of `known`.
-fn is_key_alias(prober: &mut Prober, stored_key: &Node, known: &Node, index: usize) -> bool {
-    let ([key, value], context) = (&known.get_entries()[index], known.type_digest);
+fn is_key_alias(prober: &mut Prober, stored: &Node, stored_key: &Node, known: &Node, index: usize) -> bool {
+    let (entry @ [key, _], context) = (&known.get_entries()[index], known.type_digest);
     // Two fields with equal values have equivalent names too, but only two names of one field exclude each other.
     let may_be_alias = key.kind == ItemKind::UnitVariant
         || (known.kind == ItemKind::Struct
-            && prober.replace_item(
-                hash_integer(context, stored_key.digest),
-                stored_key,
-                &[key.bytes, value.bytes, stored_key.bytes],
-            ) != Outcome::SameValue);
+            && prober.edit_map(hash_integer(context, stored_key.digest), stored, &[], entry) != Outcome::SameValue);
     may_be_alias && prober.is_equivalent_name(context, stored_key, key)
+}
+
+/// Returns whether `entry` of `stored`, which the type reads, has a nonzero value that has no effect on the encoding `known`.
+#[inline(never)]
+fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known: &Node) -> bool {
+    let ([key, value], context) = (entry, known.type_digest);
+    if known.is_skipped_field(key) {
+        return false;
+    }
+    // A flattened struct reports no skipped fields, but writes such a field once it has another value.
+    let is_flattened = known.bytes[0] == MAP_START;
+    let field_context = hash_integer(context, key.digest);
+    let is_zero_or_visible = |prober: &mut Prober, context: u64, scalar: &Node| {
+        let zero: &[u8] = match Reader::new(scalar.bytes).read_head() {
+            Ok(Head::Float(0.0)) => return true,
+            Ok(Head::Unsigned(_) | Head::Negative(_) | Head::Float(_)) => &[0],
+            Ok(Head::Text(_) | Head::Bytes(_)) => &[scalar.bytes[0] & 0xe0],
+            _ if scalar.bytes == NULL => return true,
+            _ => FALSE,
+        };
+        scalar.bytes == zero || (is_flattened && prober.replace_item(context, scalar, &[zero]) != Outcome::SameValue)
+    };
+    let (mut has_hidden_scalar, mut scalar_context) = (false, field_context);
+    value.visit_nodes(&mut |node| {
+        let scalars = node.children.iter().skip(node.get_stride() - 1).step_by(node.get_stride());
+        for scalar in scalars.chain(std::ptr::eq(node, value).then_some(node)).filter(|item| !item.is_container()) {
+            scalar_context = hash_integer(scalar_context, 0);
+            has_hidden_scalar = has_hidden_scalar || !is_zero_or_visible(prober, scalar_context, scalar);
+        }
+    });
+    // A conversion may read the field into another one, or use it only in the absence of that.
+    has_hidden_scalar
+        && prober.edit_map(context, stored, &[key], &[]) == Outcome::SameValue
+        && stored.get_entries().iter().all(|[other, _]| {
+            prober.edit_map(field_context, stored, &[other], &[])
+                == prober.edit_map(context, stored, &[other, key], &[])
+        })
 }
 
 /// Returns the context of the child `index` of a stored container that has no known counterpart.
@@ -150,7 +198,7 @@ fn derive_context(context: u64, container: &Node, index: usize) -> u64 {
 }
 
 /// Adds the keys of `stored` to `context`, because the variants of an enum have different fields at one position.
-fn hash_keys(context: u64, stored: &Node) -> u64 {
+pub fn hash_keys(context: u64, stored: &Node) -> u64 {
     stored.get_entries().iter().fold(context, |context, [key, _]| hash_integer(context, key.digest))
 }
 

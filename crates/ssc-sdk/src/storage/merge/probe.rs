@@ -1,7 +1,7 @@
 //! Finds out how the current type treats a stored item, by decoding the stored value with that item replaced.
 
-use super::Reencode;
 use super::tree::Node;
+use super::{BREAK, MAP_START, Reencode};
 use crate::cbor::{INVALID_ITEM, hash_bytes, hash_integer};
 
 /// A text string that names no variant.
@@ -10,7 +10,8 @@ const INVALID_NAME: &[u8] = b"\x62\x00\x7f";
 #[derive(Clone, Copy, PartialEq)]
 pub enum Outcome {
     SameValue,
-    OtherValue,
+    /// With the digest of that value.
+    OtherValue(u64),
     Undecodable,
 }
 
@@ -40,11 +41,27 @@ impl<'a> Prober<'a> {
         let outcome = match (self.reencode)(&[prefix, &parts.concat(), &remainder[item.bytes.len()..]].concat(), false)
         {
             Ok(fingerprint) if fingerprint.digest == self.known_digest => Outcome::SameValue,
-            Ok(_) => Outcome::OtherValue,
+            Ok(fingerprint) => Outcome::OtherValue(fingerprint.digest),
             Err(_) => Outcome::Undecodable,
         };
         self.outcomes.push((key, outcome));
         outcome
+    }
+
+    /// Decodes the stored value without the entries of `map` that have `removed_keys`, and with `added_entry`.
+    #[inline(never)]
+    pub fn edit_map(&mut self, context: u64, map: &Node, removed_keys: &[&Node], added_entry: &[Node]) -> Outcome {
+        let keys = removed_keys.iter().copied().chain(added_entry.first());
+        let context = keys.fold(context, |context, key| hash_integer(context, key.digest));
+        let mut content = Vec::new();
+        let mut append_entry = |entry: &[Node]| entry.iter().for_each(|item| content.extend_from_slice(item.bytes));
+        append_entry(added_entry);
+        for entry in map.get_entries() {
+            if removed_keys.iter().all(|key| key.digest != entry[0].digest) {
+                append_entry(entry);
+            }
+        }
+        self.replace_item(context, map, &[&[MAP_START], &content, &[BREAK]])
     }
 
     /// Returns whether the type ignores the map entry with `key` and `value`.

@@ -11,16 +11,22 @@ pub struct Node<'a> {
     pub type_digest: u64,
     /// A hash of the content. It ignores the order within a map or set, and the width of a number.
     pub digest: u64,
+    /// See [`Annotation::skipped_fields`].
+    skipped_fields: &'a [&'static str],
     /// In a map, keys and values alternate.
     pub children: Vec<Node<'a>>,
 }
 
 impl<'a> Node<'a> {
-    pub fn parse_item(encoded: &'a [u8], mut annotations: &[Annotation]) -> Result<Self, Error> {
+    pub fn parse_item(encoded: &'a [u8], mut annotations: &'a [Annotation]) -> Result<Self, Error> {
         Self::read_node(encoded, &mut Reader::new(encoded), &mut annotations)
     }
 
-    fn read_node(encoded: &'a [u8], reader: &mut Reader<'a>, annotations: &mut &[Annotation]) -> Result<Self, Error> {
+    fn read_node(
+        encoded: &'a [u8],
+        reader: &mut Reader<'a>,
+        annotations: &mut &'a [Annotation],
+    ) -> Result<Self, Error> {
         let start = encoded.len() - reader.get_remaining_bytes();
         let head = reader.read_head()?;
         let (mut kind, mut remaining_count) = match head {
@@ -29,16 +35,17 @@ impl<'a> Node<'a> {
             Head::Tag(_) => reader.read_item().map(|_| (ItemKind::Scalar, Some(0)))?,
             _ => (ItemKind::Scalar, Some(0)),
         };
-        let mut type_digest = 0;
+        let (mut type_digest, mut skipped_fields) = (0, &[][..]);
         if let Some((first, others)) = annotations.split_first().filter(|(first, _)| first.offset == start) {
             (kind, type_digest, *annotations) = (first.kind, first.type_digest, others);
+            skipped_fields = &first.skipped_fields;
         }
         let mut children = Vec::with_capacity(remaining_count.unwrap_or(0));
         while reader.has_next(&mut remaining_count) {
             children.push(reader.read_nested(|reader| Self::read_node(encoded, reader, annotations))?);
         }
         let bytes = &encoded[start..encoded.len() - reader.get_remaining_bytes()];
-        let mut node = Self { bytes, kind, type_digest, digest: 0, children };
+        let mut node = Self { bytes, kind, type_digest, digest: 0, skipped_fields, children };
         node.digest = if node.is_container() {
             node.hash_children(&mut |index| Some(node.children[index].digest))
         } else {
@@ -74,6 +81,12 @@ impl<'a> Node<'a> {
 
     pub fn is_text(&self) -> bool {
         self.bytes[0] >> 5 == 3
+    }
+
+    /// Returns whether `key` names a field of this struct that `skip_serializing_if` omits.
+    pub fn is_skipped_field(&self, key: &Node) -> bool {
+        let name = Reader::new(key.bytes).read_head();
+        self.skipped_fields.iter().any(|field| name == Ok(Head::Text(field.as_bytes())))
     }
 
     /// Returns the number of children per element or entry.

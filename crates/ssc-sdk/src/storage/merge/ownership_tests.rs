@@ -1,0 +1,173 @@
+//! Writes in which the owner of stored data is renamed, omitted, moved or reordered.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::fmt::Debug;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::keep_unknown_fields;
+use super::tests::rewrite;
+use crate::cbor::{self, Error};
+
+macro_rules! derive_traits {
+    ($($item:item)*) => { $(#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)] $item)* };
+}
+
+derive_traits! {
+    #[derive(Default)]
+    struct Order { count: u8, #[serde(default)] address: u8 }
+    #[derive(Default)]
+    struct OldOrder { count: u8 }
+    enum Method { Card, Cash, Voucher }
+    enum OldMethod { Card, Cash, #[serde(other)] Unknown }
+    struct Flattened<T> { time_ms: u8, #[serde(flatten)] content: T }
+}
+
+const ORDER: Order = Order { count: 1, address: 7 };
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[track_caller]
+fn assert_refusal(result: Result<impl Debug, Error>) {
+    let message = result.unwrap_err().into_message();
+    assert!(message.contains("use overwrite"), "{message}");
+}
+
+#[test]
+fn alias_is_not_paired_with_a_new_field_of_equal_value() {
+    derive_traits! {
+        struct Member { #[serde(alias = "nickname")] nick: Option<u8> }
+        struct Renamed { avatar: Option<u8>, #[serde(alias = "nick")] nickname: Option<u8> }
+    }
+    let members = vec![Member { nick: None }, Member { nick: Some(2) }];
+    assert_eq!(rewrite(&(0, members.clone()), |room: &mut (u8, Vec<Renamed>)| room.0 = 1), Ok((1, members)));
+}
+
+#[test]
+fn field_that_is_never_serialized_is_not_restored() {
+    derive_traits! {
+        struct Account<T> { balance: u8, #[serde(default)] bonus: T }
+        struct Migrated<T> { balance: u8, #[serde(default, skip_serializing)] bonus: T }
+    }
+    let redeem_bonus = |account: &mut Migrated<u8>| account.balance += std::mem::take(&mut account.bonus);
+    let account = Account { balance: 5, bonus: 1 };
+    assert_refusal(rewrite(&account, redeem_bonus));
+    let flattened = Flattened { time_ms: 1, content: account };
+    assert_refusal(rewrite(&flattened, |value: &mut Flattened<_>| redeem_bonus(&mut value.content)));
+    let account = Account { balance: 5, bonus: Some(Method::Voucher) };
+    assert_refusal(rewrite(&account, |account: &mut Migrated<Option<Method>>| account.bonus = None));
+    assert_eq!(rewrite(&Account { balance: 5, bonus: 0 }, redeem_bonus), Ok(Account { balance: 5, bonus: 0 }));
+}
+
+#[test]
+fn omitted_default_and_converted_field_stay_writable() {
+    derive_traits! {
+        #[derive(Default)]
+        enum Status { #[default] Open }
+        struct Ticket { count: u8, status: Status }
+        struct Omitting { count: u8, #[serde(default, skip_serializing_if = "is_default")] status: Status }
+        struct Versions { count: Option<u8>, total: Option<u8> }
+        #[serde(from = "Versions")]
+        struct Converted { total: u8 }
+    }
+    impl From<Versions> for Converted {
+        fn from(versions: Versions) -> Self {
+            Self { total: versions.total.or(versions.count).unwrap_or(0) }
+        }
+    }
+    let build_ticket = |count| Ticket { count, status: Status::Open };
+    assert_eq!(rewrite(&build_ticket(1), |ticket: &mut Omitting| ticket.count = 2), Ok(build_ticket(2)));
+    let build_flattened = |time_ms| Flattened { time_ms, content: build_ticket(1) };
+    assert_eq!(
+        rewrite(&build_flattened(1), |value: &mut Flattened<Omitting>| value.time_ms = 2),
+        Ok(build_flattened(2))
+    );
+    for total in [None, Some(1)] {
+        let rewritten = rewrite(&Versions { count: Some(1), total }, |value: &mut Converted| value.total += 1);
+        assert_eq!(rewritten.unwrap().total, Some(2));
+    }
+}
+
+#[test]
+fn struct_that_becomes_its_default_is_not_removed() {
+    derive_traits! {
+        struct Cart<T: Default + PartialEq> { #[serde(default, skip_serializing_if = "is_default")] order: T }
+    }
+    assert_refusal(rewrite(&Cart { order: ORDER }, |cart: &mut Cart<OldOrder>| cart.order.count = 0));
+    let cleared = rewrite(&Cart { order: vec![ORDER] }, |cart: &mut Cart<Vec<OldOrder>>| cart.order.clear());
+    assert_eq!(cleared, Ok(Cart { order: vec![] }));
+}
+
+#[test]
+fn element_that_moves_into_another_type_is_refused() {
+    derive_traits! {
+        #[serde(tag = "type")]
+        enum Tagged { Paid(OldOrder) }
+        #[serde(transparent)]
+        struct Transparent(OldOrder);
+    }
+    fn check_move<S: super::Value + Debug, T: super::Value, U: super::Value>(element: S, convert: fn(T) -> U) {
+        let move_element = |lists: &mut (Vec<T>, Vec<U>)| lists.1.push(convert(lists.0.remove(0)));
+        assert_refusal(rewrite(&(vec![element], Vec::<S>::new()), move_element));
+    }
+    check_move(ORDER, Tagged::Paid);
+    check_move(ORDER, Transparent);
+    check_move(ORDER, |content: OldOrder| Flattened { time_ms: 2, content });
+    check_move((1, Method::Voucher), |payment: (u8, OldMethod)| payment);
+}
+
+#[test]
+fn value_that_takes_over_the_known_fields_of_another_key_is_refused() {
+    let stored = BTreeMap::from([(0, ORDER), (1, Order { count: 2, address: 8 })]);
+    assert_refusal(rewrite(&stored, |orders: &mut BTreeMap<u8, OldOrder>| {
+        let previous = orders.insert(1, OldOrder { count: 3 }).unwrap();
+        orders.insert(0, previous);
+    }));
+}
+
+#[test]
+fn optional_struct_is_removed_beside_an_added_scalar() {
+    derive_traits! {
+        struct Customer<T> {
+            #[serde(skip_serializing_if = "Option::is_none")] draft: Option<T>,
+            #[serde(skip_serializing_if = "Option::is_none")] time_ms: Option<u8>,
+        }
+    }
+    let cancel_draft = |customer: &mut Customer<OldOrder>| *customer = Customer { draft: None, time_ms: Some(1) };
+    let rewritten = rewrite(&Customer { draft: Some(ORDER), time_ms: None }, cancel_draft);
+    assert_eq!(rewritten, Ok(Customer { draft: None, time_ms: Some(1) }));
+}
+
+#[test]
+fn set_with_an_unknown_variant_accepts_an_element() {
+    let stored = BTreeSet::from([Method::Card, Method::Voucher]);
+    let rewritten = rewrite(&stored, |methods: &mut BTreeSet<OldMethod>| _ = methods.insert(OldMethod::Cash));
+    assert_eq!(rewritten, Ok([Method::Card, Method::Cash, Method::Voucher].into()));
+}
+
+#[test]
+fn hash_map_that_is_encoded_as_pairs_is_writable() {
+    fn write_pairs<S: Serializer>(map: &HashMap<u8, impl Serialize>, output: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(map).serialize(output)
+    }
+    fn read_pairs<'de, D: Deserializer<'de>, T: super::Value>(input: D) -> Result<HashMap<u8, T>, D::Error> {
+        Vec::deserialize(input).map(HashMap::from_iter)
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(bound = "T: super::Value")]
+    struct Pairs<T>(#[serde(serialize_with = "write_pairs", deserialize_with = "read_pairs")] HashMap<u8, T>);
+
+    let mut stored = Pairs((0..30).map(|key| (key, Order { count: 1, address: key })).collect());
+    assert_eq!(cbor::encode_checked(&stored, cbor::MAX_STORED_DEPTH).map(drop), Ok(()));
+    let rewritten = rewrite(&stored, |pairs: &mut Pairs<OldOrder>| _ = pairs.0.insert(30, OldOrder::default()));
+    stored.0.insert(30, Order::default());
+    assert_eq!(rewritten, Ok(stored));
+}
+
+#[test]
+fn value_that_differs_only_in_order_is_not_decoded_again() {
+    let [stored, known, new] = [100, 100, 101].map(|count| cbor::encode(&HashSet::<u8>::from_iter(0..count)));
+    assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded")), Ok(None));
+}
