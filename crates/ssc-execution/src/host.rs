@@ -23,7 +23,7 @@ use ssc_types::{
 
 use crate::error_reports::Refusals;
 use crate::events::EventEffects;
-use crate::idempotency::DeviceReads;
+use crate::idempotency::{DeviceReads, StorageTrace};
 use crate::invocation::{HandleSlot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
@@ -54,6 +54,8 @@ pub struct Effects {
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub device_reads: Cell<DeviceReads>,
+    /// `None` until a storage read follows `get_device`, except in a trial.
+    pub storage_trace: Option<Box<StorageTrace>>,
     /// The first value that it has read under each key. Only a transaction of an earlier module records them.
     pub read_values: Option<BTreeMap<Vec<u8>, Bytes>>,
     /// Whether an answer has depended on the counters in the record of the service.
@@ -103,6 +105,15 @@ impl Effects {
         !(has_events || has_refusals || has_waits || self.device_reads.get().call_count > 0)
             && self.calls.is_empty()
             && self.log.is_empty()
+    }
+
+    #[inline]
+    fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], is_hit: bool) {
+        let reads = self.device_reads.get_mut();
+        if reads.call_count > 0 {
+            reads.observe_storage_read(caller, key, is_hit);
+            self.storage_trace.get_or_insert_default().record_read(caller, key, is_hit);
+        }
     }
 
     fn allocate_sequence(&mut self) -> u64 {
@@ -266,6 +277,9 @@ impl TransactionHost<'_, '_> {
     }
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
+        if let Some(trace) = &mut self.transaction.effects.storage_trace {
+            trace.record_write(key);
+        }
         let result = self.storage.set_value(key, value).map_err(HostError::State);
         match convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects) {
             // A write reads the old value only for its size, so a probe can continue to its further reads.
@@ -432,9 +446,9 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
-        let result = self.storage.get_value(key).map_err(HostError::State);
-        let reads = self.transaction.effects.device_reads.get_mut();
-        reads.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
+        let alias = self.transaction.effects.storage_trace.as_ref().and_then(|trace| trace.find_alias(key));
+        let result = self.storage.get_value(alias.as_deref().unwrap_or(key)).map_err(HostError::State);
+        self.transaction.effects.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
         if let (Some(values), Ok(Some(value))) = (&mut self.transaction.effects.read_values, &result) {
             record_read(values, key, value);
         }
@@ -456,7 +470,7 @@ impl Host for TransactionHost<'_, '_> {
         direction: Direction,
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
-        self.transaction.effects.device_reads.get_mut().observe_storage_read(self.transaction.caller, start, false);
+        self.transaction.effects.observe_storage_read(self.transaction.caller, start, false);
         let range = KeyRange { start, end, direction };
         let result = match &mut self.transaction.effects.read_values {
             None => self.storage.scan_values(range, visit),

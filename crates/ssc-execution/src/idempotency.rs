@@ -12,6 +12,7 @@ mod former;
 mod moving;
 mod pace;
 mod quota;
+mod trace;
 mod transfer;
 mod trial;
 mod unassigned;
@@ -29,6 +30,7 @@ pub use self::device::{build_request_outcome, classify_device_use};
 use self::former::find_former_outcome;
 pub use self::moving::{MovedKeyTotals, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
+pub use self::trace::StorageTrace;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
 pub use self::trial::DeviceReads;
 use self::trial::TrialUpdate;
@@ -167,7 +169,16 @@ impl KeyStore<'_> {
         key_digest: &Digest,
     ) -> Result<Option<KeyRecord>, StateError> {
         let record = read_record(self.tree, &Section::Keys.build_key(service_id, &key_digest.0))?;
-        if let (None, Some(max_time)) = (&record, provenance.unassigned_key_time)
+        if record.is_some() { Ok(record) } else { self.find_unassigned_key(key_digest, provenance.unassigned_key_time) }
+    }
+
+    /// Returns the unassigned key with `key_digest`, if it completed up to `max_time`.
+    fn find_unassigned_key(
+        &self,
+        key_digest: &Digest,
+        max_time: Option<Timestamp>,
+    ) -> Result<Option<KeyRecord>, StateError> {
+        if let Some(max_time) = max_time
             && let Some((completion_time, call_digest, outcome)) = read_record::<(Timestamp, _, _)>(
                 self.tree,
                 &Section::UnassignedKeys.build_key(GROUP_ID, &key_digest.0),
@@ -177,7 +188,7 @@ impl KeyStore<'_> {
             let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Unknown };
             return Ok(Some(KeyRecord::from_outcome(binding, outcome)));
         }
-        Ok(record)
+        Ok(None)
     }
 
     fn read_running_key(&self, origin: &RequestOrigin) -> Result<(KeyReference, KeyRecord), StateError> {
@@ -230,7 +241,7 @@ pub fn run_keyed_update(
     context.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
     let Some(service) = context.state.services.find_service(context.tree, name)? else {
         let outcome =
-            find_former_outcome(context, &account, key, call)?.unwrap_or_else(|| reject_missing_service(name));
+            find_former_outcome(context, &account, key, call, None)?.unwrap_or_else(|| reject_missing_service(name));
         return Ok(context.send_outcome(Origin::Request(origin), outcome)?);
     };
     let provenance = open_key_store(context).read_provenance(name, service.id)?;
@@ -242,7 +253,7 @@ pub fn run_keyed_update(
     let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
     let outcome = match record {
-        None if let Some(outcome) = find_former_outcome(context, &account, key, call)? => outcome,
+        _ if let Some(outcome) = find_former_outcome(context, &account, key, call, record.as_ref())? => outcome,
         None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,
         None => {
             let record = KeyRecord {
@@ -332,7 +343,8 @@ pub fn qualify_expiry(
         may_be_used |=
             keys.find_key_record(service.id, &provenance, &compute_key_digest(&provenance, account, key))?.is_some();
     }
-    may_be_used = may_be_used || keys.find_former_key(&keys.list_former_ids(name)?, account, key)?.is_some();
+    may_be_used =
+        may_be_used || keys.find_former_key(name, &keys.list_former_ids(name)?, account, key, None)?.is_some();
     Ok(if may_be_used { RequestOutcome::Unknown(UnknownReason::RetryExpired) } else { outcome })
 }
 

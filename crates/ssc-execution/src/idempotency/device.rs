@@ -11,6 +11,7 @@ use ssc_types::{
     UnknownReason,
 };
 
+use super::trace::get_field_name;
 use super::trial::{DeviceReads, Trial, TrialUpdate};
 use super::{KeyRecord, KeyReference};
 use crate::ExecutionError;
@@ -64,7 +65,12 @@ pub(super) fn may_receive_outcome(
         let is_complete = trial.device_use == first_use || (trial.outcome.is_some() && repeats_update(&trial, record));
         return Ok((is_complete && !first_use.is_read()) || (is_first_signer && !is_use_counted(first_use)));
     }
-    let has_first_entries = |trial: &Trial| !matches!(first_use, DeviceUse::BeforeAwait { hit_count, .. } if hit_count != trial.reads.hit_count);
+    let has_first_entries = |trial: &Trial| match first_use {
+        DeviceUse::BeforeAwait { hit_count, .. } => {
+            hit_count == trial.reads.hit_count - trial.trace.count_rewritten_hits()
+        }
+        _ => true,
+    };
     let reaches_checks = match first_use {
         DeviceUse::BeforeAwait { call_count, lookup_count, .. } => {
             trial.reads.call_count >= call_count && trial.reads.lookup_count >= lookup_count
@@ -83,22 +89,29 @@ pub(super) fn may_receive_outcome(
         Some(_) => has_first_entries(&trial),
         None => trial.reads.storage_count > account_trial.reads.storage_count,
     };
-    if !(has_passed_lookup || repeats_update(&trial, record))
+    // A reply such as `None` names no reason, so the check and the step that ends the trial must be separate reads.
+    let has_separate_check = account_trial.trace.has_reads()
+        && (trial.reads.lookup_count > 0 || trial.reads.storage_count > account_trial.reads.storage_count);
+    let is_ambiguous =
+        !has_separate_check && matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)));
+    if !((has_passed_lookup && !is_ambiguous) || repeats_update(&trial, record))
         || !is_treated_equally(&trial, &account_trial, record)
-        || has_pending_decision(context, update, device, &trial, record)?
+        || has_pending_decision(context, update, device, &trial, &account_trial, record)?
     {
         return Ok(false);
     }
     // The service may admit only devices that it knows, and refuse the account key like all others.
     let Some(first_device) = first_device.filter(|_| !is_first_signer) else { return Ok(true) };
     let first_trial = update.run_trial(context, Some(first_device))?;
-    if has_first_entries(&trial) && !has_first_entries(&first_trial) {
+    if has_first_entries(&trial)
+        && (!has_first_entries(&first_trial) || is_refused_early(&first_trial, &trial, &account_trial))
+    {
         // The service now knows something else about the first signer, for example that it is lost.
         return Ok(true);
     }
     Ok(is_treated_equally(&trial, &first_trial, record)
         && !(trial.has_same_result(&first_trial)
-            && has_pending_decision(context, update, first_device, &first_trial, record)?))
+            && has_pending_decision(context, update, first_device, &first_trial, &account_trial, record)?))
 }
 
 /// Returns whether a waiting retry, which [`may_receive_outcome`] has admitted, loses the outcome by a later check.
@@ -113,12 +126,20 @@ fn is_use_counted(device_use: DeviceUse) -> bool {
     matches!(device_use, DeviceUse::BeforeAwait { .. } | DeviceUse::AfterAwait)
 }
 
-/// Returns whether `trial` has the result of `other`, or repeats the first update while `other` is refused.
+/// Returns whether `other` ends without effects at a read that `trial` passes, before the last read of the account key.
+fn is_refused_early(other: &Trial, trial: &Trial, account_trial: &Trial) -> bool {
+    !other.has_effects
+        && trial.trace.reaches_last_read(&other.trace)
+        && trial.trace.reaches_last_read(&account_trial.trace)
+        && !other.trace.reaches_last_read(&account_trial.trace)
+}
+
+/// Returns whether `trial` has the result and the last read of `other`, or repeats the first update while `other` is refused.
 fn is_treated_equally(trial: &Trial, other: &Trial, record: &KeyRecord) -> bool {
     if repeats_update(trial, record) {
         trial.has_same_result(other) || !ends_like_update(other, record)
     } else {
-        trial.has_same_result(other) && !repeats_update(other, record)
+        trial.has_same_result(other) && !repeats_update(other, record) && trial.trace.reaches_last_read(&other.trace)
     }
 }
 
@@ -136,11 +157,14 @@ fn repeats_update(trial: &Trial, record: &KeyRecord) -> bool {
         DeviceUse::BeforeAwait { effect_digest, .. } => effect_digest,
         _ => None,
     });
-    ends_like_update(trial, record) && first_digest.zip(digest).is_none_or(|(first, other)| first == other)
+    ends_like_update(trial, record)
+        && first_digest
+            .zip(digest)
+            .is_none_or(|(first, other)| first == other || Some(first) == trial.shared_effect_digest)
 }
 
 /// Returns the CBOR headers of the enum variants around a reply, and the major type or the simple value inside them.
-fn get_reply_variant(outcome: &CallOutcome) -> Option<(&[u8], u8)> {
+pub(super) fn get_reply_variant(outcome: &CallOutcome) -> Option<(&[u8], u8)> {
     let CallOutcome::Replied(value) = outcome else { return None };
     let mut offset = 0;
     // A map of one entry whose key is a text of at most 23 bytes.
@@ -160,6 +184,7 @@ fn has_pending_decision(
     update: TrialUpdate,
     device: PublicKey,
     trial: &Trial,
+    account_trial: &Trial,
     record: &KeyRecord,
 ) -> Result<bool, ExecutionError> {
     if trial.outcome.is_some() && repeats_update(trial, record) {
@@ -169,8 +194,11 @@ fn has_pending_decision(
     for mask in PROBE_MASKS {
         // A zero byte is escaped in a storage key, which would shift the memory.
         let probe = device.0.map(|byte| if byte == 0 || PROBE_MASKS.contains(&byte) { byte } else { byte ^ mask });
-        let probe = update.run_trial(context, Some(PublicKey(probe)))?;
-        if !probe.has_same_result(trial) {
+        // The first update has itself changed the entries that it rewrites for its signer.
+        let is_first_signer = Some(device) == record.binding.device;
+        let aliases = if is_first_signer { trial.trace.build_aliases(&PublicKey(probe)) } else { Default::default() };
+        let probe = update.run_aliased_trial(context, Some(PublicKey(probe)), aliases)?;
+        if !probe.has_same_result(trial) || is_refused_early(&probe, trial, account_trial) {
             return Ok(probe.outcome.is_none());
         }
         if probe.reads.hit_count != trial.reads.hit_count {
@@ -208,19 +236,29 @@ pub fn classify_device_use(
     if is_resumed {
         return Ok(DeviceUse::AfterAwait);
     }
-    let effect_digest = (effects.refused_call_count == 0).then(|| {
+    let effect_digest = compute_effect_digest(context, effects, has_effects, |_| true);
+    let DeviceReads { call_count, lookup_count, hit_count, .. } = reads;
+    let hit_count = hit_count - effects.storage_trace.as_ref().map_or(0, |trace| trace.count_rewritten_hits());
+    Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest })
+}
+
+/// Hashes the called methods and the fields of the written keys that satisfy `is_included`. `None` if a call was refused.
+pub(super) fn compute_effect_digest(
+    context: &BlockContext,
+    effects: &Effects,
+    has_effects: bool,
+    is_included: impl Fn(&[u8]) -> bool,
+) -> Option<Digest> {
+    (effects.refused_call_count == 0).then(|| {
         // A worker does not keep the writes of a discarded transaction.
         if !has_effects {
             return Digest::default();
         }
-        // The SDK starts each key with the name of its field and a zero byte.
         let keys = context.state.service_states.iter_written_keys(&effects.storage);
-        let fields = BTreeSet::from_iter(keys.filter_map(|key| key.split(|byte| *byte == 0).next()));
+        let fields = BTreeSet::from_iter(keys.filter(|key| is_included(key)).map(get_field_name));
         let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
         Digest::hash_value(Domain::IdempotentCall, &(fields, methods))
-    });
-    let DeviceReads { call_count, lookup_count, hit_count, .. } = reads;
-    Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest })
+    })
 }
 
 /// Frees the key of an update that has just run, if it had no effect only because of its device.

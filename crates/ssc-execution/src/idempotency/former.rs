@@ -6,10 +6,11 @@
 use std::ops::ControlFlow;
 
 use ssc_types::{
-    Bytes, CallOutcome, Digest, Failure, FailureReason, HashRange, IdempotencyKey, MethodCall, Provenance, PublicKey,
-    ServiceName, StateError, StateRead, StateWrite, codec,
+    Bytes, CallOutcome, Digest, Domain, Failure, FailureReason, HashRange, IdempotencyKey, MethodCall, Provenance,
+    PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp, codec,
 };
 
+use super::device::get_reply_variant;
 use super::{
     GROUP_ID, KeyRecord, KeyState, KeyStore, RECORD_FUEL, RECORD_OVERHEAD_BYTES, Section, compute_call_digest,
     compute_key_digest, open_key_store, reject_reused_key,
@@ -28,7 +29,26 @@ fn build_marker_key(name: &ServiceName) -> Key {
     Section::FormerNameHashes.build_key(GROUP_ID, &name.compute_hash().to_be_bytes())
 }
 
+/// Returns what a former state keeps of a large `outcome`.
+fn build_compact_outcome(outcome: &CallOutcome) -> CallOutcome {
+    CallOutcome::Replied(Bytes::copy_from_slice(&Digest::hash_value(Domain::IdempotentCall, outcome).0))
+}
+
 impl KeyRecord {
+    /// Returns whether an import or a migration has stored the record, so that its effects are unknown.
+    fn is_copied(&self) -> bool {
+        self.start_sequence == 0
+    }
+
+    /// Returns whether this record of a former state is of another run than the copied record `current`.
+    fn is_other_run(&self, current: &Self) -> bool {
+        let Some(outcome) = current.get_outcome() else { return false };
+        let is_error = !current.may_have_effects()
+            || get_reply_variant(outcome).is_some_and(|(variants, _)| variants.starts_with(b"\xa1\x63Err"));
+        (is_error || !self.is_copied())
+            && self.get_outcome().is_none_or(|former| former != outcome && *former != build_compact_outcome(outcome))
+    }
+
     /// An imported record has `has_effects` whatever its update did.
     fn may_have_effects(&self) -> bool {
         self.has_effects
@@ -97,35 +117,53 @@ impl KeyStore<'_> {
         Ok(states.into_iter().filter(|(other, _)| other == name).map(|(_, service_id)| service_id).collect())
     }
 
-    /// Returns the provenance of one of `former_ids` in which `key` may have had an effect, and the digest of that call.
+    /// Returns the provenance of a former state of `name` in which `key` may have had an effect that the record `current`
+    /// does not describe, and the digest of that call.
     pub(super) fn find_former_key(
         &self,
+        name: &ServiceName,
         former_ids: &[u64],
         account: &PublicKey,
         key: &IdempotencyKey,
+        current: Option<&KeyRecord>,
     ) -> Result<Option<(Provenance, Digest)>, StateError> {
         for &service_id in former_ids {
             let provenance = self.find_provenance(service_id)?.expect("it expires with the entry of the former state");
             let record =
                 self.find_key_record(service_id, &provenance, &compute_key_digest(&provenance, account, key))?;
-            if let Some(record) = record.filter(KeyRecord::may_have_effects) {
+            if let Some(record) = record.filter(KeyRecord::may_have_effects)
+                && current.is_none_or(|current| record.is_other_run(current))
+            {
                 return Ok(Some((provenance, record.binding.call_digest)));
             }
         }
-        Ok(None)
+        if current.is_some() || self.find_unassigned_key_expiry()?.is_none() {
+            return Ok(None);
+        }
+        // A service that was deleted before the migration has left only unassigned keys.
+        let provenance = Provenance::new(name.clone());
+        let record =
+            self.find_unassigned_key(&compute_key_digest(&provenance, account, key), Some(Timestamp(u64::MAX)))?;
+        Ok(record.filter(KeyRecord::may_have_effects).map(|record| (provenance, record.binding.call_digest)))
     }
 }
 
-/// Returns the outcome of `call` if `key` has had an effect in a former state of its service.
+/// Returns the outcome of `call` if `key` has had an effect in a former state of its service, which the record `current`
+/// does not describe.
 pub(super) fn find_former_outcome(
     context: &mut BlockContext,
     account: &PublicKey,
     key: &IdempotencyKey,
     call: &MethodCall,
+    current: Option<&KeyRecord>,
 ) -> Result<Option<CallOutcome>, StateError> {
+    if current.is_some_and(|record| !record.is_copied()) {
+        return Ok(None);
+    }
     let former_ids = open_key_store(context).list_former_ids(&call.service)?;
     context.charge_fuel(former_ids.len() as u64 * RECORD_FUEL);
-    Ok(open_key_store(context).find_former_key(&former_ids, account, key)?.map(|(provenance, call_digest)| {
+    let former_key = open_key_store(context).find_former_key(&call.service, &former_ids, account, key, current)?;
+    Ok(former_key.map(|(provenance, call_digest)| {
         if call_digest != compute_call_digest(&provenance, call) {
             return reject_reused_key(key);
         }
@@ -169,7 +207,7 @@ pub(super) fn compact_former_keys(
             context.tree.delete(&key);
             freed_bytes += RECORD_OVERHEAD_BYTES;
         } else if freed_bytes > RECORD_OVERHEAD_BYTES {
-            record.state = KeyState::Completed { sequence: 0, outcome: CallOutcome::Replied(Bytes::new()) };
+            record.state = KeyState::Completed { sequence: 0, outcome: build_compact_outcome(outcome) };
             context.tree.put_expiring(&key, codec::encode(&record), expiry);
         } else {
             continue;

@@ -20,7 +20,7 @@ impl KeyStore<'_> {
     }
 
     /// Returns the expiry of the last unassigned key, unless all have expired.
-    fn find_unassigned_key_expiry(&self) -> Result<Option<Timestamp>, StateError> {
+    pub(super) fn find_unassigned_key_expiry(&self) -> Result<Option<Timestamp>, StateError> {
         read_record(self.tree, &Section::UnassignedKeyExpiry.build_key(GROUP_ID, &[]))
     }
 

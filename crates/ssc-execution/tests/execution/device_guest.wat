@@ -7,7 +7,7 @@
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
   (memory (export "memory") 1)
-  (data (i32.const 0) "\00\01\02\03")
+  (data (i32.const 0) "\00\01\02\03\f6")
 
   (func $is_lost (result i32)
     (drop (call $get_device (i32.const 64) (i32.const 32)))
@@ -54,19 +54,41 @@
   (func $has_entry (result i32)
     (if (i32.le_s (call $get_device (i32.const 64) (i32.const 32)) (i32.const 0)) (then (return (i32.const 0))))
     (i32.gt_s (call $get (i32.const 64) (i32.const 32) (i32.const 128) (i32.const 1)) (i32.const 0)))
-  (func (export "ssc_update_look_up_and_withdraw")
+  (func $look_up_and_withdraw (export "ssc_update_look_up_and_withdraw")
     (if (call $has_entry) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
     (if (call $has_paid) (then (return (call $reply (i32.const 3) (i32.const 1) (i32.const 1)))))
     (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
     (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
-  (func (export "ssc_update_look_up_and_await")
+  (func $look_up_and_await (export "ssc_update_look_up_and_await")
     (if (call $has_entry) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
     (i32.store (i32.const 260) (i32.const 1))
     (call $await))
-  (func (export "ssc_update_look_up_and_record_attempt")
+  (func $look_up_and_record_attempt (export "ssc_update_look_up_and_record_attempt")
     (i32.store (i32.const 260) (i32.add (call $has_entry) (i32.const 1)))
     (call $put (i32.const 2) (i32.const 1) (i32.const 260) (i32.const 1))
     (call $reply (i32.const 260) (i32.const 1) (i32.const 0)))
+
+  ;; These also increment a counter of each admitted device, whose key is the byte 9 and the device.
+  (func $count_use
+    (if (i32.or (call $has_entry) (i32.eqz (i32.load (i32.const 64)))) (then (return)))
+    (i32.store8 (i32.const 63) (i32.const 9))
+    (drop (call $get (i32.const 63) (i32.const 33) (i32.const 132) (i32.const 1)))
+    (i32.store8 (i32.const 132) (i32.add (i32.load8_u (i32.const 132)) (i32.const 1)))
+    (call $put (i32.const 63) (i32.const 33) (i32.const 132) (i32.const 1)))
+  (func (export "ssc_update_count_and_withdraw") (call $count_use) (call $look_up_and_withdraw))
+  (func (export "ssc_update_count_and_await") (call $count_use) (call $look_up_and_await))
+  (func (export "ssc_update_count_and_record_attempt") (call $count_use) (call $look_up_and_record_attempt))
+
+  ;; These give a lost device the reply of a second redemption: the integer 3, or null.
+  (func (export "ssc_update_redeem_after_check")
+    (if (call $is_lost) (then (return (call $reply (i32.const 3) (i32.const 1) (i32.const 1)))))
+    (if (call $has_paid) (then (return (call $reply (i32.const 3) (i32.const 1) (i32.const 1)))))
+    (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
+    (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_redeem_with_equal_reads")
+    (if (i32.or (call $is_lost) (call $has_paid)) (then (return (call $reply (i32.const 4) (i32.const 1) (i32.const 0)))))
+    (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
+    (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
 
   ;; These admit only the device whose key starts with 3, and refuse the account key like any other device.
   (func $is_phone (result i32)

@@ -303,7 +303,18 @@ impl Workload {
                 let run_index = deletion_count.checked_sub(call.is_aborted_by_deletion(get_outcome(id)).into());
                 runs.entry(run_index.expect("an abort follows its deletion")).or_default().push(get_outcome(id));
             }
-            assert!(discarded_ids.is_empty() || (!runs.is_empty() && deletions.count() > 0), "{}", call.text);
+            for id in discarded_ids {
+                assert_eq!(expect_failure(get_outcome(id)), (FailureReason::Aborted, true));
+                let deletion_count =
+                    deletions.clone().filter(|(_, other)| answer_indices[other] < answer_indices[id]).count();
+                let follows_effect = runs.iter().any(|(run_index, outcomes)| {
+                    // The call that `forward` sends is an effect, even if it writes no line.
+                    let has_effect =
+                        call.call.method.as_str() == "forward" || *call.compute_line_counts(outcomes[0]).end() > 0;
+                    *run_index < deletion_count && has_effect
+                });
+                assert!(follows_effect, "{}: no run with an effect precedes a deletion: {runs:?}", call.text);
+            }
             let mut expected_counts = 0..=0;
             for outcomes in runs.values() {
                 // A full table does not keep a large outcome.

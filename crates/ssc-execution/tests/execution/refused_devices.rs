@@ -107,6 +107,46 @@ fn exactly_the_admitted_devices_get_the_outcome_of_a_method_that_checks_first() 
 }
 
 #[test]
+fn refusal_that_equals_the_reply_of_the_account_key_releases_no_outcome() {
+    for (method, expected) in [("redeem_after_check", PAID), ("redeem_with_equal_reads", WITHHELD)] {
+        let mut cluster = start_cluster();
+        run_from(&mut cluster, PHONE, "report_own_loss");
+        assert_eq!(run_from(&mut cluster, LAPTOP, method), PAID, "{method}");
+        assert_eq!(run_from(&mut cluster, PHONE, method), WITHHELD, "{method}");
+        assert_eq!(run_from(&mut cluster, TABLET, method), expected, "{method}");
+        run_from(&mut cluster, LAPTOP, "report_own_loss");
+        assert_eq!(run_from(&mut cluster, LAPTOP, method), WITHHELD, "{method}");
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn counter_per_device_withholds_the_outcome_only_from_a_lost_device() {
+    for (method, first_signer) in
+        [("count_and_withdraw", PHONE), ("count_and_await", PHONE), ("count_and_record_attempt", ACCOUNT_KEY)]
+    {
+        let mut cluster = start_cluster();
+        for signer in [first_signer, PHONE, LAPTOP] {
+            assert_eq!(run_from(&mut cluster, signer, method), PAID, "{method}, {signer:?}");
+        }
+        run_from(&mut cluster, PHONE, "insert_lost_device");
+        assert_eq!([PHONE, LAPTOP].map(|device| run_from(&mut cluster, device, method)), [WITHHELD, PAID], "{method}");
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn other_device_gets_the_outcome_after_a_stored_value_refuses_the_first_signer() {
+    for method in ["refuse_with_error", "refuse_with_value", "redeem_after_check"] {
+        let mut cluster = start_cluster();
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}");
+        run_from(&mut cluster, PHONE, "report_own_loss");
+        assert_eq!([PHONE, LAPTOP].map(|device| run_from(&mut cluster, device, method)), [WITHHELD, PAID], "{method}");
+        cluster.finish_test();
+    }
+}
+
+#[test]
 fn withheld_outcome_stays_withheld_for_a_duplicate_and_a_lookup() {
     let mut cluster = start_cluster();
     run_from(&mut cluster, PHONE, "refuse_with_error");

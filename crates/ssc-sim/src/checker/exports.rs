@@ -56,8 +56,10 @@ pub fn check_exports(history: &History) -> Result<Vec<(&Record, ServiceIndex, us
             }
             (Purpose::UpdateReplaced(invocation), Some(_)) => state.replaced_update = Some(invocation.id),
             (Purpose::Retry(Invocation { id, .. }), _) if state.replaced_update == Some(*id) => {
-                let has_committed = record.get_failure().is_some_and(|failure| failure.has_committed);
-                require!(has_committed, Property::Exports, "keyed update {id} of a replaced service says {outcome:?}");
+                let is_aborted = record.get_failure().is_some_and(|failure| {
+                    failure.reason == ssc_types::FailureReason::Aborted && failure.has_committed
+                });
+                require!(is_aborted, Property::Exports, "keyed update {id} of a replaced service says {outcome:?}");
             }
             (Purpose::Retry(invocation), _) => check_retry(record, invocation, &state.journal, allows_incomplete)?,
             (Purpose::ManageCopy, _) if precedes_upload(history, record) => {}

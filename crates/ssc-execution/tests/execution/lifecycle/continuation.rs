@@ -80,6 +80,36 @@ fn key_belongs_to_the_service_that_runs_its_update_even_within_one_block() {
 }
 
 #[test]
+fn imported_failure_does_not_hide_a_later_run_with_effects() {
+    let (mut cluster, service) = (Cluster::new(1, build_limits()), "dev/bank");
+    let module = wat::parse_str(include_str!("../device_guest.wat")).unwrap().leak();
+    let call = build_call(service, "look_up_and_withdraw", ());
+    cluster.deploy_services(&[service.into()], module, ());
+    assert_eq!(["earlier", "k"].map(|key| decode_reply::<u64>(&run_keyed(&mut cluster, key, &call))), [1, 3]);
+    let export = export_pages(&mut cluster, service);
+    cluster.submit_delete(service);
+    cluster.deploy_services(&[service.into()], module, ());
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+    import_export(&mut cluster, service, &export);
+    assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), DISCARDED);
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "earlier", &call)), 1);
+    cluster.finish_test();
+}
+
+#[test]
+fn import_after_a_deletion_restores_a_large_outcome() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let call = build_call(&service, "replace_blob", (Bytes::from(vec![7; 2000]),));
+    let [_, expected] = ["earlier", "k"].map(|key| run_keyed(&mut cluster, key, &call));
+    let export = export_pages(&mut cluster, &service);
+    cluster.submit_delete(&service);
+    cluster.drain_work();
+    import_export(&mut cluster, &service, &export);
+    assert_eq!(run_keyed(&mut cluster, "k", &call), expected);
+    cluster.finish_test();
+}
+
+#[test]
 fn deletion_frees_the_capacity_of_outcomes_and_of_keys_without_effects() {
     let (mut cluster, [service]) =
         Cluster::with_services(Limits { max_idempotency_bytes: 16 << 10, ..build_limits() }, [0]);

@@ -86,3 +86,27 @@ fn every_device_keeps_the_outcome_that_version_1_gave_it() {
     hosts.cluster.start_dev(&[]);
     assert_eq!(lines.map(|line| hosts.cluster.run_line(&line).parse_json(0)["reply"].take()), expected_replies);
 }
+
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn key_of_a_service_that_was_deleted_before_the_migration_does_not_run_again() {
+    for release in [VERSION_1, VERSION_2] {
+        let old = start_counters(VERSION_1);
+        let name = old.hosts.cluster.find_name("caller", 0);
+        let retry = format!("call {name} append [\"keyed\"] --idempotency-key once");
+        for line in [&format!("service export {name} old.export"), &retry, &format!("service delete {name}")] {
+            VERSION_1.run_line(&old.hosts.cluster, line);
+        }
+        let mut hosts = old.kill_processes();
+        if release == VERSION_2 {
+            super::migrate_to_version_2(&hosts.cluster, "");
+        }
+        migrate_cluster(release, &hosts, "");
+        hosts.cluster.start_dev(&[]);
+        for command in ["service list", "cluster grow --groups 4", &format!("service import {name} old.export")] {
+            hosts.cluster.run_line(command).parse_json(0);
+            let output = hosts.cluster.run_line(&retry);
+            assert!(output.stdout.contains("was deleted or replaced"), "after `{command}`: {}", output.stdout);
+        }
+    }
+}
