@@ -68,13 +68,13 @@
     (call $put (i32.const 2) (i32.const 1) (i32.const 260) (i32.const 1))
     (call $reply (i32.const 260) (i32.const 1) (i32.const 0)))
 
-  ;; These also increment a counter of each admitted device, whose key is the byte 9 and the device.
+  ;; These also increment a counter of each admitted device, whose key is the field prefix 9, 0 and the device.
   (func $count_use
     (if (i32.or (call $has_entry) (i32.eqz (i32.load (i32.const 64)))) (then (return)))
-    (i32.store8 (i32.const 63) (i32.const 9))
-    (drop (call $get (i32.const 63) (i32.const 33) (i32.const 132) (i32.const 1)))
+    (i32.store8 (i32.const 62) (i32.const 9))
+    (drop (call $get (i32.const 62) (i32.const 34) (i32.const 132) (i32.const 1)))
     (i32.store8 (i32.const 132) (i32.add (i32.load8_u (i32.const 132)) (i32.const 1)))
-    (call $put (i32.const 63) (i32.const 33) (i32.const 132) (i32.const 1)))
+    (call $put (i32.const 62) (i32.const 34) (i32.const 132) (i32.const 1)))
   (func (export "ssc_update_count_and_withdraw") (call $count_use) (call $look_up_and_withdraw))
   (func (export "ssc_update_count_and_await") (call $count_use) (call $look_up_and_await))
   (func (export "ssc_update_count_and_record_attempt") (call $count_use) (call $look_up_and_record_attempt))

@@ -135,6 +135,16 @@ fn counter_per_device_withholds_the_outcome_only_from_a_lost_device() {
     }
 }
 
+/// A known issue: the entry could also hold a refusal on which the method acts after its await.
+#[test]
+#[should_panic(expected = "the counter has withheld the outcome")]
+fn other_device_with_an_existing_counter_gets_the_outcome() {
+    let mut cluster = start_cluster();
+    run_from(&mut cluster, LAPTOP, "count_and_record_attempt");
+    assert_eq!(run_from(&mut cluster, PHONE, "count_and_await"), PAID);
+    assert_eq!(run_from(&mut cluster, LAPTOP, "count_and_await"), PAID, "the counter has withheld the outcome");
+}
+
 #[test]
 fn other_device_gets_the_outcome_after_a_stored_value_refuses_the_first_signer() {
     for method in ["refuse_with_error", "refuse_with_value", "redeem_after_check"] {

@@ -1,0 +1,23 @@
+# retries-3: an entry per device withholds the outcome from an admitted device
+
+**Status.** Open. The reported regression is fixed; the case under "What remains" is not.
+
+Found by a model, as the tester "retries". The fix of [known-10](bug-known-10-admitted-device-gets-failed.md) introduced it. A phone retried its own payment
+at a service that counts the updates of each device.
+
+**Cause.** Each entry of the device counted as a decision about it, even one that the first update had written.
+
+**Fix.** An entry that a transaction reads and then writes no longer counts among the recorded hits. For the first signer, the probes read its values of those entries.
+Writes whose key contains the device no longer distinguish its trial from that of the account key. A probe that ends before the last read of the account key counts as refused.
+
+**Test.** `refused_devices::counter_per_device_withholds_the_outcome_only_from_a_lost_device`.
+
+**Cost.** A lost first signer gets its outcome if the method rewrites the entry that marks it as lost, and refuses only after an await or a failing step.
+
+## What remains
+
+A device that did not sign the first update, and already has such an entry, gets `OutcomeWithheld` if its trial awaits or ends early
+(`other_device_with_an_existing_counter_gets_the_outcome`).
+
+No trial can decide it. Take two methods that read the entry, increment it and await. Then one replies, and the other refuses if the value was not 0.
+Their first transactions are identical, so a rule that releases the outcome of one discloses that of the other to a refused device.
