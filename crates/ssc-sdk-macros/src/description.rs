@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use proc_macro2::{Literal, TokenStream};
+use proc_macro2::{Literal, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use serde_json::{Value, json};
 use syn::{Attribute, Expr, GenericArgument, Ident, Lit, PathArguments, Type};
@@ -54,36 +54,49 @@ pub fn format_type(value_type: &Type) -> String {
     text.replace(',', ", ").replace(';', "; ")
 }
 
-/// Returns the paths in `value_type` for which bindings look for a definition.
-fn list_paths(value_type: &Type) -> Vec<&Type> {
+/// Returns whether `tokens` contain `Self`, `impl` or a lifetime, and so may name no type outside their item.
+fn depends_on_item(tokens: TokenStream) -> bool {
+    tokens.into_iter().any(|token| match token {
+        TokenTree::Group(group) => depends_on_item(group.stream()),
+        token => matches!(&*token.to_string(), "Self" | "impl" | "'"),
+    })
+}
+
+/// Returns the text of each path and container in `value_type` that bindings map, and the type that has its ID.
+fn list_probes(value_type: &Type) -> Vec<(String, TokenStream)> {
     match value_type {
         Type::Array(syn::TypeArray { elem, .. })
         | Type::Slice(syn::TypeSlice { elem, .. })
         | Type::Group(syn::TypeGroup { elem, .. })
-        | Type::Paren(syn::TypeParen { elem, .. }) => list_paths(elem),
-        Type::Tuple(tuple) => tuple.elems.iter().flat_map(list_paths).collect(),
+        | Type::Paren(syn::TypeParen { elem, .. }) => list_probes(elem),
+        Type::Tuple(tuple) => tuple.elems.iter().flat_map(list_probes).collect(),
         Type::Path(syn::TypePath { qself: None, path }) if path.segments[0].ident != "Self" => {
             let segment = path.segments.last().expect("a path has a segment");
-            let PathArguments::AngleBracketed(arguments) = &segment.arguments else { return vec![value_type] };
+            let PathArguments::AngleBracketed(arguments) = &segment.arguments else {
+                return vec![(format_type(value_type), quote!(#value_type))];
+            };
             // The arguments of any other type may be constants, which also parse as paths.
             let is_container = matches!(
                 (&*segment.ident.to_string(), arguments.args.len()),
                 ("Box" | "Option" | "Vec" | "VecDeque" | "BTreeSet" | "HashSet", 1)
                     | ("Result" | "BTreeMap" | "HashMap", 2)
             );
-            (arguments.args.iter())
-                .flat_map(|argument| match argument {
-                    GenericArgument::Type(argument) if is_container => list_paths(argument),
-                    _ => Vec::new(),
-                })
-                .collect()
+            let arguments = Vec::from_iter(arguments.args.iter().filter_map(|argument| match argument {
+                GenericArgument::Type(argument) if is_container => Some(argument),
+                _ => None,
+            }));
+            let container = (is_container && !depends_on_item(quote!(#value_type))).then(|| {
+                let arguments = quote!((#(::core::marker::PhantomData<#arguments>,)*));
+                (format_type(value_type), quote!(::ssc_sdk::macro_support::ContainerProbe<#value_type, #arguments>))
+            });
+            arguments.into_iter().flat_map(list_probes).chain(container).collect()
         }
         _ => Vec::new(),
     }
 }
 
 /// Adds the JSON object `content` to the section `name` as one line. The compiler fills in two more members: `id`, the ID of
-/// `defined_type`, and `type_ids`, the ID of each path in `types`.
+/// `defined_type`, and `type_ids`, the ID of each path and container in `types`.
 pub fn embed_section<'a>(
     name: &str,
     content: &Value,
@@ -104,7 +117,7 @@ pub fn embed_section<'a>(
         parts.extend([embed_text(r#","id":"#), embed_id(defined_type)]);
     }
     parts.push(embed_text(r#","type_ids":{"#));
-    let paths = BTreeMap::from_iter(types.into_iter().flat_map(list_paths).map(|path| (format_type(path), path)));
+    let paths = BTreeMap::from_iter(types.into_iter().flat_map(list_probes));
     for (index, (text, path)) in paths.iter().enumerate() {
         let separator = if index == 0 { "" } else { "," };
         parts.extend([embed_text(&format!("{separator}{}:", json!(text))), embed_id(path)]);

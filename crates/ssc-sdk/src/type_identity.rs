@@ -68,6 +68,20 @@ identify_types!(Bytes, PublicKey, ServiceName);
 identify_types!(Caller, Refusal, RejectionReason, Rejection, FailureReason, Failure, CallError);
 identify_types!(Box<T>, Option<T>, Result<T, E>, Vec<T>, VecDeque<T>, BTreeSet<T>, HashSet<T>, BTreeMap<K, V>, HashMap<K, V>);
 
+/// It has an ID if `T` is a standard container of exactly `Arguments`, a tuple of `PhantomData`. Those need no IDs.
+pub struct ContainerProbe<T: ?Sized, Arguments>(PhantomData<T>, PhantomData<Arguments>);
+
+macro_rules! identify_containers {
+    ($($name:ident<$($argument:ident $(: ?$bound:ident)?),+>),+) => {$(
+        impl<$($argument $(: ?$bound)?),+> TypeIdentity for ContainerProbe<$name<$($argument),+>, ($(PhantomData<$argument>,)+)> {
+            const TYPE_ID: u64 = compute_type_id(stringify!($name), &[]);
+        }
+    )+};
+}
+
+identify_containers!(Box<T: ?Sized>, Option<T>, Result<T, E>, Vec<T>, VecDeque<T>);
+identify_containers!(BTreeSet<T>, HashSet<T>, BTreeMap<K, V>, HashMap<K, V>);
+
 macro_rules! identify_tuples {
     ($($first:ident $($other:ident)*)?) => {
         impl$(<$first: TypeIdentity, $($other: TypeIdentity),*>)? TypeIdentity for ($($first, $($other),*)?) {

@@ -5,6 +5,9 @@ import * as ssc from "ssc-client";
 export type Account = [ssc.CborValue, ssc.CborValue, ssc.CborValue, Failure, ssc.CborValue | null];
 export const AccountCodec: ssc.Codec<Account> = ssc.codec.defer<Account>(() => ssc.codec.defineTuple(ssc.codec.any, ssc.codec.any, ssc.codec.any, FailureCodec, ssc.codec.defineOption(ssc.codec.any)));
 
+export type Device = { own: [ssc.CborValue, Array<ssc.CborValue>, ssc.CborValue | null, ssc.CborValue, ssc.CborValue], builtin: [Uint8Array, Uint8Array, string, Array<number>] };
+export const DeviceCodec: ssc.Codec<Device> = ssc.codec.defer<Device>(() => ssc.codec.defineStruct({ own: ssc.codec.defineTuple(ssc.codec.any, ssc.codec.defineArray(ssc.codec.any), ssc.codec.defineOption(ssc.codec.any), ssc.codec.any, ssc.codec.any), builtin: ssc.codec.defineTuple(ssc.codec.publicKey, ssc.codec.bytes, ssc.codec.text, ssc.codec.defineArray(ssc.codec.u8)) }));
+
 export type Failure = { reason: FailureReason, has_committed: boolean, message: string };
 export const FailureCodec: ssc.Codec<Failure> = ssc.codec.defer<Failure>(() => ssc.codec.defineStruct({ reason: FailureReasonCodec, has_committed: ssc.codec.bool, message: ssc.codec.text }));
 
@@ -55,6 +58,16 @@ export class ProbeCalls {
       service: this.#service,
       method: "check_names",
       argument: [ssc.codec.defineTuple(ProfileCodec, TagsCodec, ssc.codec.any, AccountCodec, ssc.codec.any).encode(value)],
+      reply: ssc.codec.unit,
+    };
+  }
+
+  checkBuiltinNames(value: Device): ssc.Call<"query", null> {
+    return {
+      kind: "query",
+      service: this.#service,
+      method: "check_builtin_names",
+      argument: [DeviceCodec.encode(value)],
       reply: ssc.codec.unit,
     };
   }

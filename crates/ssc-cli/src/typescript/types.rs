@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ssc_sdk::macro_support::compute_type_id;
+
 use super::description::{Definition, Field, FieldDefault, Shape, TypeIds, Variant, parse_definitions};
 use super::syntax::{format_comment, format_property, is_identifier, quote_text};
 
@@ -114,6 +116,13 @@ impl TypeMapper {
         self.type_ids.as_ref().is_none_or(|type_ids| type_ids.get(path).is_some_and(is_match))
     }
 
+    /// Returns whether the module records that `text` is not the type `name` of the standard library or the SDK.
+    fn shadows_builtin_type(&self, text: &str, name: &str) -> bool {
+        let id = self.type_ids.as_ref().and_then(|type_ids| type_ids.get(text));
+        // The SDK does not depend on `serde_bytes`, so `ByteBuf` has no ID.
+        text != "serde_bytes::ByteBuf" && id.is_some_and(|id| *id != compute_type_id(name, &[]))
+    }
+
     fn find_binding(&mut self, text: &str) -> Option<Binding> {
         if let Some(content) = text.strip_prefix('(') {
             return Some(match &split_list(content.strip_suffix(')')?, ',')[..] {
@@ -136,6 +145,9 @@ impl TypeMapper {
         };
         let name = path.rsplit("::").next()?;
         if !arguments.is_empty() {
+            if self.shadows_builtin_type(text, name) {
+                return None;
+            }
             return self.find_generic_binding(name, &arguments);
         }
         let definitions = Vec::from_iter(self.module_definitions.iter().filter(|definition| definition.name == name));
@@ -159,6 +171,7 @@ impl TypeMapper {
             return Some(self.use_definition(format!("{prefix}{name}"), definition.clone()));
         }
         let (type_text, codec, default_value) = match name {
+            _ if self.shadows_builtin_type(path, name) => return None,
             "u8" | "u16" | "u32" | "i8" | "i16" | "i32" => ("number", name, "0"),
             "u64" | "u128" | "i64" | "i128" => ("bigint", name, "BigInt(0)"),
             "usize" => ("number", "u32", "0"),

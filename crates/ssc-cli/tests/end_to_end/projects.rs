@@ -67,7 +67,19 @@ fn bindings_follow_the_types_and_serde_options_that_the_compiler_sees() {
     let report = Output::from(command.output().unwrap()).parse_json(0);
     assert_eq!(
         report["unknown_types"],
-        json!(["Failure", "Fixed<LENGTH>", "Profile", "Self", "Tags", "account::Profile"])
+        json!([
+            "Box<u8>",
+            "Bytes",
+            "Failure",
+            "Fixed<LENGTH>",
+            "Profile",
+            "PublicKey",
+            "Result<u8, bool>",
+            "Self",
+            "ServiceName",
+            "Tags",
+            "account::Profile"
+        ])
     );
     let expected = fs::read_to_string(format!("{ROOT}/clients/typescript/test/bindings/described-types.ts")).unwrap();
     assert_eq!(fs::read_to_string(directory.path().join("probe.ts")).unwrap(), expected);

@@ -31,6 +31,28 @@ pub mod account {
     pub struct Account(Profile, Tags, Failure, ssc_sdk::Failure, Option<Box<Self>>);
 }
 
+/// Types with the names of those of the SDK and of the standard library.
+pub mod device {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct ServiceName(u8);
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Box<T>(T, T);
+
+    pub type Bytes = u64;
+    pub type Result<E, T> = std::result::Result<T, E>;
+
+    #[ssc_sdk::describe]
+    pub type PublicKey = (ServiceName, String);
+
+    #[ssc_sdk::describe]
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Device {
+        own: (PublicKey, Vec<Bytes>, Option<ServiceName>, Box<u8>, Result<u8, bool>),
+        builtin: (ssc_sdk::PublicKey, ssc_sdk::Bytes, ssc_sdk::ServiceName, std::boxed::Box<[u8]>),
+    }
+}
+
 const LENGTH: usize = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +112,9 @@ pub struct Probe {}
 impl Probe {
     #[query]
     fn check_names(&self, _value: (feed::Profile, feed::Tags, account::Profile, account::Account, Fixed<LENGTH>)) {}
+
+    #[query]
+    fn check_builtin_names(&self, _value: device::Device) {}
 
     #[query]
     fn check_options(&self, _value: Message) {}
