@@ -10,4 +10,4 @@
 
 **Test.** "all tabs follow a room that is replaced with an earlier export" in `beryl.test.ts`.
 
-**Cost.** None. Only the subscribing tab knows the ID, so the others miss a replacement if that tab closes before it notices.
+**Cost.** None. It left [pages-2](bug-pages-2-second-tab-misses-a-replaced-room.md).

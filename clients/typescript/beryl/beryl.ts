@@ -82,8 +82,11 @@ export class Beryl {
     return new ProfileCalls(`beryl/profile/${this.findProfileIndex(user)}`);
   }
 
+  /** All tabs read one name per profile service at a time, so that an unavailable one does not take all connections. */
   async readName(user: Uint8Array): Promise<string> {
-    const [, page] = await this.client.query(this.findProfile(user).getProfile(user, NAME_PAGE), PUBLIC_READ);
+    const lockName = `beryl-profile ${this.configuration.cluster_keys.cluster} ${this.findProfileIndex(user)}`;
+    const call = this.findProfile(user).getProfile(user, NAME_PAGE);
+    const [, page] = await navigator.locks.request(lockName, () => this.client.query(call, PUBLIC_READ));
     return textDecoder.decode(page?.data.subarray(0, 160));
   }
 
@@ -124,7 +127,7 @@ export class Beryl {
 
   /** Stores a message for `sendMessages`, and returns all that are pending. */
   queueMessage(text: string): Promise<PendingMessage[]> {
-    const message = { id: generateId(), text, timeMs: this.client.getTimeMs() };
+    const message = { id: generateId(), text, timeMs: Date.now() };
     return this.storage.changeMessages((messages) => [...messages, message]);
   }
 
@@ -178,7 +181,7 @@ export class Beryl {
     ageError: string,
     reportDelay?: () => void,
   ): Promise<T> {
-    while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
+    while (Math.abs(Date.now() - timeMs) < MAX_PENDING_AGE_MS) {
       try {
         return await send();
       } catch (error) {
@@ -201,7 +204,7 @@ export class Beryl {
       id: generateId(),
       recipient,
       amount,
-      timeMs: this.client.getTimeMs(),
+      timeMs: Date.now(),
       needsRecipientCheck: true,
     };
     const name: TransferName = `pendingTransfer ${transfer.timeMs} ${transfer.id}`;
@@ -227,6 +230,16 @@ export class Beryl {
       .join(" ");
     if (results.some(({ status }) => status === "rejected")) throw new Error(text);
     return text;
+  }
+
+  /** Returns whether a stored transfer has no tab that holds its lock. */
+  async hasOrphanedTransfer(): Promise<boolean> {
+    for (const name of await this.storage.listTransfers()) {
+      const isOrphaned = async (lock: Lock | null) =>
+        lock !== null && (await this.storage.readValue(name)) !== undefined;
+      if (await navigator.locks.request(name, { ifAvailable: true }, isOrphaned)) return true;
+    }
+    return false;
   }
 
   /** All tabs share a stored transfer, so only one of them works on it at a time. */

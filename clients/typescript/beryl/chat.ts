@@ -29,12 +29,21 @@ export class Chat {
     requestPoll: () => void,
   ) {
     this.channel = new BroadcastChannel(`beryl-room ${cluster}`);
-    this.channel.onmessage = ({ data }) => (data === "replaced" ? this.clearMessages() : requestPoll());
+    this.channel.onmessage = ({ data }) => {
+      if (typeof data === "number") this.setServiceId(data);
+      requestPoll();
+    };
   }
 
   /** Reads new messages, or checks that the subscription has delivered them. It throws if the chat is not up to date. */
   async pollRoom(): Promise<void> {
+    const { lastSequence, clearCount } = this;
     const sequence = await this.readLastSequence();
+    if (clearCount !== this.clearCount) return;
+    if (sequence < lastSequence) {
+      this.subscription?.close();
+      throw new Error("the room was replaced");
+    }
     if (!this.isSubscriber) return this.readMessages(sequence);
     if (this.lastSequence >= this.expectedDelivery.sequence) {
       this.expectedDelivery = { sequence, deadlineMs: performance.now() + MAX_DELIVERY_DELAY_MS };
@@ -59,6 +68,7 @@ export class Chat {
     // The subscription starts first, so that each message is an event, or in the timeline, or both.
     this.subscription = await this.beryl.subscribeToRoom({});
     try {
+      this.channel.postMessage(this.subscription.serviceId);
       this.setServiceId(this.subscription.serviceId);
       await this.readMessages(await this.readLastSequence());
       for (;;) {
@@ -74,16 +84,10 @@ export class Chat {
     }
   }
 
-  /** An imported or restored room uses sequence numbers again, so its messages are read anew. */
+  /** An imported or restored room reuses sequence numbers, so only messages known to be of `serviceId` are kept. */
   private setServiceId(serviceId: number): void {
-    if ((this.serviceId ?? serviceId) !== serviceId) {
-      this.channel.postMessage("replaced");
-      this.clearMessages();
-    }
+    if (this.serviceId === serviceId) return;
     this.serviceId = serviceId;
-  }
-
-  private clearMessages(): void {
     this.clearCount++;
     this.lastSequence = this.expectedDelivery.sequence = 0n;
     this.view.clearMessages();

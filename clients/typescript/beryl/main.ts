@@ -30,8 +30,8 @@ function describeReadError(error: unknown): string {
   return describeError(error instanceof ssc.UnknownOutcomeError ? error.cause : error);
 }
 
-/** A successful poll clears its own notice and that of failed requests, and never that of the other poll. */
-const notices = { requests: "", balance: "Connecting…", chat: "Connecting…" };
+/** A successful poll clears its own notice and that of failed requests, and never that of another poll. */
+const notices = { requests: "", balance: "Connecting…", chat: "Connecting…", "list of names": "" };
 
 function setNotice(source: keyof typeof notices, notice: string): void {
   notices[source] = notice;
@@ -101,7 +101,7 @@ class Poller {
   private endPollDelay = () => {};
   private isPollRequested = false;
 
-  constructor(private readonly source: "balance" | "chat") {}
+  constructor(private readonly source: "balance" | "chat" | "list of names") {}
 
   requestPoll(): void {
     this.isPollRequested = true;
@@ -132,6 +132,8 @@ class Poller {
 class View {
   private pollCount = 0;
   private readonly poller = new Poller("balance");
+  /** The profiles of authors may be in an unavailable group, which must not delay the balance. */
+  private readonly namePoller = new Poller("list of names");
 
   constructor(private readonly beryl: Beryl) {}
 
@@ -144,7 +146,12 @@ class View {
   }
 
   pollForever(): Promise<never> {
-    return this.poller.pollForever(() => this.refreshPage());
+    return Promise.race([
+      this.poller.pollForever(() => this.refreshBalance()),
+      this.namePoller.pollForever(() =>
+        this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty"),
+      ),
+    ]);
   }
 
   clearMessages(): void {
@@ -157,12 +164,11 @@ class View {
     list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    if (list.querySelector("bdi:empty")) this.poller.requestPoll();
+    if (list.querySelector("bdi:empty")) this.namePoller.requestPoll();
   }
 
-  private async refreshPage(): Promise<void> {
+  private async refreshBalance(): Promise<void> {
     findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
-    await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
   }
 
   private async refreshNames(selector: string): Promise<void> {
@@ -215,6 +221,23 @@ function bindChatForm(beryl: Beryl): void {
   findElement<HTMLFieldSetElement>("#chat-form fieldset").disabled = false;
 }
 
+/** Finishes the transfers of tabs that close while this one is open. The previous outcome stays visible. */
+async function resumeOrphanedTransfers(beryl: Beryl, reportDelay: () => void): Promise<never> {
+  const output = findElement("#transfer-form output");
+  for (; ; await waitForRetry()) {
+    if (!(await beryl.hasOrphanedTransfer()) || findElement<HTMLButtonElement>("#transfer-form button").disabled)
+      continue;
+    const previousOutcome = output.textContent;
+    await runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
+    if (previousOutcome) output.prepend(`${previousOutcome} `);
+  }
+}
+
+/** Also sends the messages of tabs that close while this one is open. */
+async function sendMessagesForever(beryl: Beryl): Promise<never> {
+  for (; ; await waitForRetry()) await beryl.sendMessages(showPendingMessages);
+}
+
 function loadKey(storage: Storage): Promise<ssc.SigningKey> {
   const loadOrGenerateKey = async () => {
     const keyPair = await storage.readValue("keyPair");
@@ -259,7 +282,8 @@ async function startApp(): Promise<void> {
   void runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
   await Promise.all([
     loadName().then(() => view.pollForever()),
-    beryl.sendMessages(showPendingMessages),
+    sendMessagesForever(beryl),
+    resumeOrphanedTransfers(beryl, reportDelay),
     chat.subscribeForever(),
     chatPoller.pollForever(() => chat.pollRoom()),
   ]);

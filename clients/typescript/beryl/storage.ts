@@ -5,7 +5,7 @@ const STORE_NAME = "values";
 export interface PendingUpdate {
   /** Its idempotency key, so that a retry or a reload does not repeat it. */
   id: bigint;
-  /** When the user submitted it. */
+  /** `Date.now()` at its submission. The client's corrected time is not comparable, because a reload resets it. */
   timeMs: number;
 }
 

@@ -371,6 +371,73 @@ test("all tabs follow a room that is replaced with an earlier export", async (co
   }
 });
 
+test("a tab follows a replacement of the room that the subscribing tab never noticed", async (context) => {
+  const [owner, room] = [await browser.newContext(), `beryl/room/${configuration.room}`];
+  const proxy = await startTcpProxy(context, cluster.ready.gateway);
+  const openTab = (eventProxy?: string) => openApp(context, eventProxy, { newPage: () => owner.newPage() });
+  const [subscriber, ...tabs] = [await openTab(proxy.url), await openTab(), await openTab()];
+  await cluster.runCommand("service", "export", room, "unnoticed.state", `--key=${cluster.ready.key}`);
+  await sendMessage(subscriber, "Removed by the import.");
+  for (const tab of tabs) await waitForText(tab, "#messages", "Removed by the import.");
+  proxy.silenceConnections();
+  await cluster.runCommand("service", "import", room, "unnoticed.state", "--replace", `--key=${cluster.ready.key}`);
+  await waitForText(tabs[0], "#connection", /The chat is not up to date: the room was replaced/);
+  await subscriber.goto("about:blank");
+  await submitField(tabs[0], "Message", "In the imported room.");
+  for (const tab of tabs) {
+    await waitForText(tab, "#messages", "In the imported room.");
+    assert.equal(await tab.locator("#messages").getByText("Removed by the import.").count(), 0);
+  }
+});
+
+test("a reload finishes a message and a transfer although the clock is a day behind", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  await alice.addInitScript("{ const readTimeMs = Date.now; Date.now = () => readTimeMs() - 86_400_000; }");
+  await alice.reload();
+  await submitField(alice, "Display name", "Late");
+  await waitForText(alice, "#profile-form output", "Saved.");
+  let isOffline = true;
+  await alice.route(`${cluster.ready.gateway}/**`, (route) => (isOffline ? route.abort() : route.continue()));
+  await submitField(alice, "Message", "A day behind.");
+  await waitForText(alice, "#pending-messages", "A day behind.");
+  await submitTransfer(alice, bob, 30);
+  await waitForText(alice, "#transfer-form output", "Waiting for the certificate…");
+  await alice.reload();
+  await waitForText(alice, "#connection", /The chat is not up to date/);
+  isOffline = false;
+  await waitForTransfer(alice, 30);
+  await waitForText(bob, "#messages", "A day behind.");
+});
+
+test("the balance stays current while the name of an author is unavailable", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  let [nameRequestCount, balanceRequestCount] = [0, 0];
+  await alice.route(`${cluster.ready.gateway}/**`, (route) => {
+    const body = route.request().postDataBuffer();
+    if (body?.includes("get_profile")) return void nameRequestCount++;
+    if (nameRequestCount > 0 && body?.includes("get_balance")) balanceRequestCount++;
+    return route.continue();
+  });
+  await sendMessage(bob, "From an author without a name.");
+  await waitUntil(() => balanceRequestCount >= 5);
+  await waitForText(alice, "#connection", /The list of names is not up to date/);
+  await submitTransfer(alice, bob, 30);
+  await waitForText(alice, "#balance", "970");
+});
+
+test("an open tab finishes the message and the transfer of a closed one", async (context) => {
+  const [tabs, bob] = [await openTabs(context, 2), await openApp(context)];
+  const [openTab, closedTab] = [tabs[0]!, tabs[1]!];
+  await closedTab.route(`${cluster.ready.gateway}/**`, (route) => route.abort());
+  await submitField(closedTab, "Message", "From a closed tab.");
+  await submitTransfer(closedTab, bob, 30);
+  await waitForText(closedTab, "#transfer-form output", "Waiting for the certificate…");
+  await closedTab.goto("about:blank");
+  await waitForTransfer(openTab, 30);
+  await waitForText(bob, "#balance", "1,030");
+  await waitForText(bob, "#messages", "From a closed tab.");
+});
+
 test("transfers and chat continue while the leaders are killed", async (context) => {
   const [alice, bob] = [await openApp(context), await openApp(context)];
   const runningPids = new Set(cluster.ready.replicas.map(({ pid }) => pid));

@@ -1859,8 +1859,11 @@ var Beryl = class {
   findProfile(user) {
     return new ProfileCalls(`beryl/profile/${this.findProfileIndex(user)}`);
   }
+  /** All tabs read one name per profile service at a time, so that an unavailable one does not take all connections. */
   async readName(user) {
-    const [, page] = await this.client.query(this.findProfile(user).getProfile(user, NAME_PAGE), PUBLIC_READ);
+    const lockName = `beryl-profile ${this.configuration.cluster_keys.cluster} ${this.findProfileIndex(user)}`;
+    const call = this.findProfile(user).getProfile(user, NAME_PAGE);
+    const [, page] = await navigator.locks.request(lockName, () => this.client.query(call, PUBLIC_READ));
     return textDecoder2.decode(page?.data.subarray(0, 160));
   }
   async saveName(name) {
@@ -1893,7 +1896,7 @@ var Beryl = class {
   }
   /** Stores a message for `sendMessages`, and returns all that are pending. */
   queueMessage(text2) {
-    const message = { id: generateId(), text: text2, timeMs: this.client.getTimeMs() };
+    const message = { id: generateId(), text: text2, timeMs: Date.now() };
     return this.storage.changeMessages((messages) => [...messages, message]);
   }
   /** Sends the pending messages in order. `reportProgress` gets those that remain, and the error of a failed one. */
@@ -1937,7 +1940,7 @@ var Beryl = class {
   }
   /** Repeats `send` until its outcome is certified. `ageError` is the error for an update that is too old for that. */
   async retryUpdate({ timeMs }, send, ageError, reportDelay) {
-    while (Math.abs(this.client.getTimeMs() - timeMs) < MAX_PENDING_AGE_MS) {
+    while (Math.abs(Date.now() - timeMs) < MAX_PENDING_AGE_MS) {
       try {
         return await send();
       } catch (error) {
@@ -1954,7 +1957,7 @@ var Beryl = class {
       id: generateId(),
       recipient,
       amount,
-      timeMs: this.client.getTimeMs(),
+      timeMs: Date.now(),
       needsRecipientCheck: true
     };
     const name = `pendingTransfer ${transfer.timeMs} ${transfer.id}`;
@@ -1974,6 +1977,14 @@ var Beryl = class {
     const text2 = results.map((result) => "value" in result ? result.value : result.reason.message).join(" ");
     if (results.some(({ status }) => status === "rejected")) throw new Error(text2);
     return text2;
+  }
+  /** Returns whether a stored transfer has no tab that holds its lock. */
+  async hasOrphanedTransfer() {
+    for (const name of await this.storage.listTransfers()) {
+      const isOrphaned = async (lock) => lock !== null && await this.storage.readValue(name) !== void 0;
+      if (await navigator.locks.request(name, { ifAvailable: true }, isOrphaned)) return true;
+    }
+    return false;
   }
   /** All tabs share a stored transfer, so only one of them works on it at a time. */
   async lockTransfer(name, run) {
@@ -2021,7 +2032,10 @@ var Chat = class {
     this.cluster = cluster;
     this.view = view;
     this.channel = new BroadcastChannel(`beryl-room ${cluster}`);
-    this.channel.onmessage = ({ data }) => data === "replaced" ? this.clearMessages() : requestPoll();
+    this.channel.onmessage = ({ data }) => {
+      if (typeof data === "number") this.setServiceId(data);
+      requestPoll();
+    };
   }
   beryl;
   cluster;
@@ -2036,7 +2050,13 @@ var Chat = class {
   expectedDelivery = { sequence: 0n, deadlineMs: 0 };
   /** Reads new messages, or checks that the subscription has delivered them. It throws if the chat is not up to date. */
   async pollRoom() {
+    const { lastSequence, clearCount } = this;
     const sequence = await this.readLastSequence();
+    if (clearCount !== this.clearCount) return;
+    if (sequence < lastSequence) {
+      this.subscription?.close();
+      throw new Error("the room was replaced");
+    }
     if (!this.isSubscriber) return this.readMessages(sequence);
     if (this.lastSequence >= this.expectedDelivery.sequence) {
       this.expectedDelivery = { sequence, deadlineMs: performance.now() + MAX_DELIVERY_DELAY_MS2 };
@@ -2058,6 +2078,7 @@ var Chat = class {
   async receiveEvents() {
     this.subscription = await this.beryl.subscribeToRoom({});
     try {
+      this.channel.postMessage(this.subscription.serviceId);
       this.setServiceId(this.subscription.serviceId);
       await this.readMessages(await this.readLastSequence());
       for (; ; ) {
@@ -2072,15 +2093,10 @@ var Chat = class {
       this.subscription.close();
     }
   }
-  /** An imported or restored room uses sequence numbers again, so its messages are read anew. */
+  /** An imported or restored room reuses sequence numbers, so only messages known to be of `serviceId` are kept. */
   setServiceId(serviceId) {
-    if ((this.serviceId ?? serviceId) !== serviceId) {
-      this.channel.postMessage("replaced");
-      this.clearMessages();
-    }
+    if (this.serviceId === serviceId) return;
     this.serviceId = serviceId;
-  }
-  clearMessages() {
     this.clearCount++;
     this.lastSequence = this.expectedDelivery.sequence = 0n;
     this.view.clearMessages();
@@ -2171,7 +2187,7 @@ function describeError(error) {
 function describeReadError(error) {
   return describeError(error instanceof UnknownOutcomeError ? error.cause : error);
 }
-var notices = { requests: "", balance: "Connecting\u2026", chat: "Connecting\u2026" };
+var notices = { requests: "", balance: "Connecting\u2026", chat: "Connecting\u2026", "list of names": "" };
 function setNotice(source, notice) {
   notices[source] = notice;
   const problems = [...new Set(Object.values(notices))].filter(Boolean);
@@ -2263,6 +2279,8 @@ var View = class {
   beryl;
   pollCount = 0;
   poller = new Poller("balance");
+  /** The profiles of authors may be in an unavailable group, which must not delay the balance. */
+  namePoller = new Poller("list of names");
   bindForm(form, action) {
     findElement(form).addEventListener("submit", (event) => {
       event.preventDefault();
@@ -2271,7 +2289,12 @@ var View = class {
     findElement(`${form} fieldset`).disabled = false;
   }
   pollForever() {
-    return this.poller.pollForever(() => this.refreshPage());
+    return Promise.race([
+      this.poller.pollForever(() => this.refreshBalance()),
+      this.namePoller.pollForever(
+        () => this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty")
+      )
+    ]);
   }
   clearMessages() {
     findElement("#messages").replaceChildren();
@@ -2282,11 +2305,10 @@ var View = class {
     list.append(this.createItem(message));
     while (list.children.length > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
     if (isAtEnd) list.scrollTop = list.scrollHeight;
-    if (list.querySelector("bdi:empty")) this.poller.requestPoll();
+    if (list.querySelector("bdi:empty")) this.namePoller.requestPoll();
   }
-  async refreshPage() {
+  async refreshBalance() {
     findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
-    await this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty");
   }
   async refreshNames(selector) {
     const elements = [...document.querySelectorAll(`#messages ${selector}`)];
@@ -2334,6 +2356,19 @@ function bindChatForm(beryl) {
   });
   findElement("#chat-form fieldset").disabled = false;
 }
+async function resumeOrphanedTransfers(beryl, reportDelay) {
+  const output = findElement("#transfer-form output");
+  for (; ; await waitForRetry()) {
+    if (!await beryl.hasOrphanedTransfer() || findElement("#transfer-form button").disabled)
+      continue;
+    const previousOutcome = output.textContent;
+    await runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
+    if (previousOutcome) output.prepend(`${previousOutcome} `);
+  }
+}
+async function sendMessagesForever(beryl) {
+  for (; ; await waitForRetry()) await beryl.sendMessages(showPendingMessages);
+}
 function loadKey(storage) {
   const loadOrGenerateKey = async () => {
     const keyPair = await storage.readValue("keyPair");
@@ -2376,7 +2411,8 @@ async function startApp() {
   void runFormAction("#transfer-form", () => beryl.resumeTransfers(reportDelay));
   await Promise.all([
     loadName().then(() => view.pollForever()),
-    beryl.sendMessages(showPendingMessages),
+    sendMessagesForever(beryl),
+    resumeOrphanedTransfers(beryl, reportDelay),
     chat.subscribeForever(),
     chatPoller.pollForever(() => chat.pollRoom())
   ]);
