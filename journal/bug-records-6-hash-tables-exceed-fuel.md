@@ -12,4 +12,7 @@
 
 **Cost.** Two more scans of a value that has changed and kept its length.
 
+**Related.** An update that sent 60 tuples with 200 kB of `Bytes` also exceeded its fuel, because each was encoded again and compared. A large tuple
+of types that always round-trip now skips the check (`only_a_tuple_of_plain_types_skips_the_check`). `Bytes` within a struct still pay for it.
+
 **Limit.** The round-trip check of a hash table still takes more fuel than in version 2, and the first write after a change of its type takes the complete merge.

@@ -10,6 +10,7 @@ optional number; (c) inserting into a set with a `#[serde(other)]` element. Case
 **Cause.** (a) The new first value equals the old second one, as after a move. (b) Any added field counted as the continuation of a removed one. (c) The element had no partner in the decoded set.
 
 **Fix.** (b) An added scalar does not continue a removed container. (c) A probe pairs the stored name with its variant. The manual lists (a).
+In a suspended invocation, (c) still fails without a loss, before the merge: the group aborts it, because its module misreads a stored value.
 
 **Test.** `optional_struct_is_removed_beside_an_added_scalar` and `set_with_an_unknown_variant_accepts_an_element` in `crates/ssc-sdk/src/storage/merge/ownership_tests.rs`.
 

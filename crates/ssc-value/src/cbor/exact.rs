@@ -19,9 +19,25 @@ use crate::{Bytes, PublicKey};
 /// Returns whether every value of `T` is known to decode to itself. The result is a constant.
 #[inline(always)]
 pub fn always_round_trips<T>() -> bool {
+    is_plain_type(type_name::<T>().as_bytes())
+}
+
+/// Returns whether `name` is that of a tuple whose elements all satisfy [`always_round_trips`].
+#[inline(never)]
+pub(super) fn is_plain_tuple(name: &str) -> bool {
+    let [b'(', elements @ .., b')'] = name.as_bytes() else { return false };
+    elements.split(|byte| matches!(byte, b',' | b' ')).all(|part| {
+        // The SDK wraps a reference in this type, whose parameters are a lifetime, the referenced type and its owned form.
+        let part = part.strip_prefix(b"ssc_sdk::value_probe::BorrowedValue<").unwrap_or(part);
+        matches!(part, b"" | b"'_") || [part, part.strip_suffix(b">").unwrap_or(part)].into_iter().any(is_plain_type)
+    })
+}
+
+#[inline(always)]
+fn is_plain_type(name: &[u8]) -> bool {
     macro_rules! is_one_of {
         ($($plain:ty),*) => {
-            $(type_name::<T>() == type_name::<$plain>())||*
+            $(name == type_name::<$plain>().as_bytes())||*
         };
     }
     is_one_of!((), bool, u8, u16, u32, u64, i32, i64, String, &str, Bytes, PublicKey, Vec<u8>)

@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::ambiguity::{Probe, Samples, check_untyped_items};
 use super::discriminants::{DiscriminantTypes, is_borrowing_wrapper};
+use super::exact::is_plain_tuple;
 use super::{Annotation, Error, MAX_DEPTH, Reader, Writer, always_round_trips, decode_exactly, decode_inexactly};
+
+/// From this size of an encoding, parsing the name of its type costs little beside the check that it may save.
+const LARGE_VALUE_BYTES: usize = 4096;
 
 /// A type whose round trip can be checked.
 ///
@@ -287,7 +291,9 @@ pub fn encode_for_client<T: RoundTrip>(value: &T) -> Result<Vec<u8>, Error> {
 #[inline]
 fn encode_and_compare<T: RoundTrip>(value: &T, mut writer: Writer) -> Result<Writer, Error> {
     let encoding = encode_value(value, &mut writer)?;
-    if !always_round_trips::<T>() && !is_reproduced(encoding, Some(value)) {
+    let is_plain =
+        always_round_trips::<T>() || (encoding.bytes.len() >= LARGE_VALUE_BYTES && is_plain_tuple(type_name::<T>()));
+    if !is_plain && !is_reproduced(encoding, Some(value)) {
         compare_decoded(value, encoding.bytes)?;
     }
     Ok(writer)
@@ -297,4 +303,17 @@ fn encode_and_compare<T: RoundTrip>(value: &T, mut writer: Writer) -> Result<Wri
 #[inline(never)]
 fn compare_decoded<T: RoundTrip>(value: &T, encoded: &[u8]) -> Result<(), Error> {
     decode_fingerprint(encoded, Some(value))?.check_value(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Bytes;
+
+    #[test]
+    fn only_a_tuple_of_plain_types_skips_the_check() {
+        assert!([type_name::<(u64, Bytes, String)>(), type_name::<(Vec<u8>,)>()].into_iter().all(is_plain_tuple));
+        let others = [type_name::<(Bytes, Error)>(), type_name::<(Result<Error, u8>,)>(), type_name::<Vec<(u8, u8)>>()];
+        assert!(!others.into_iter().any(is_plain_tuple));
+    }
 }
