@@ -82,6 +82,7 @@ fn late_proofs_at_different_times_do_not_halt_a_group_of_seven() {
         let (first_members, other_members) = [0, 1, 2].split_at(first_count);
         for members in [first_members, other_members] {
             prove_rollbacks(&mut cluster, members);
+            assert_eq!(cluster.get_status(0).unwrap().phase, Phase::Recovering);
             cluster.submit_work(1);
             cluster.run_for(Duration::from_millis(1100));
         }

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
-use ssc_types::{Certificate, Digest, Epoch, Header, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, Timestamp};
+use ssc_types::{Certificate, Digest, Epoch, Header, MemberIndex, Now, ReplicaId, Timestamp};
 
 use super::Replica;
 use crate::error::ReplicaError;
@@ -122,14 +122,15 @@ impl Replica {
         tip
     }
 
-    /// Both sides decide on a deferral from the same two tips.
+    /// Both sides decide on a deferral from the same two tips. A joining member takes no part in one.
     pub(super) fn handle_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
+        let member_key = self.get_history().get_registry().get_member(self.config.id).map(|member| member.key);
+        let is_member = member_key == Some(self.config.keys.identity.get_public_key());
         let guard = &mut self.membership.fork_guard;
         if guard.deferring_members.remove(&peer.member) {
             return self.check_history_tip(now, peer, tip);
         }
         let Some(sent_tip) = guard.unchecked_members.remove(&peer.member) else { return };
-        let is_member = self.config.id.member < JOINING_MEMBER_OFFSET;
         if is_member && sent_tip.defers_tip(&tip) {
             tracing::warn!(%peer, ?tip, "a member has higher but older blocks; its messages are ignored until others confirm them");
             guard.deferred_members.insert(peer.member, tip);

@@ -159,8 +159,11 @@ fn is_reported_as_fork(group: &mut Group, certified: (BlockId, Timestamp), lock:
     let (now, replica) = (group.get_now(), &mut group.replicas[1]);
     replica.handle_peer_disconnected(now, build_id(TARGET));
     replica.handle_peer_connected(now, build_id(TARGET));
-    // A member that has deferred the connection repeats its tip once f + 1 members have confirmed the higher one.
-    (0..2).for_each(|_| replica.handle_history_tip(now, build_id(TARGET), tip));
+    replica.handle_history_tip(now, build_id(TARGET), tip);
+    // Only a member with a later time defers the connection. It ends that with a second tip, which here conflicts with nothing.
+    if certified.1 > replica.get_applied_header().unwrap().time {
+        replica.handle_history_tip(now, build_id(TARGET), Default::default());
+    }
     replica.membership.fork_guard.is_ignored(TARGET as MemberIndex)
 }
 
