@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ssc_messaging::{MAX_MESSAGE_BYTES, Slice};
 use ssc_types::{Bytes, Digest, GroupId, ServiceName, StateError, StateWrite, Timestamp, codec};
 
-use super::DiskLevel;
 use super::responses::MIN_STREAM_BYTES;
+use super::{DiskLevel, SMALL_STEP_BYTES};
 use crate::context::BlockContext;
 use crate::group_state::is_lane_blocked;
+use crate::host::TransactionState;
 use crate::keys::{Key, Table, read_record};
 use crate::moving::{MOVE_MESSAGE_TAG, has_move_message_space, may_hold_calls, measure_held_calls};
 use crate::task::{LaneId, compute_task_bytes};
@@ -61,8 +62,7 @@ impl BlockContext<'_> {
         if message.first() == Some(&MOVE_MESSAGE_TAG) {
             return has_move_message_space(self, source, message);
         }
-        let max_queued_bytes = self.state.disk.file_bytes.min(self.limits.group_credit_bytes.saturating_mul(2));
-        if self.has_disk_space(DiskLevel::Growth, max_queued_bytes + 2 * MAX_MESSAGE_BYTES as u64) {
+        if self.has_credit_space(MAX_MESSAGE_BYTES as u64) {
             return Ok(true);
         }
         self.admit_calls(source, message)
@@ -117,6 +117,32 @@ impl BlockContext<'_> {
         }
         self.state.disk.call_admission.backlog = Some(backlog);
         Ok(is_admitted)
+    }
+
+    /// Checks that the calls of `transaction` to paused services of this group fit the share of such calls. They have no stream
+    /// to wait in. If `is_started`, calls of up to [`SMALL_STEP_BYTES`] always pass, because the transaction may be a refund.
+    pub fn check_paused_calls(&self, transaction: &TransactionState, is_started: bool) -> Result<(), String> {
+        let scheduler = &self.state.scheduler;
+        let calls = transaction.effects.calls.iter().filter(|call| scheduler.is_paused(&call.service));
+        let added_bytes: u64 = calls.map(|call| u64::from(compute_task_bytes(call.payload.argument.len()))).sum();
+        if added_bytes == 0 || (is_started && added_bytes <= SMALL_STEP_BYTES) || self.has_credit_space(added_bytes) {
+            return Ok(());
+        }
+        let waiting_bytes = scheduler.measure_calls().1 - scheduler.measure_unpaused_calls().0;
+        if self.has_temporary_space(waiting_bytes, added_bytes) {
+            return Ok(());
+        }
+        Err(format!(
+            "the disks of the group have no space for {added_bytes} more bytes of calls to paused services, which have \
+             {waiting_bytes} bytes queued; resume them or add disk space"
+        ))
+    }
+
+    /// Returns whether the share of the queued calls has space for `added_bytes`, even if all credits are in use.
+    #[inline]
+    fn has_credit_space(&self, added_bytes: u64) -> bool {
+        let max_queued_bytes = self.state.disk.file_bytes.min(self.limits.group_credit_bytes.saturating_mul(2));
+        self.has_disk_space(DiskLevel::Growth, max_queued_bytes + 2 * added_bytes)
     }
 
     fn is_call_lane_blocked(&self, id: LaneId) -> bool {

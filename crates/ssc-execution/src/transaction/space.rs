@@ -36,7 +36,13 @@ impl BlockContext<'_> {
         if !has_committed {
             demand.retained_bytes += outcome_bytes + key_count * RECORD_OVERHEAD_BYTES;
         }
-        if let Err(message) = self.check_disk_demand(demand, has_committed || matches!(frame.origin, Origin::Timer)) {
+        let is_started = has_committed || matches!(frame.origin, Origin::Timer);
+        if let Err(message) = self.check_disk_demand(demand, is_started) {
+            return Ok(Verdict::Discard(fail(message)));
+        }
+        if !matches!(verdict, Verdict::Discard(_))
+            && let Err(message) = self.check_paused_calls(transaction, is_started)
+        {
             return Ok(Verdict::Discard(fail(message)));
         }
         if !matches!(verdict, Verdict::Discard(_))

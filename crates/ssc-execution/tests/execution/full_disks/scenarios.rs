@@ -134,6 +134,30 @@ fn calls_to_a_paused_service_wait_in_their_source_and_then_run() {
 }
 
 #[test]
+fn local_calls_to_paused_services_leave_space_for_growth() {
+    let (mut cluster, [caller, neighbour, callees @ ..]) = start_cluster([0; 4], &[0]);
+    let mut expected_counts = callees.each_ref().map(|callee| cluster.count_runs(callee));
+    callees.iter().for_each(|callee| cluster.call_command::<()>(callee, Command::Pause));
+    for index in 0..CALL_COUNT as usize {
+        let callee = &callees[index % 2];
+        let parameters =
+            Parameters { callee, call_count: 1, padding_bytes: VALUE_BYTES, is_one_way: true, ..Default::default() };
+        let outcome = cluster.run_guest_update(&caller, "send_calls", parameters);
+        if is_replied(&outcome) {
+            expected_counts[index % 2] += CallCounts::from_outcome(&outcome).accepted;
+        } else {
+            assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
+            assert!(index >= 30, "call {index} is within the share");
+        }
+    }
+    assert!(cluster.write_value(&neighbour, 0));
+    callees.iter().for_each(|callee| cluster.call_command::<()>(callee, Command::Resume));
+    cluster.drain_work();
+    assert_eq!(callees.each_ref().map(|callee| cluster.count_runs(callee)), expected_counts);
+    cluster.finish_test();
+}
+
+#[test]
 fn groups_that_defer_the_calls_of_each_other_finish_them() {
     let (mut cluster, services) = start_cluster([0, 1], &[0, 1]);
     let ids = [0, 1].map(|index| {
